@@ -1,0 +1,286 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="0" byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+    <composite name="Text">
+      <type name="length" primitiveType="uint16"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+    <composite name="Id">
+      <type name="length" primitiveType="uint8"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="US-ASCII"/>
+    </composite>
+    <enum name="Bool" encodingType="uint8">
+      <validValue name="NO">0</validValue>
+      <validValue name="YES">1</validValue>
+    </enum>
+    <enum name="KindCode" encodingType="uint8">
+      <validValue name="NEW">0</validValue>
+      <validValue name="CANCEL">1</validValue>
+      <validValue name="REDUCE">2</validValue>
+      <validValue name="REPLACE">3</validValue>
+    </enum>
+    <enum name="SideCode" encodingType="uint8">
+      <validValue name="BUY">0</validValue>
+      <validValue name="SELL">1</validValue>
+    </enum>
+    <enum name="TimeInForceCode" encodingType="uint8">
+      <validValue name="GTC">0</validValue>
+      <validValue name="IOC">1</validValue>
+      <validValue name="FOK">2</validValue>
+      <validValue name="POST">3</validValue>
+    </enum>
+    <enum name="SiteCode" encodingType="uint8">
+      <validValue name="NORTH">0</validValue>
+      <validValue name="SOUTH">1</validValue>
+      <validValue name="WEST">2</validValue>
+      <validValue name="NONE">3</validValue>
+    </enum>
+    <enum name="OutcomeCode" encodingType="uint8">
+      <validValue name="RESTED">0</validValue>
+      <validValue name="TRADED">1</validValue>
+      <validValue name="CANCELLED">2</validValue>
+      <validValue name="CANCELLED_UNFILLED">3</validValue>
+      <validValue name="CANCELLED_SELF_TRADE">4</validValue>
+      <validValue name="CANCELLED_ON_ARRIVAL">5</validValue>
+      <validValue name="RESERVED">6</validValue>
+      <validValue name="REFUSED_WOULD_CROSS">7</validValue>
+      <validValue name="REFUSED_NO_OPEN_ORDER">8</validValue>
+    </enum>
+    <enum name="CauseCode" encodingType="uint8">
+      <validValue name="OVERLOAD">0</validValue>
+      <validValue name="NO_PRIMARY">1</validValue>
+      <validValue name="EPOCH_ENDED">2</validValue>
+      <validValue name="UNREACHABLE">3</validValue>
+      <validValue name="DISK_FULL">4</validValue>
+    </enum>
+    <enum name="StatusCode" encodingType="uint8">
+      <validValue name="UNKNOWN">0</validValue>
+      <validValue name="OPEN">1</validValue>
+      <validValue name="FILLED">2</validValue>
+      <validValue name="CANCELLED">3</validValue>
+      <validValue name="REFUSED">4</validValue>
+      <validValue name="RESERVED">5</validValue>
+    </enum>
+    <enum name="FeedEventCode" encodingType="uint8">
+      <validValue name="ADD">0</validValue>
+      <validValue name="REMOVE">1</validValue>
+      <validValue name="RESIZE">2</validValue>
+      <validValue name="TRADE">3</validValue>
+    </enum>
+    <enum name="CloseCode" encodingType="uint8">
+      <validValue name="MALFORMED">0</validValue>
+      <validValue name="BAD_KEY">1</validValue>
+      <validValue name="BAD_CURSOR">2</validValue>
+      <validValue name="TOO_SLOW">3</validValue>
+      <validValue name="SILENT">4</validValue>
+      <validValue name="SUPERSEDED">5</validValue>
+      <validValue name="UNAVAILABLE">6</validValue>
+    </enum>
+  </types>
+
+  <!-- From a client. -->
+  <sbe:message name="Logon" id="1" description="The first frame.">
+    <field name="session" id="1" type="uint16" description="The session's durable name within the firm. With 0 there are no actions and no reports."/>
+    <group name="cursors" id="2" description="Where to resume the reports. A shard that is left out starts from now.">
+      <field name="shard" id="3" type="uint16"/>
+      <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
+      <field name="reportNumber" id="5" type="int64" description="Reports up to this number are skipped too. 0 if none is known."/>
+    </group>
+    <data name="key" id="6" type="Text"/>
+  </sbe:message>
+  <sbe:message name="Ping" id="2" description="Sent at least once a second.">
+  </sbe:message>
+  <sbe:message name="Submit" id="3" description="One attempt at an action. Fields that its kind doesn't use are ignored.">
+    <field name="request" id="1" type="int64" description="Echoed in a Reject, Invalid or Unknown."/>
+    <field name="price" id="2" type="int64" description="In ticks. 0 on a new order means a market order."/>
+    <field name="quantity" id="3" type="int64"/>
+    <field name="account" id="4" type="int32"/>
+    <field name="instrument" id="5" type="int32"/>
+    <field name="kind" id="6" type="KindCode"/>
+    <field name="side" id="7" type="SideCode"/>
+    <field name="timeInForce" id="8" type="TimeInForceCode"/>
+    <field name="resubmission" id="9" type="Bool" description="An earlier attempt with this ID may have been sequenced."/>
+    <data name="clientId" id="10" type="Id"/>
+    <data name="refId" id="11" type="Id"/>
+  </sbe:message>
+  <sbe:message name="OrderStatusRequest" id="4">
+    <field name="request" id="1" type="int64"/>
+    <field name="account" id="2" type="int32"/>
+    <field name="instrument" id="3" type="int32"/>
+    <data name="clientId" id="4" type="Id"/>
+  </sbe:message>
+  <sbe:message name="OpenOrdersRequest" id="5" description="Answered by OpenOrders from every shard concerned.">
+    <field name="request" id="1" type="int64"/>
+    <field name="account" id="2" type="int32" description="0 means all of the firm's."/>
+    <field name="instrument" id="3" type="int32" description="0 means all."/>
+  </sbe:message>
+  <sbe:message name="Subscribe" id="6" description="Starts the public feed, in place of any earlier subscription on this connection.">
+    <field name="request" id="1" type="int64"/>
+    <field name="snapshot" id="2" type="Bool" description="Whether shards without a cursor start with a snapshot, or just from now."/>
+    <group name="instruments" id="3" description="None means all.">
+      <field name="instrument" id="4" type="int32"/>
+    </group>
+    <group name="cursors" id="5">
+      <field name="shard" id="6" type="uint16"/>
+      <field name="position" id="7" type="int64" description="All updates up to this position have been received."/>
+    </group>
+  </sbe:message>
+  <sbe:message name="Unsubscribe" id="7">
+  </sbe:message>
+
+  <!-- From a gateway. -->
+  <sbe:message name="Listing" id="20" description="Part of the listing, which comes before LogonAccepted.">
+    <group name="instruments" id="1">
+      <field name="instrument" id="2" type="int32"/>
+      <data name="symbol" id="3" type="Id"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="LogonAccepted" id="21" description="A Heartbeat follows at once.">
+    <field name="venueId" id="1" type="int64"/>
+    <field name="firstAccount" id="2" type="int32"/>
+    <field name="lastAccount" id="3" type="int32"/>
+    <field name="shardCount" id="4" type="uint16" description="An instrument's shard is (instrument - 1) mod shardCount."/>
+    <field name="site" id="5" type="SiteCode"/>
+  </sbe:message>
+  <sbe:message name="Close" id="22" description="The last frame.">
+    <field name="cause" id="1" type="CloseCode"/>
+    <data name="reason" id="2" type="Text"/>
+  </sbe:message>
+  <sbe:message name="Heartbeat" id="23" description="Sent every 100 ms. It moves cursors on. A shard is left out until the gateway has heard from it.">
+    <group name="shards" id="1">
+      <field name="shard" id="2" type="uint16"/>
+      <field name="reportPosition" id="3" type="int64" description="All of the session's reports up to here have been sent."/>
+      <field name="reportNumber" id="4" type="int64" description="The last one sent on this connection or named in the logon, or 0."/>
+      <field name="feedPosition" id="5" type="int64" description="All updates up to here have been sent, or -1."/>
+      <field name="reachable" id="6" type="Bool" description="Whether this gateway can send to the shard's primary."/>
+    </group>
+  </sbe:message>
+  <sbe:message name="Ack" id="24" description="Final. Its fillCount fills follow it, before any other ack from the shard of the same kind (repeat or not).">
+    <field name="position" id="1" type="int64"/>
+    <field name="reportNumber" id="2" type="int64" description="0 on a repeat, which is outside the session's stream."/>
+    <field name="sequence" id="3" type="int64"/>
+    <field name="timeMicros" id="4" type="int64"/>
+    <field name="orderId" id="5" type="int64"/>
+    <field name="openQuantity" id="6" type="int64"/>
+    <field name="filledQuantity" id="7" type="int64"/>
+    <field name="epoch" id="8" type="int32"/>
+    <field name="account" id="9" type="int32"/>
+    <field name="instrument" id="10" type="int32"/>
+    <field name="fillCount" id="11" type="int32"/>
+    <field name="kind" id="12" type="KindCode"/>
+    <field name="outcome" id="13" type="OutcomeCode"/>
+    <field name="repeat" id="14" type="Bool"/>
+    <data name="clientId" id="15" type="Id"/>
+    <data name="refId" id="16" type="Id"/>
+  </sbe:message>
+  <sbe:message name="FillReport" id="25" description="Final.">
+    <field name="position" id="1" type="int64"/>
+    <field name="reportNumber" id="2" type="int64" description="0 on a repeat."/>
+    <field name="sequence" id="3" type="int64" description="Of the action that caused the trade."/>
+    <field name="timeMicros" id="4" type="int64"/>
+    <field name="orderId" id="5" type="int64"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="quantity" id="7" type="int64"/>
+    <field name="openQuantity" id="8" type="int64" description="What the order had left to fill just after this trade."/>
+    <field name="epoch" id="9" type="int32"/>
+    <field name="account" id="10" type="int32"/>
+    <field name="instrument" id="11" type="int32"/>
+    <field name="fillIndex" id="12" type="int32" description="Among that action's fills, from 0."/>
+    <field name="side" id="13" type="SideCode"/>
+    <field name="maker" id="14" type="Bool"/>
+    <field name="repeat" id="15" type="Bool"/>
+    <data name="clientId" id="16" type="Id" description="The order's name: the ID of its new."/>
+  </sbe:message>
+  <sbe:message name="Reject" id="26" description="This attempt, or this query, was not sequenced and never will be. It may be sent again.">
+    <field name="request" id="1" type="int64"/>
+    <field name="retryAfterMs" id="2" type="int32"/>
+    <field name="cause" id="3" type="CauseCode"/>
+    <field name="trySite" id="4" type="SiteCode" description="A site that can reach the primary, or NONE."/>
+  </sbe:message>
+  <sbe:message name="Invalid" id="27" description="Malformed or not permitted. Not sequenced.">
+    <field name="request" id="1" type="int64"/>
+    <data name="reason" id="2" type="Text"/>
+  </sbe:message>
+  <sbe:message name="Unknown" id="28" description="The attempt's fate could not be learned in time. Resubmit its ID, or cancel it.">
+    <field name="request" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OrderStatusReply" id="29">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="orderId" id="3" type="int64"/>
+    <field name="price" id="4" type="int64" description="While open."/>
+    <field name="openQuantity" id="5" type="int64"/>
+    <field name="filledQuantity" id="6" type="int64"/>
+    <field name="side" id="7" type="SideCode" description="While open."/>
+    <field name="status" id="8" type="StatusCode"/>
+  </sbe:message>
+  <sbe:message name="OpenOrders" id="30" description="Part of one shard's answer, true at position.">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="shard" id="3" type="uint16"/>
+    <field name="last" id="4" type="Bool" description="No more parts follow from any shard."/>
+    <group name="orders" id="5">
+      <field name="orderId" id="6" type="int64"/>
+      <field name="price" id="7" type="int64"/>
+      <field name="openQuantity" id="8" type="int64"/>
+      <field name="filledQuantity" id="9" type="int64"/>
+      <field name="account" id="10" type="int32"/>
+      <field name="instrument" id="11" type="int32"/>
+      <field name="session" id="12" type="uint16"/>
+      <field name="side" id="13" type="SideCode"/>
+      <data name="clientId" id="14" type="Id"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="Subscribed" id="31" description="All feed messages after this one belong to the new subscription.">
+    <field name="request" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="SnapshotPart" id="32" description="Part of one shard's books at position. Updates follow the last part. A first part voids any unfinished snapshot of the shard.">
+    <field name="position" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint16"/>
+    <field name="first" id="3" type="Bool"/>
+    <field name="last" id="4" type="Bool"/>
+    <group name="sequences" id="5" description="Instruments still at 0 are left out.">
+      <field name="instrument" id="6" type="int32"/>
+      <field name="sequence" id="7" type="int64"/>
+    </group>
+    <group name="orders" id="8" description="In no particular order.">
+      <field name="orderId" id="9" type="int64"/>
+      <field name="priority" id="10" type="int64" description="Within a price, lower trades first."/>
+      <field name="price" id="11" type="int64"/>
+      <field name="quantity" id="12" type="int64"/>
+      <field name="instrument" id="13" type="int32"/>
+      <field name="side" id="14" type="SideCode"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="FeedUpdate" id="33" description="The events of one sequence number, perhaps none. A long group comes in several parts.">
+    <field name="position" id="1" type="int64"/>
+    <field name="sequence" id="2" type="int64"/>
+    <field name="timeMicros" id="3" type="int64"/>
+    <field name="epoch" id="4" type="int32"/>
+    <field name="instrument" id="5" type="int32"/>
+    <field name="last" id="6" type="Bool"/>
+    <group name="events" id="7" description="ADD and RESIZE give the open quantity, and TRADE what the named resting order traded. REMOVE and RESIZE have price 0.">
+      <field name="orderId" id="8" type="int64"/>
+      <field name="price" id="9" type="int64"/>
+      <field name="quantity" id="10" type="int64"/>
+      <field name="kind" id="11" type="FeedEventCode"/>
+      <field name="side" id="12" type="SideCode"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="FeedHeartbeat" id="34" description="Once a second, the latest sequence number of each subscribed instrument that had no update in it.">
+    <group name="instruments" id="1">
+      <field name="instrument" id="2" type="int32"/>
+      <field name="sequence" id="3" type="int64"/>
+    </group>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,17 @@
+package halyard.events;
+
+import halyard.orders.Action;
+
+/** The kinds of event. */
+public enum EventKind {
+    /** A new primary's first entry. No action of an earlier epoch follows it. */
+    EPOCH_START,
+    /** An action and its result. Its {@code fillCount} fills follow, in the same group. */
+    ACTION,
+    FILL;
+
+    // An action's own first byte is its tag.
+    static final int EPOCH_START_TAG = Action.FIRST_OTHER_TAG;
+    static final int FILL_TAG = Action.FIRST_OTHER_TAG + 1;
+    static final int LAST_FILL_TAG = Action.FIRST_OTHER_TAG + 2;
+}

@@ -1,0 +1,91 @@
+package halyard.events;
+
+import halyard.orders.Action;
+import halyard.orders.ByteWriter;
+import halyard.orders.Fill;
+import halyard.orders.Result;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Packs events into blocks. The same calls always give the same bytes. */
+public final class EventWriter {
+    /** Takes each finished block, which starts at offset 0 and is valid during the call. */
+    public interface BlockSink {
+        void onBlock(DirectBuffer block, int length);
+    }
+
+    private static final int MAX_EVENT_LENGTH = Action.MAX_ENCODED_LENGTH + Result.MAX_ENCODED_LENGTH + 16;
+
+    private final BlockSink sink;
+    private final EventBlock header = new EventBlock();
+    private final UnsafeBuffer block = new UnsafeBuffer(new byte[EventBlock.MAX_LENGTH]);
+    private final ByteWriter out = new ByteWriter().wrap(block, 0);
+    private long position;
+    private int epoch;
+    private long timeMicros;
+    private int groupsEnded;
+    private int fillsLeft;
+
+    public EventWriter(BlockSink sink) {
+        this.sink = sink;
+    }
+
+    /** Starts the events of entries from {@code firstPosition} on. End them with {@link #flush}. */
+    public void begin(long firstPosition, int epoch, long timeMicros) {
+        this.position = firstPosition;
+        this.epoch = epoch;
+        this.timeMicros = timeMicros;
+    }
+
+    public void epochStart() {
+        makeRoom();
+        out.writeByte(EventKind.EPOCH_START_TAG);
+        endGroupIfDone();
+    }
+
+    /** The result's fills must follow. */
+    public void action(Action action, Result result, long reportNumber) {
+        makeRoom();
+        action.write(out);
+        result.write(out);
+        out.writeVarLong(reportNumber);
+        fillsLeft = result.fillCount;
+        endGroupIfDone();
+    }
+
+    public void fill(Fill fill, long takerReportNumber, long makerReportNumber) {
+        makeRoom();
+        out.writeByte(--fillsLeft == 0 ? EventKind.LAST_FILL_TAG : EventKind.FILL_TAG);
+        fill.write(out);
+        out.writeVarLong(takerReportNumber);
+        out.writeVarLong(makerReportNumber);
+        endGroupIfDone();
+    }
+
+    public void flush() {
+        int length = out.offset();
+        if (length > 0) {
+            header.seal(block, length, groupsEnded);
+            out.wrap(block, 0);
+            sink.onBlock(block, length);
+        }
+    }
+
+    private void makeRoom() {
+        if (out.offset() > EventBlock.MAX_LENGTH - MAX_EVENT_LENGTH) {
+            flush();
+        }
+        if (out.offset() == 0) {
+            EventBlock.begin(block, position, epoch, timeMicros, fillsLeft > 0);
+            out.wrap(block, EventBlock.HEADER_LENGTH);
+            groupsEnded = 0;
+        }
+    }
+
+    private void endGroupIfDone() {
+        if (fillsLeft == 0) {
+            groupsEnded++;
+            position++;
+        }
+    }
+}

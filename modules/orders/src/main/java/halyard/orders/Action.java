@@ -1,0 +1,136 @@
+package halyard.orders;
+
+import org.jspecify.annotations.Nullable;
+
+/** One order action. Mutable and reused; fields that its kind doesn't use mean nothing. */
+public final class Action {
+    public static final long MARKET_PRICE = 0;
+    public static final long MAX_PRICE = 1_000_000_000_000_000L;
+    public static final long MAX_QUANTITY = 1_000_000_000_000L;
+    public static final int MAX_INSTRUMENT = 1_000_000;
+    /** Room that {@link #write} needs. */
+    public static final int MAX_ENCODED_LENGTH = 128;
+    /** An action's first byte is below this. Higher values mark other kinds of journal entry and event. */
+    public static final int FIRST_OTHER_TAG = 0x40;
+
+    private static final ActionKind[] KINDS = ActionKind.values();
+    private static final Side[] SIDES = Side.values();
+    private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
+    private static final int RESERVATION_BIT = 0x20;
+
+    public ActionKind kind = ActionKind.NEW;
+    /** See {@link SessionKey}. */
+    public int session;
+
+    public int account;
+    public int instrument;
+    public final ClientId clientId = new ClientId();
+    public final ClientId refId = new ClientId();
+    public Side side = Side.BUY;
+    public TimeInForce timeInForce = TimeInForce.GTC;
+    public long price;
+    public long quantity;
+
+    /**
+     * What the ID lookup found before sequencing. On a new order: a cancel has reserved its ID. On a cancel: no action
+     * (this one included) has had {@link #refId} as its ID, so the cancel reserves it.
+     */
+    public boolean reservation;
+
+    public boolean hasRef() {
+        return kind != ActionKind.NEW;
+    }
+
+    public boolean hasPrice() {
+        return kind == ActionKind.NEW || kind == ActionKind.REPLACE;
+    }
+
+    public boolean hasQuantity() {
+        return kind != ActionKind.CANCEL;
+    }
+
+    /** Why the action is malformed, or null. Only well-formed actions may be written or matched. */
+    public @Nullable String problem() {
+        if (account < 1) {
+            return "the account must be at least 1";
+        }
+        if (instrument < 1 || instrument > MAX_INSTRUMENT) {
+            return "there is no such instrument";
+        }
+        if (clientId.isEmpty()) {
+            return "the client ID must be 1 to 36 printable ASCII characters";
+        }
+        if (hasRef() && refId.isEmpty()) {
+            return "the ref ID must be 1 to 36 printable ASCII characters";
+        }
+        if (hasQuantity() && (quantity < 1 || quantity > MAX_QUANTITY)) {
+            return "the quantity must be 1 to 10^12 lots";
+        }
+        if (kind == ActionKind.NEW && price == MARKET_PRICE) {
+            return timeInForce == TimeInForce.POST ? "a market order can't be post-only" : null;
+        }
+        return hasPrice() && (price < 1 || price > MAX_PRICE) ? "the price must be 1 to 10^15 ticks" : null;
+    }
+
+    public void set(Action other) {
+        kind = other.kind;
+        session = other.session;
+        account = other.account;
+        instrument = other.instrument;
+        clientId.set(other.clientId);
+        refId.set(other.refId);
+        side = other.side;
+        timeInForce = other.timeInForce;
+        price = other.price;
+        quantity = other.quantity;
+        reservation = other.reservation;
+    }
+
+    public void write(ByteWriter out) {
+        int terms = kind == ActionKind.NEW ? side.ordinal() << 2 | timeInForce.ordinal() << 3 : 0;
+        out.writeByte(kind.ordinal() | terms | (reservation ? RESERVATION_BIT : 0));
+        out.writeVarLong(session);
+        out.writeVarLong(account);
+        out.writeVarLong(instrument);
+        clientId.write(out);
+        if (hasRef()) {
+            refId.write(out);
+        }
+        if (hasPrice()) {
+            out.writeVarLong(price);
+        }
+        if (hasQuantity()) {
+            out.writeVarLong(quantity);
+        }
+    }
+
+    /** Reads what {@link #write} wrote. It leaves the check of {@link #problem} to the caller. */
+    public void read(ByteReader in) {
+        int flags = in.readByte();
+        if (flags >= FIRST_OTHER_TAG) {
+            throw new MalformedDataException("unknown record " + flags);
+        }
+        kind = KINDS[flags & 3];
+        side = SIDES[flags >> 2 & 1];
+        timeInForce = TIMES_IN_FORCE[flags >> 3 & 3];
+        reservation = (flags & RESERVATION_BIT) != 0;
+        session = in.readVarInt();
+        account = in.readVarInt();
+        instrument = in.readVarInt();
+        clientId.read(in);
+        if (hasRef()) {
+            refId.read(in);
+        } else {
+            refId.clear();
+        }
+        price = hasPrice() ? in.readVarLong() : 0;
+        quantity = hasQuantity() ? in.readVarLong() : 0;
+    }
+
+    @Override
+    public String toString() {
+        return kind + " " + clientId + (hasRef() ? " of " + refId : " " + side + " " + timeInForce) + " account "
+                + account + " instrument " + instrument + (hasQuantity() ? " quantity " + quantity : "")
+                + (hasPrice() ? " price " + price : "");
+    }
+}

@@ -1,0 +1,49 @@
+package halyard.orders;
+
+/** A resting order, as queries and checkpoints see it. Mutable and reused. */
+public final class OpenOrder {
+    public static final int MAX_ENCODED_LENGTH = 112;
+
+    public int instrument;
+    public int account;
+    public int session;
+    public final ClientId clientId = new ClientId();
+    /** See {@link Result#orderId}. */
+    public long orderId;
+    /** The sequence number at which the order joined its price level. Lower trades first. */
+    public long priority;
+
+    public Side side = Side.BUY;
+    public boolean postOnly;
+    public long price;
+    public long openQuantity;
+    public long filledQuantity;
+
+    public void write(ByteWriter out) {
+        out.writeByte(side.ordinal() | (postOnly ? 2 : 0));
+        out.writeVarLong(instrument);
+        out.writeVarLong(account);
+        out.writeVarLong(session);
+        clientId.write(out);
+        out.writeVarLong(orderId);
+        out.writeVarLong(priority - orderId);
+        out.writeVarLong(price);
+        out.writeVarLong(openQuantity);
+        out.writeVarLong(filledQuantity);
+    }
+
+    public void read(ByteReader in) {
+        int flags = in.readByte();
+        side = (flags & 1) == 0 ? Side.BUY : Side.SELL;
+        postOnly = (flags & 2) != 0;
+        instrument = in.readVarInt();
+        account = in.readVarInt();
+        session = in.readVarInt();
+        clientId.read(in);
+        orderId = in.readVarLong();
+        priority = orderId + in.readVarLong();
+        price = in.readVarLong();
+        openQuantity = in.readVarLong();
+        filledQuantity = in.readVarLong();
+    }
+}

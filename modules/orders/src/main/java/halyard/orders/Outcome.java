@@ -1,0 +1,23 @@
+package halyard.orders;
+
+/** How a sequenced action ended. The order of the constants is stored and sent. */
+public enum Outcome {
+    /** The order is open in the book, perhaps after some fills. */
+    RESTED,
+    /** The order has filled completely. */
+    TRADED,
+    /** A cancel, reduce or replace left nothing open. */
+    CANCELLED,
+    /** An ioc, fok or market order could not fill, and what was left of it is cancelled. */
+    CANCELLED_UNFILLED,
+    /** The order reached one of its own account, and what was left of it is cancelled. Not for fok. */
+    CANCELLED_SELF_TRADE,
+    /** A cancel had reserved this new order's ID. */
+    CANCELLED_ON_ARRIVAL,
+    /** No action has had the ID that this cancel names, so an order that comes with it will never trade. */
+    RESERVED,
+    /** A post-only order, or its replace, would have crossed. */
+    REFUSED_WOULD_CROSS,
+    /** The named order is finished or was never made. */
+    REFUSED_NO_OPEN_ORDER
+}

@@ -1,0 +1,15 @@
+package halyard.orders;
+
+/** Why an attempt was not sequenced and may be sent again. The order of the constants is sent. */
+public enum RejectCause {
+    /** A queue is full, or work has waited too long. */
+    OVERLOAD,
+    /** The shard has no confirmed primary. */
+    NO_PRIMARY,
+    /** The attempt went to an epoch that ended without it. */
+    EPOCH_ENDED,
+    /** This gateway can't reach the primary. */
+    UNREACHABLE,
+    /** The primary's disk is nearly full. Cancels are still taken. */
+    DISK_FULL
+}

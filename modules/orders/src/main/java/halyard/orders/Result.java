@@ -1,0 +1,52 @@
+package halyard.orders;
+
+/** What matching made of one action. Mutable and reused. */
+public final class Result {
+    public static final int MAX_ENCODED_LENGTH = 48;
+
+    private static final Outcome[] OUTCOMES = Outcome.values();
+    private static final BookChange[] CHANGES = BookChange.values();
+
+    public Outcome outcome = Outcome.RESTED;
+    public BookChange change = BookChange.NONE;
+    /** The action's number on its instrument, from 1. */
+    public long sequence;
+    /**
+     * The order's public name: the sequence number of the new that made it. Every new has its own sequence here. It
+     * is 0 for {@link Outcome#RESERVED} and {@link Outcome#REFUSED_NO_OPEN_ORDER}, as are both quantities.
+     */
+    public long orderId;
+    /** The order's side, or BUY when there is no order. */
+    public Side side = Side.BUY;
+    /** What the order has in the book after this action. */
+    public long openQuantity;
+    /** What the order has filled in its whole life, this action included. */
+    public long filledQuantity;
+    /** The fills that this action made. */
+    public int fillCount;
+
+    public void write(ByteWriter out) {
+        out.writeByte(outcome.ordinal() | change.ordinal() << 4 | side.ordinal() << 7);
+        out.writeVarLong(sequence);
+        out.writeVarLong(orderId == 0 ? 0 : sequence - orderId + 1);
+        out.writeVarLong(openQuantity);
+        out.writeVarLong(filledQuantity << 1 | (fillCount > 0 ? 1 : 0));
+        if (fillCount > 0) {
+            out.writeVarLong(fillCount);
+        }
+    }
+
+    public void read(ByteReader in) {
+        int flags = in.readByte();
+        outcome = ByteReader.constant(OUTCOMES, flags & 0xF);
+        change = ByteReader.constant(CHANGES, flags >> 4 & 7);
+        side = flags < 0x80 ? Side.BUY : Side.SELL;
+        sequence = in.readVarLong();
+        long age = in.readVarLong();
+        orderId = age == 0 ? 0 : sequence - age + 1;
+        openQuantity = in.readVarLong();
+        long filled = in.readVarLong();
+        filledQuantity = filled >>> 1;
+        fillCount = (filled & 1) == 0 ? 0 : in.readVarInt();
+    }
+}

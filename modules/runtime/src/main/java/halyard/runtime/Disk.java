@@ -1,0 +1,39 @@
+package halyard.runtime;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One folder of files. Every call may block, so it belongs in a {@link Worker} task or in start-up. Failures are
+ * thrown as {@link java.io.UncheckedIOException}. Safe for many threads.
+ */
+public interface Disk {
+    /** The alignment of positions, lengths and memory for {@link #openWriteThrough}. */
+    int BLOCK_SIZE = 4096;
+
+    /** Opens a file, creating it if need be. Writes survive a power cut only after {@link DiskFile#sync}. */
+    DiskFile open(String name);
+
+    /** Opens a file for aligned writes that pass the page cache by and are durable when they return. */
+    DiskFile openWriteThrough(String name);
+
+    /** The names of the files here, sorted, without folders. */
+    List<String> list();
+
+    /** Deletes the file if it exists. Open handles go on working. */
+    void delete(String name);
+
+    /** Renames atomically, replacing any file at the new name. Open handles go on working. */
+    void rename(String from, String to);
+
+    /** Makes the creations, renames and deletions so far survive a power cut. */
+    void syncFolder();
+
+    /** A folder inside this one, created durably if need be. */
+    Disk folder(String name);
+
+    long freeBytes();
+
+    /** Zeroed memory that suits {@link #openWriteThrough}. */
+    ByteBuffer allocateAligned(int capacity);
+}

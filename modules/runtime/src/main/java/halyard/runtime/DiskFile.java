@@ -1,0 +1,22 @@
+package halyard.runtime;
+
+import java.nio.ByteBuffer;
+
+/** An open file of a {@link Disk}. Safe for many threads. */
+public interface DiskFile extends AutoCloseable {
+    long size();
+
+    /** Fills the buffer from its position to its limit, or as far as the file goes. Returns the bytes read. */
+    int read(long position, ByteBuffer into);
+
+    /** Writes the whole of the buffer, from its position to its limit. */
+    void write(long position, ByteBuffer from);
+
+    void truncate(long size);
+
+    /** Makes the writes so far, and the size, survive a power cut. */
+    void sync();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,27 @@
+package halyard.runtime;
+
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * An ordered, reliable stream of frames. On the wire a frame is its length (four bytes, little-endian) and then that
+ * many bytes. Sending never blocks, so each sender must bound {@link #backlog} itself. Frames sent on a link that is
+ * not open are dropped.
+ */
+public interface Link {
+    boolean isOpen();
+
+    /** Room for the next frame, from offset 0. Valid until {@link #commit} or any other call on this link. */
+    MutableDirectBuffer claim(int maxLength);
+
+    /** Queues the claimed frame. It leaves at the end of the turn, or at {@link #flush}. */
+    void commit(int length);
+
+    /** Hands queued frames to the network now. */
+    void flush();
+
+    /** Bytes queued that the operating system has not yet taken. */
+    int backlog();
+
+    /** Tries to flush, then closes. No more frames are delivered, and {@code onClosed} comes in a later callback. */
+    void close();
+}

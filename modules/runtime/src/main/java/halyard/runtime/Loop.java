@@ -1,0 +1,38 @@
+package halyard.runtime;
+
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that one thread of a node may know of the world: time, the network and helper threads. Logic written against it
+ * runs unchanged in the simulator.
+ *
+ * <p>A turn delivers what has arrived (frames, link changes, finished worker tasks), runs the {@link Duty}, and flushes
+ * every link. Only {@link #wake} may be called from another thread. An exception from any callback or task stops the
+ * loop for good, because half-applied work must not go on.
+ */
+public interface Loop {
+    /** Monotonic, never negative, and only comparable within this loop. */
+    long nanoTime();
+
+    /** Wall-clock microseconds since 1970. It may jump. */
+    long wallMicros();
+
+    /** A source for nonces and jitter: unpredictable in production, seeded in the simulator. */
+    RandomGenerator random();
+
+    /** Accepts connections. The acceptor returns the handler for each new link, which is already open. */
+    void listen(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor);
+
+    /** Starts to connect. The handler later hears {@code onOpen}, or just {@code onClosed}, or perhaps nothing. */
+    Link connect(Address address, int maxFrameLength, LinkHandler handler);
+
+    /** A new helper thread for work that blocks. */
+    Worker worker(String name);
+
+    /** Writes one line to the node's log. Not for the order path. */
+    void log(String line);
+
+    /** Makes the loop take a turn soon. Safe from any thread, and cheap when a turn is already due. */
+    void wake();
+}

@@ -1,0 +1,146 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="0" byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="numInGroup" primitiveType="uint16"/>
+    </composite>
+    <composite name="Bytes">
+      <type name="length" primitiveType="uint32" maxValue="1073741824"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+    <composite name="Text">
+      <type name="length" primitiveType="uint16"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
+    <enum name="Bool" encodingType="uint8">
+      <validValue name="NO">0</validValue>
+      <validValue name="YES">1</validValue>
+    </enum>
+    <enum name="Phase" encodingType="uint8" description="RECOVERING and DIVERGED answer no client. BACKUP hears a primary. SEEKING has lost it, or is taking over. PRIMARY takes actions.">
+      <validValue name="RECOVERING">0</validValue>
+      <validValue name="BACKUP">1</validValue>
+      <validValue name="SEEKING">2</validValue>
+      <validValue name="PRIMARY">3</validValue>
+      <validValue name="DIVERGED">4</validValue>
+    </enum>
+  </types>
+
+  <!-- To a replica. Sites and reject causes are the ordinals of Site and RejectCause. -->
+  <sbe:message name="Hello" id="1" description="The first frame on a link. The replica answers with ReplicaStatus, or with Refusal and a close.">
+    <field name="venueId" id="1" type="int64"/>
+    <field name="shardCount" id="2" type="int32"/>
+    <field name="shard" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Ping" id="2" description="Sent at least every second. A replica closes a link that is silent for five.">
+  </sbe:message>
+  <sbe:message name="Submit" id="3" description="One attempt. It ends in the event stream, in a Reject, in a Repeat, or with its epoch.">
+    <field name="attempt" id="1" type="int64" description="Echoed in Reject and Repeat."/>
+    <field name="epoch" id="2" type="int32" description="Only the primary of this epoch may sequence it. With 0, any replica just looks the ID up."/>
+    <field name="sentNs" id="3" type="int64" description="The gateway's own clock, so that time spent in socket buffers shows."/>
+    <field name="resubmission" id="4" type="Bool"/>
+    <data name="action" id="5" type="Bytes" description="Action.write"/>
+  </sbe:message>
+  <sbe:message name="Follow" id="4" description="Starts the live Events on this link, in place of any earlier Follow.">
+    <field name="historyOffset" id="1" type="int64" description="A block's offset in the history. It may lie ahead of this replica."/>
+  </sbe:message>
+  <sbe:message name="Unfollow" id="5">
+  </sbe:message>
+  <sbe:message name="ReadHistory" id="6" description="Asks for one HistoryPage.">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64" description="The page starts at or shortly before this position's first event, and not inside a group."/>
+    <field name="historyOffset" id="3" type="int64" description="If not -1, the page starts at this block instead."/>
+  </sbe:message>
+  <sbe:message name="QueryOrder" id="7" description="Answered by OrderState.">
+    <field name="request" id="1" type="int64"/>
+    <field name="account" id="2" type="int32"/>
+    <field name="instrument" id="3" type="int32"/>
+    <data name="clientId" id="4" type="Bytes" description="ClientId.write"/>
+  </sbe:message>
+  <sbe:message name="QueryOrders" id="8" description="Starts a view of open orders at one position. Answered by ViewStart and the first ViewPage.">
+    <field name="request" id="1" type="int64"/>
+    <field name="firstAccount" id="2" type="int32" description="Only orders of accounts in this range. An empty range gives just the sequences."/>
+    <field name="lastAccount" id="3" type="int32"/>
+    <group name="instruments" id="4" description="None means all.">
+      <field name="instrument" id="5" type="int32"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="NextPage" id="9" description="Asks for one more ViewPage.">
+    <field name="request" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="EndQuery" id="10" description="Gives a view up early.">
+    <field name="request" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Handover" id="11" description="An operator asks the primary to pass the shard on. Answered by CommandResult.">
+    <field name="site" id="1" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="Resume" id="12" description="An operator lets this replica go on without the one in a site. Answered by CommandResult.">
+    <field name="missingSite" id="1" type="uint8"/>
+  </sbe:message>
+
+  <!-- From a replica. -->
+  <sbe:message name="Refusal" id="20">
+    <data name="reason" id="1" type="Text"/>
+  </sbe:message>
+  <sbe:message name="ReplicaStatus" id="21" description="Sent when phase or epoch changes, and at least three times in each takeover timeout.">
+    <field name="phase" id="1" type="Phase"/>
+    <field name="epoch" id="2" type="int32" description="The epoch that this replica leads, follows or last followed."/>
+    <field name="position" id="3" type="int64" description="The last position matched here."/>
+    <field name="historyOffset" id="4" type="int64" description="Where the events after that position will start."/>
+    <field name="lagBytes" id="5" type="int64" description="Journal bytes that are known to exist and are not yet matched here."/>
+    <field name="openOrders" id="6" type="int64"/>
+    <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
+  </sbe:message>
+  <sbe:message name="Events" id="22" description="Whole blocks of final events. Each message starts where the last one ended.">
+    <field name="historyOffset" id="1" type="int64"/>
+    <data name="blocks" id="2" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="Reject" id="23" description="The attempt was not sequenced and never will be.">
+    <field name="attempt" id="1" type="int64"/>
+    <field name="cause" id="2" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="Repeat" id="24" description="The ID was already sequenced. A long group of events comes in several parts, one straight after another.">
+    <field name="attempt" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="epoch" id="3" type="int32"/>
+    <field name="timeMicros" id="4" type="int64"/>
+    <data name="events" id="5" type="Bytes" description="For EventReader.wrapEvents"/>
+  </sbe:message>
+  <sbe:message name="HistoryPage" id="25" description="Whole blocks, up to 256 KiB. Empty if the replica has matched nothing from there on.">
+    <field name="request" id="1" type="int64"/>
+    <field name="historyOffset" id="2" type="int64"/>
+    <data name="blocks" id="3" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="OrderState" id="26">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="state" id="3" type="uint8" description="The ordinal of OrderStatus"/>
+    <field name="orderId" id="4" type="int64"/>
+    <field name="filledQuantity" id="5" type="int64"/>
+    <data name="openOrder" id="6" type="Bytes" description="OpenOrder.write, if the order is open"/>
+  </sbe:message>
+  <sbe:message name="ViewStart" id="27">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="historyOffset" id="3" type="int64"/>
+    <data name="sequences" id="4" type="Bytes" description="Pairs of varints: an instrument and its last sequence number. Those still at 0 are left out."/>
+  </sbe:message>
+  <sbe:message name="ViewPage" id="28" description="Up to 256 KiB of orders, in no particular order.">
+    <field name="request" id="1" type="int64"/>
+    <field name="last" id="2" type="Bool"/>
+    <data name="orders" id="3" type="Bytes" description="OpenOrder.write, repeated"/>
+  </sbe:message>
+  <sbe:message name="QueryFailed" id="29" description="The replica is busy or not serving, or a view was read too slowly. Also ends a ReadHistory.">
+    <field name="request" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="CommandResult" id="30">
+    <field name="accepted" id="1" type="Bool"/>
+    <data name="message" id="2" type="Text"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,4 @@
+package halyard.venue;
+
+/** Something that trades. Its ID picks its shard. */
+public record Instrument(int id, String symbol) {}

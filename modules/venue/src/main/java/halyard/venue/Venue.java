@@ -1,0 +1,43 @@
+package halyard.venue;
+
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the venue file says. Only {@code id} and {@code shardCount} are fixed for the venue's life.
+ *
+ * @param id random; it tells this venue's nodes and data from any other's, and seeds its hashes
+ * @param routes for each site, the addresses that it must reach through another (a link relay)
+ */
+public record Venue(
+        long id,
+        int shardCount,
+        List<EngineNode> engines,
+        List<GatewayNode> gateways,
+        List<Instrument> instruments,
+        List<Firm> firms,
+        Map<Site, Map<Address, Address>> routes,
+        Tuning tuning) {
+
+    /** Where a shard's primary belongs while all is well. */
+    public Site homeOf(int shard) {
+        return shard % 2 == 0 ? Site.NORTH : Site.SOUTH;
+    }
+
+    /** Where the replica of a shard in a site listens. */
+    public Address replicaAddress(int shard, Site site) {
+        for (EngineNode engine : engines) {
+            if (engine.site() == site && engine.shards().contains(shard)) {
+                return engine.addressOf(shard);
+            }
+        }
+        throw new IllegalArgumentException("no engine in " + site + " has shard " + shard);
+    }
+
+    /** What a node in site {@code from} dials to reach an address. */
+    public Address route(Site from, Address to) {
+        return routes.getOrDefault(from, Map.of()).getOrDefault(to, to);
+    }
+}
