@@ -1,0 +1,73 @@
+package halyard.cli;
+
+import halyard.orders.Site;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.TypeConversionException;
+
+/** The root command. Any exception from a command becomes one line on standard error and exit status 1. */
+@Command(
+        name = "halyard",
+        description = "A matching backend that acks an order once it is safe in two sites.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            HelpCommand.class,
+        })
+public final class Halyard {
+    public static void main(String[] args) {
+        System.exit(commandLine().execute(args));
+    }
+
+    static CommandLine commandLine() {
+        CommandLine root = new CommandLine(new Halyard());
+        addHelpOptions(root);
+        return root.registerConverter(Site.class, Halyard::site)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((failure, args) -> onBadUsage(failure))
+                .setExecutionExceptionHandler(Halyard::onFailure);
+    }
+
+    private static void addHelpOptions(CommandLine command) {
+        if (command.getCommandSpec().findOption("--help") == null) {
+            command.getCommandSpec()
+                    .addOption(OptionSpec.builder("-h", "--help")
+                            .usageHelp(true)
+                            .description("Shows this help.")
+                            .build());
+        }
+        command.getSubcommands().values().forEach(Halyard::addHelpOptions);
+    }
+
+    private static Site site(String name) {
+        try {
+            return Site.named(name);
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException(e.getMessage() + ", not '" + name + "'");
+        }
+    }
+
+    private static int onBadUsage(ParameterException failure) {
+        CommandLine command = failure.getCommandLine();
+        if (command.getParent() == null
+                && command.getParseResult().originalArgs().isEmpty()) {
+            command.usage(command.getErr());
+        } else {
+            String name = command.getCommandSpec().qualifiedName();
+            command.getErr().println("halyard: " + failure.getMessage() + " (see '" + name + " --help')");
+        }
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private static int onFailure(Exception failure, CommandLine command, ParseResult parsed) {
+        if (System.getenv("HALYARD_TRACE") != null) {
+            failure.printStackTrace(command.getErr());
+        }
+        command.getErr().println("halyard: " + Failures.describe(failure));
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

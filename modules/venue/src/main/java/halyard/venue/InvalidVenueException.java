@@ -1,0 +1,10 @@
+package halyard.venue;
+
+/** A venue file can't be used. The message names the line or key, and the cause. */
+public final class InvalidVenueException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    InvalidVenueException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,59 @@
+package halyard.venue;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** Reads and writes the venue file, which docs/venue-file.md describes. */
+public final class VenueFile {
+    public static final int MAX_SHARDS = 256;
+
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private VenueFile() {}
+
+    /** Throws {@link InvalidVenueException} if the file is absent or wrong. */
+    public static Venue read(Path file) {
+        try {
+            String text = Files.readString(file);
+            String toml = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+            return new VenueParser(new TomlMapper().readTree(toml)).parse();
+        } catch (InvalidVenueException e) {
+            throw new InvalidVenueException(file + ": " + e.getMessage());
+        } catch (JsonProcessingException e) {
+            JsonLocation location = e.getLocation();
+            String line = location == null ? "" : ", line " + location.getLineNr();
+            throw new InvalidVenueException(file + line + ": not valid TOML: " + e.getOriginalMessage());
+        } catch (NoSuchFileException e) {
+            throw new InvalidVenueException(file + ": there is no such venue file");
+        } catch (CharacterCodingException e) {
+            throw new InvalidVenueException(file + ": a venue file must be text in UTF-8");
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't read " + file, e);
+        }
+    }
+
+    /** Replaces the file in one step, so that a node never reads half of it. */
+    public static void write(Venue venue, Path file) {
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        try {
+            Files.writeString(
+                    draft,
+                    VenueText.of(venue),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't write " + file, e);
+        }
+    }
+}

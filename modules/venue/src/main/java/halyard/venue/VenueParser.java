@@ -1,0 +1,218 @@
+package halyard.venue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import halyard.orders.Action;
+import halyard.orders.SessionKey;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Turns a venue file's tables into a {@link Venue}, checking each value and that they fit together. */
+final class VenueParser {
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+    private static final Pattern SYMBOL = Pattern.compile("[!-~]{1,32}");
+    private static final Pattern ID = Pattern.compile("\\p{XDigit}{16}");
+    private static final Pattern DIGEST = Pattern.compile("\\p{XDigit}{64}");
+
+    private final Table root;
+    private final int shardCount;
+    private final Set<String> nodeNames = new HashSet<>();
+    private final Map<Address, String> listeners = new HashMap<>();
+
+    VenueParser(JsonNode document) {
+        root = new Table("", document)
+                .allowing("id", "shards", "tuning", "engine", "gateway", "instrument", "firm", "routes");
+        shardCount = root.integer("shards", 1, VenueFile.MAX_SHARDS);
+    }
+
+    Venue parse() {
+        long id = HexFormat.fromHexDigitsToLong(root.text("id", matching(ID, "16 hexadecimal digits")));
+        return new Venue(id, shardCount, engines(), gateways(), instruments(), firms(), routes(), tuning());
+    }
+
+    private List<EngineNode> engines() {
+        List<EngineNode> engines = new ArrayList<>();
+        String[][] holders = new String[Site.COUNT][shardCount];
+        for (Table table : root.tables("engine")) {
+            table.allowing("name", "site", "address", "shards");
+            EngineNode engine = new EngineNode(
+                    nodeName(table),
+                    table.text("site", Site::named),
+                    table.text("address", VenueParser::address),
+                    table.integers("shards", 0, shardCount - 1));
+            if (engine.shards().isEmpty()) {
+                throw table.problem("shards", "is empty");
+            }
+            String[] holdersInSite = holders[engine.site().ordinal()];
+            for (int shard : engine.shards()) {
+                if (holdersInSite[shard] != null) {
+                    throw table.problem("shard " + shard + " already has a replica in " + engine.site() + ", on "
+                            + holdersInSite[shard]);
+                }
+                holdersInSite[shard] = engine.name();
+                claim(table, engine.addressOf(shard), engine.name());
+            }
+            engines.add(engine);
+        }
+        for (Site site : Site.values()) {
+            int missing = Arrays.asList(holders[site.ordinal()]).indexOf(null);
+            if (missing >= 0) {
+                throw root.problem(
+                        "no [[engine]] in " + site + " has shard " + missing + "; every site needs every shard");
+            }
+        }
+        return List.copyOf(engines);
+    }
+
+    private List<GatewayNode> gateways() {
+        List<GatewayNode> gateways = new ArrayList<>();
+        for (Table table : root.tables("gateway")) {
+            table.allowing("name", "site", "address");
+            GatewayNode gateway = new GatewayNode(
+                    nodeName(table), table.text("site", Site::named), table.text("address", VenueParser::address));
+            claim(table, gateway.address(), gateway.name());
+            gateways.add(gateway);
+        }
+        return List.copyOf(gateways);
+    }
+
+    private String nodeName(Table table) {
+        String name = name(table);
+        if (!nodeNames.add(name)) {
+            throw table.problem("another node is already named " + name);
+        }
+        return name;
+    }
+
+    private void claim(Table table, Address address, String node) {
+        if (address.port() > 0xFFFF) {
+            throw table.problem("address", "leaves no room for a port for each shard");
+        }
+        String other = listeners.putIfAbsent(address, node);
+        if (other != null) {
+            throw table.problem(other + " already listens on " + address + " (an engine takes a port for each shard)");
+        }
+    }
+
+    private List<Instrument> instruments() {
+        Map<Integer, Instrument> byId = new TreeMap<>();
+        Set<String> symbols = new HashSet<>();
+        for (Table table : root.tables("instrument")) {
+            table.allowing("id", "symbol", "count");
+            int first = table.integer("id", 1, Action.MAX_INSTRUMENT);
+            int count = table.integerOr(1, "count", 1, Action.MAX_INSTRUMENT - first + 1);
+            String symbol = table.text("symbol", matching(SYMBOL, "1 to 32 printable ASCII characters, no spaces"));
+            for (int id = first; id < first + count; id++) {
+                if (symbol == null) {
+                    throw table.problem("symbol", "must end in a number when 'count' is above 1");
+                }
+                if (byId.put(id, new Instrument(id, symbol)) != null) {
+                    throw table.problem("another instrument already has the id " + id);
+                }
+                if (!symbols.add(symbol.toUpperCase(Locale.ROOT))) {
+                    throw table.problem("another instrument already has the symbol " + symbol);
+                }
+                symbol = Symbols.after(symbol);
+            }
+        }
+        return List.copyOf(byId.values());
+    }
+
+    private List<Firm> firms() {
+        List<Firm> firms = new ArrayList<>();
+        Set<String> digests = new HashSet<>();
+        for (Table table : root.tables("firm")) {
+            Firm firm = firm(table);
+            for (Firm other : firms) {
+                if (other.id() == firm.id() || other.name().equals(firm.name())) {
+                    throw table.problem("its id or name is already that of " + other.name());
+                }
+                if (other.owns(firm.firstAccount()) || firm.owns(other.firstAccount())) {
+                    throw table.problem("its accounts overlap those of " + other.name());
+                }
+            }
+            for (String digest : firm.keyDigests()) {
+                if (!digests.add(digest)) {
+                    throw table.problem("key_digests", "has a digest that was already given");
+                }
+            }
+            firms.add(firm);
+        }
+        return List.copyOf(firms);
+    }
+
+    private static Firm firm(Table table) {
+        table.allowing("id", "name", "first_account", "last_account", "key_digests");
+        int firstAccount = table.integer("first_account", 1, Integer.MAX_VALUE);
+        Function<String, String> digest = matching(DIGEST, "a key's SHA-256 in 64 hexadecimal digits, not the key");
+        return new Firm(
+                table.integer("id", 1, SessionKey.MAX_FIRM),
+                name(table),
+                firstAccount,
+                table.integer("last_account", firstAccount, Integer.MAX_VALUE),
+                table.texts("key_digests", digest.andThen(text -> text.toLowerCase(Locale.ROOT))));
+    }
+
+    private Map<Site, Map<Address, Address>> routes() {
+        Map<Site, Map<Address, Address>> routes = new EnumMap<>(Site.class);
+        Table sites = root.table("routes", "routes");
+        for (String site : sites.keys()) {
+            Site from = sites.parse(site, site, Site::named);
+            Table table = sites.table(site, "routes." + site);
+            Map<Address, Address> detours = new HashMap<>();
+            for (String target : table.keys()) {
+                detours.put(
+                        table.parse(target, target, VenueParser::address), table.text(target, VenueParser::address));
+            }
+            for (Address target : detours.keySet()) {
+                if (!listeners.containsKey(target)) {
+                    throw table.problem("no node listens on " + target);
+                }
+            }
+            routes.put(from, Map.copyOf(detours));
+        }
+        return Collections.unmodifiableMap(routes);
+    }
+
+    private Tuning tuning() {
+        Table table = root.table("tuning", "tuning")
+                .allowing("takeover_timeout_ms", "spin_micros", "id_memory_mb", "journal_segment_mb");
+        Tuning defaults = Tuning.DEFAULT;
+        return new Tuning(
+                table.integerOr(defaults.takeoverTimeoutMs(), "takeover_timeout_ms", 10, 60_000),
+                table.integerOr(defaults.spinMicros(), "spin_micros", 0, 1_000_000),
+                table.integerOr(defaults.idMemoryMb(), "id_memory_mb", 1, 1 << 20),
+                table.integerOr(defaults.journalSegmentMb(), "journal_segment_mb", 1, 1024));
+    }
+
+    /** Host names have no letter case, and the keys of a routes table lose theirs. */
+    private static Address address(String text) {
+        return Address.parse(text.toLowerCase(Locale.ROOT));
+    }
+
+    private static String name(Table table) {
+        return table.text("name", matching(NAME, "1 to 64 letters, digits, dots, dashes or underscores"));
+    }
+
+    private static Function<String, String> matching(Pattern pattern, String expected) {
+        return text -> {
+            if (!pattern.matcher(text).matches()) {
+                throw new IllegalArgumentException("it must be " + expected);
+            }
+            return text;
+        };
+    }
+}

@@ -1,0 +1,98 @@
+package halyard.venue;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Lays a {@link Venue} out as TOML for people to edit, which a general serializer's inline tables are not. */
+final class VenueText {
+    private final StringBuilder text = new StringBuilder();
+
+    private VenueText() {}
+
+    static String of(Venue venue) {
+        VenueText out = new VenueText();
+        out.text.append("# A Halyard venue. Never change 'id' or 'shards': the nodes' data belongs to them.\n");
+        out.put("id", HexFormat.of().toHexDigits(venue.id())).put("shards", venue.shardCount());
+        out.table("[tuning]")
+                .put("takeover_timeout_ms", venue.tuning().takeoverTimeoutMs())
+                .put("spin_micros", venue.tuning().spinMicros())
+                .put("id_memory_mb", venue.tuning().idMemoryMb())
+                .put("journal_segment_mb", venue.tuning().journalSegmentMb());
+        for (EngineNode engine : venue.engines()) {
+            out.node("[[engine]]", engine.name(), engine.site(), engine.address())
+                    .put("shards", engine.shards());
+        }
+        for (GatewayNode gateway : venue.gateways()) {
+            out.node("[[gateway]]", gateway.name(), gateway.site(), gateway.address());
+        }
+        out.instruments(venue.instruments());
+        for (Firm firm : venue.firms()) {
+            out.table("[[firm]]")
+                    .put("id", firm.id())
+                    .put("name", firm.name())
+                    .put("first_account", firm.firstAccount())
+                    .put("last_account", firm.lastAccount())
+                    .put("key_digests", firm.keyDigests());
+        }
+        new TreeMap<>(venue.routes()).forEach(out::routes);
+        return out.text.toString();
+    }
+
+    private VenueText node(String header, String name, Site site, Address address) {
+        return table(header).put("name", name).put("site", site).put("address", address);
+    }
+
+    private void instruments(List<Instrument> instruments) {
+        int start = 0;
+        for (int end = 1; end <= instruments.size(); end++) {
+            if (end < instruments.size() && follows(instruments.get(end), instruments.get(end - 1))) {
+                continue;
+            }
+            Instrument first = instruments.get(start);
+            table("[[instrument]]").put("id", first.id()).put("symbol", first.symbol());
+            if (end - start > 1) {
+                put("count", end - start);
+            }
+            start = end;
+        }
+    }
+
+    private static boolean follows(Instrument next, Instrument previous) {
+        return next.id() == previous.id() + 1 && next.symbol().equals(Symbols.after(previous.symbol()));
+    }
+
+    private void routes(Site from, Map<Address, Address> detours) {
+        table("[routes." + from + "]");
+        detours.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(
+                        Comparator.comparing(Address::host).thenComparing(Address::port)))
+                .forEach(detour -> put(literal(detour.getKey()), detour.getValue()));
+    }
+
+    private VenueText table(String header) {
+        text.append('\n').append(header).append('\n');
+        return this;
+    }
+
+    private VenueText put(String key, Object value) {
+        text.append(key).append(" = ").append(literal(value)).append('\n');
+        return this;
+    }
+
+    private static String literal(Object value) {
+        if (value instanceof Integer) {
+            return value.toString();
+        }
+        if (value instanceof List<?> list) {
+            return list.stream().map(VenueText::literal).collect(Collectors.joining(", ", "[", "]"));
+        }
+        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(value.toString())) + '"';
+    }
+}
