@@ -1,0 +1,310 @@
+package halyard.fakeruntime;
+
+import halyard.runtime.Address;
+import halyard.runtime.Duty;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
+import halyard.runtime.Worker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Loop} in a {@link FakeWorld}. Its clock stands still during a turn, and the next turn comes 2 to 20
+ * microseconds later at the soonest. An exception from a callback or task kills it and fails the run, unless
+ * {@link #onFailure} is set.
+ */
+public final class FakeLoop implements Loop {
+    private static final int MIN_TURN_NS = 2_000;
+    private static final int MAX_TURN_NS = 20_000;
+
+    final FakeWorld world;
+    final SplittableRandom dice;
+    /** The links that have not ended. */
+    final List<FakeLink> links = new ArrayList<>();
+
+    private final String name;
+    private final int zone;
+    private final RandomGenerator random;
+    private final FakeClock clock;
+    private final Timeline.Alarm turnAlarm;
+    private final Runnable turn = this::turn;
+    private final List<FakeWorker> workers = new ArrayList<>();
+    private final Map<String, Latency> latencyByWorker = new TreeMap<>();
+    private final ArrayDeque<FakeLink> unflushed = new ArrayDeque<>();
+    private List<Inlet> posted = new ArrayList<>();
+    private List<Inlet> delivering = new ArrayList<>();
+    private Latency workerLatency = new Latency(50_000, 500_000);
+    private @Nullable Duty duty;
+    private @Nullable Consumer<Throwable> failureHandler;
+    private Activity activity = Activity.IDLE;
+    private double slowness = 1;
+    private long busyUntilNs;
+    private boolean alive = true;
+    private boolean paused;
+    private boolean dutyFirst;
+
+    private enum Activity {
+        IDLE,
+        TURN,
+        TASK
+    }
+
+    private record Latency(long minNs, long maxNs) {}
+
+    FakeLoop(FakeWorld world, String name, int zone) {
+        this.world = world;
+        this.name = name;
+        this.zone = zone;
+        dice = world.dice.split();
+        random = dice.split();
+        clock = new FakeClock(world.timeline, dice);
+        turnAlarm = world.timeline.newAlarm(() -> {
+            if (alive && !paused) {
+                guard(Activity.TURN, turn);
+            }
+        });
+    }
+
+    /** Runs the factory now, and its duty every turn. Without {@link #onFailure}, it rethrows the factory's failure. */
+    public void start(Function<Loop, Duty> factory) {
+        if (duty != null || !alive) {
+            throw new IllegalStateException(name + " has already run");
+        }
+        try {
+            duty = factory.apply(this);
+            wake();
+        } catch (RuntimeException | Error failure) {
+            if (!dieOf(failure)) {
+                throw failure;
+            }
+        }
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public int zone() {
+        return zone;
+    }
+
+    public boolean isAlive() {
+        return alive;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    /** Kills the process. Peers see its links close. A running task may get part of the way; queued ones are lost. */
+    public void kill() {
+        die(false);
+    }
+
+    /**
+     * Kills the machine. Peers hear nothing more, and connects hang until someone listens there again. For a whole
+     * power cut, call {@link FakeDisk#losePower} next.
+     */
+    public void killSilently() {
+        die(true);
+    }
+
+    /** Freezes the loop and its workers. Its clock runs on, and connects to it still succeed. */
+    public void pause() {
+        paused = true;
+    }
+
+    /** The duty may run before or after the frames that were waiting. */
+    public void resume() {
+        if (paused) {
+            paused = false;
+            dutyFirst = dice.nextBoolean();
+            workers.forEach(FakeWorker::resume);
+            wake();
+        }
+    }
+
+    public void jumpWallClock(long micros) {
+        clock.jumpWall(micros);
+    }
+
+    /** Makes every turn take this many times as long; 1 is normal. */
+    public void setSlowness(double factor) {
+        slowness = factor;
+    }
+
+    /** How long each task takes from now on, drawn evenly. The default is 50 to 500 microseconds. */
+    public void setWorkerLatency(long minNs, long maxNs) {
+        workerLatency = new Latency(minNs, maxNs);
+        latencyByWorker.clear();
+    }
+
+    /** The same for the workers whose names contain {@code namePart}, until the next call without a name. */
+    public void setWorkerLatency(String namePart, long minNs, long maxNs) {
+        latencyByWorker.put(namePart, new Latency(minNs, maxNs));
+    }
+
+    /** With a handler, an exception only kills this loop, and then goes to the handler. */
+    public void onFailure(Consumer<Throwable> handler) {
+        failureHandler = handler;
+    }
+
+    @Override
+    public long nanoTime() {
+        return clock.nanoTime();
+    }
+
+    @Override
+    public long wallMicros() {
+        return clock.wallMicros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void listen(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
+        requireOwnThread();
+        world.network().listen(address, new Listener(this, maxFrameLength, acceptor));
+    }
+
+    @Override
+    public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
+        requireOwnThread();
+        return FakeLink.dial(this, address, maxFrameLength, handler);
+    }
+
+    @Override
+    public Worker worker(String workerName) {
+        requireOwnThread();
+        var worker = new FakeWorker(this, workerName);
+        workers.add(worker);
+        return worker;
+    }
+
+    @Override
+    public void log(String line) {
+        world.log(name, line);
+    }
+
+    @Override
+    public void wake() {
+        turnAlarm.ringBy(busyUntilNs);
+    }
+
+    void post(Inlet inlet) {
+        if (!inlet.isPosted) {
+            inlet.isPosted = true;
+            posted.add(inlet);
+            wake();
+        }
+    }
+
+    void flushAtEndOfTurn(FakeLink link) {
+        unflushed.add(link);
+        if (activity != Activity.TURN) {
+            wake();
+        }
+    }
+
+    void runTask(Runnable task) {
+        guard(Activity.TASK, task);
+    }
+
+    long drawTaskNs(String workerName) {
+        Latency latency = workerLatency;
+        for (Map.Entry<String, Latency> named : latencyByWorker.entrySet()) {
+            if (workerName.contains(named.getKey())) {
+                latency = named.getValue();
+            }
+        }
+        return dice.nextLong(latency.minNs, latency.maxNs + 1);
+    }
+
+    void requireOwnThread() {
+        if (activity == Activity.TASK) {
+            throw new IllegalStateException("a worker task may only wake its loop");
+        }
+    }
+
+    private void turn() {
+        busyUntilNs = world.nowNs() + Math.max(1, (long) (dice.nextInt(MIN_TURN_NS, MAX_TURN_NS) * slowness));
+        if (dutyFirst) {
+            dutyFirst = false;
+            wake();
+        } else {
+            deliver();
+        }
+        if (duty != null && alive) {
+            turnAlarm.ringBy(Math.max(busyUntilNs, clock.worldTimeOf(duty.work(nanoTime()))));
+        }
+        while (!unflushed.isEmpty()) {
+            unflushed.removeFirst().endTurn();
+        }
+    }
+
+    /** In any order between links and workers, as a selector would. */
+    private void deliver() {
+        List<Inlet> inlets = posted;
+        posted = delivering;
+        delivering = inlets;
+        for (int left = inlets.size(); left > 0 && alive; left--) {
+            Collections.swap(inlets, dice.nextInt(left), left - 1);
+            Inlet inlet = inlets.remove(left - 1);
+            inlet.isPosted = false;
+            inlet.deliver();
+        }
+    }
+
+    private void guard(Activity kind, Runnable work) {
+        activity = kind;
+        try {
+            work.run();
+        } catch (RuntimeException | Error failure) {
+            if (!dieOf(failure)) {
+                throw new AssertionError(
+                        "seed " + world.seed() + ": " + new LogLine(world.nowNs(), name, failure.toString()), failure);
+            }
+        } finally {
+            activity = Activity.IDLE;
+        }
+    }
+
+    /** Returns whether the run may go on. */
+    private boolean dieOf(Throwable failure) {
+        boolean crashed = failure instanceof Crash;
+        stop(crashed);
+        if (!crashed && failureHandler != null) {
+            failureHandler.accept(failure);
+        }
+        return crashed || failureHandler != null;
+    }
+
+    private void die(boolean silently) {
+        if (stop(silently) && activity == Activity.IDLE) {
+            workers.forEach(worker -> worker.interrupt(silently));
+        }
+    }
+
+    private boolean stop(boolean silently) {
+        if (!alive) {
+            return false;
+        }
+        alive = false;
+        world.network().unlisten(this, silently);
+        List.copyOf(links).forEach(link -> link.abandon(silently));
+        return true;
+    }
+}

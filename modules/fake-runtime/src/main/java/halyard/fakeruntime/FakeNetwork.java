@@ -1,0 +1,157 @@
+package halyard.fakeruntime;
+
+import halyard.runtime.Address;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network between zones 0 to 15. By default the zones are like the sites with the same ordinals: one way takes 25
+ * microseconds within a zone, 35 ms to or from zone 2, and 1 ms otherwise, plus up to 25 microseconds of jitter.
+ */
+public final class FakeNetwork {
+    public static final int ZONES = 16;
+
+    private static final int FAR_ZONE = 2;
+
+    final Timeline timeline;
+    final SplittableRandom dice;
+    final ScratchPool scratch = new ScratchPool();
+    /** The accepting ends of the links that are up. */
+    final List<FakeLink> accepted = new ArrayList<>();
+
+    private final long[] delaysNs = new long[ZONES * ZONES];
+    private final long[] jittersNs = new long[ZONES * ZONES];
+    private final boolean[] blocked = new boolean[ZONES * ZONES];
+    private final List<Pipe> held = new ArrayList<>();
+    // A dead listener stays, because its address still has a zone.
+    private final Map<Address, Listener> listeners = new HashMap<>();
+    private final Set<FakeLoop> unpowered = new HashSet<>();
+    private int windowBytes = 1 << 20;
+
+    FakeNetwork(Timeline timeline, SplittableRandom dice) {
+        this.timeline = timeline;
+        this.dice = dice;
+        for (int a = 0; a < ZONES; a++) {
+            for (int b = a; b < ZONES; b++) {
+                setDelay(a, b, a == b ? 25_000 : a == FAR_ZONE || b == FAR_ZONE ? 35_000_000 : 1_000_000, 25_000);
+            }
+        }
+    }
+
+    /** Sets the one-way delay, in both directions. Jitter only adds, and never reorders a link. */
+    public void setDelay(int zoneA, int zoneB, long delayNs, long jitterNs) {
+        delaysNs[path(zoneA, zoneB)] = delayNs;
+        delaysNs[path(zoneB, zoneA)] = delayNs;
+        jittersNs[path(zoneA, zoneB)] = jitterNs;
+        jittersNs[path(zoneB, zoneA)] = jitterNs;
+    }
+
+    /** A link takes no more frames from its backlog while this many bytes are unread. The default is 1 MiB. */
+    public void setWindow(int bytes) {
+        windowBytes = bytes;
+    }
+
+    /** Silently holds all that goes one way, connects and closes included, until it is unblocked. */
+    public void block(int fromZone, int toZone) {
+        blocked[path(fromZone, toZone)] = true;
+    }
+
+    public void unblock(int fromZone, int toZone) {
+        blocked[path(fromZone, toZone)] = false;
+        release();
+    }
+
+    /** Blocks both ways. */
+    public void cut(int zoneA, int zoneB) {
+        block(zoneA, zoneB);
+        block(zoneB, zoneA);
+    }
+
+    /** Cuts a zone off from every other. */
+    public void isolate(int zone) {
+        for (int other = 0; other < ZONES; other++) {
+            if (other != zone) {
+                cut(zone, other);
+            }
+        }
+    }
+
+    /** Unblocks everything. What was held arrives late. */
+    public void heal() {
+        Arrays.fill(blocked, false);
+        release();
+    }
+
+    public boolean isBlocked(int fromZone, int toZone) {
+        return blocked[path(fromZone, toZone)];
+    }
+
+    /** Breaks one link: each way loses the end of what is in flight, and then closes. False if there is none. */
+    public boolean resetRandomLink() {
+        if (accepted.isEmpty()) {
+            return false;
+        }
+        accepted.remove(dice.nextInt(accepted.size())).reset();
+        return true;
+    }
+
+    /** Breaks every link that a loop made or accepted. */
+    public void resetLinksOf(FakeLoop loop) {
+        loop.links.forEach(FakeLink::reset);
+    }
+
+    int windowBytes() {
+        return windowBytes;
+    }
+
+    long drawArrivalNs(int fromZone, int toZone) {
+        int path = path(fromZone, toZone);
+        return timeline.nowNs() + delaysNs[path] + dice.nextLong(jittersNs[path] + 1);
+    }
+
+    void hold(Pipe pipe) {
+        held.add(pipe);
+    }
+
+    void listen(Address address, Listener listener) {
+        Listener old = listeners.get(address);
+        if (old != null && old.loop().isAlive()) {
+            throw new UncheckedIOException(new BindException(address + " is already in use"));
+        }
+        listeners.put(address, listener);
+    }
+
+    void unlisten(FakeLoop loop, boolean silently) {
+        if (silently) {
+            unpowered.add(loop);
+        }
+    }
+
+    /** Who listens at the address, or last did. */
+    @Nullable
+    Listener listenerAt(Address address) {
+        return listeners.get(address);
+    }
+
+    boolean isUnpowered(FakeLoop loop) {
+        return unpowered.contains(loop);
+    }
+
+    private void release() {
+        held.removeIf(Pipe::release);
+    }
+
+    private static int path(int fromZone, int toZone) {
+        return Objects.checkIndex(fromZone, ZONES) * ZONES + Objects.checkIndex(toZone, ZONES);
+    }
+}

@@ -1,0 +1,8 @@
+package halyard.fakeruntime;
+
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import java.util.function.Function;
+
+/** A loop's claim on an address. */
+record Listener(FakeLoop loop, int maxFrameLength, Function<Link, LinkHandler> acceptor) {}

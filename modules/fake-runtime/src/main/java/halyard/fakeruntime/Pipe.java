@@ -1,0 +1,87 @@
+package halyard.fakeruntime;
+
+import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** One direction of a link: what has left the sender's process and has not reached the other machine. */
+final class Pipe {
+    private final FakeNetwork network;
+    private final FakeLink sender;
+    private final Timeline.Alarm alarm;
+    private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
+    private int unreadBytes;
+    private boolean ended;
+    private boolean held;
+
+    Pipe(FakeNetwork network, FakeLink sender) {
+        this.network = network;
+        this.sender = sender;
+        alarm = network.timeline.newAlarm(this::arrive);
+    }
+
+    boolean hasRoom() {
+        return unreadBytes < network.windowBytes();
+    }
+
+    long drawArrivalNs() {
+        return network.drawArrivalNs(sender.zone(), sender.peerZone());
+    }
+
+    void sendFrame(UnsafeBuffer frame, long arrivalNs) {
+        unreadBytes += Packet.wireLength(frame);
+        send(new Packet(Packet.Kind.FRAME, arrivalNs, frame));
+    }
+
+    void signal(Packet.Kind kind) {
+        send(new Packet(kind, drawArrivalNs(), new UnsafeBuffer()));
+        ended |= kind == Packet.Kind.CLOSE;
+    }
+
+    void onRead(DirectBuffer frame) {
+        unreadBytes -= Packet.wireLength(frame);
+    }
+
+    /** Loses some of the last packets, perhaps none or all. The pipe must then be closed or left silent. */
+    void loseTail() {
+        for (int lost = network.dice.nextInt(inFlight.size() + 1); lost > 0; lost--) {
+            ended &= inFlight.removeLast().kind() != Packet.Kind.CLOSE;
+        }
+    }
+
+    /** Lets held packets go on, if their path is clear. */
+    boolean release() {
+        held = isBlocked();
+        if (!held) {
+            alarm.ringBy(drawArrivalNs());
+        }
+        return !held;
+    }
+
+    private void send(Packet packet) {
+        if (!ended) {
+            inFlight.add(packet);
+            if (inFlight.size() == 1 && !held) {
+                alarm.ringBy(packet.arrivalNs());
+            }
+        }
+    }
+
+    private void arrive() {
+        if (isBlocked()) {
+            held = true;
+            network.hold(this);
+            return;
+        }
+        while (!inFlight.isEmpty() && inFlight.getFirst().arrivalNs() <= network.timeline.nowNs()) {
+            sender.carry(inFlight.removeFirst());
+        }
+        if (!inFlight.isEmpty()) {
+            alarm.ringBy(inFlight.getFirst().arrivalNs());
+        }
+    }
+
+    private boolean isBlocked() {
+        return network.isBlocked(sender.zone(), sender.peerZone());
+    }
+}
