@@ -1,0 +1,23 @@
+package halyard.book;
+
+import halyard.orders.Side;
+
+/** One instrument's two sides and its counters. */
+final class Book {
+    /** What each sequence number adds to the state hash. */
+    final long sequenceWeight;
+
+    long sequence;
+    int orderCount;
+
+    private final Ladder[] ladders;
+
+    Book(int instrument, Slab nodes) {
+        sequenceWeight = Hashing.hash(Hashing.hash(instrument)) | 1;
+        ladders = new Ladder[] {new Ladder(nodes, Side.BUY), new Ladder(nodes, Side.SELL)};
+    }
+
+    Ladder ladder(Side side) {
+        return ladders[side.ordinal()];
+    }
+}

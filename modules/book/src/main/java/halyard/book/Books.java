@@ -1,0 +1,78 @@
+package halyard.book;
+
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.Result;
+import java.util.function.Consumer;
+
+/** All the order books of one shard. Deterministic, for one thread, and free of garbage once it has grown. */
+public final class Books {
+    private final RestingOrders resting;
+    private final Matcher matcher;
+
+    /** The seed keeps clients from choosing IDs that collide. It affects neither results nor the state hash. */
+    public Books(long hashSeed) {
+        this(new RestingOrders(hashSeed));
+    }
+
+    Books(RestingOrders resting) {
+        this.resting = resting;
+        this.matcher = new Matcher(resting);
+    }
+
+    /**
+     * Gives the action its instrument's next sequence number and matches it. The action must be well formed, its client
+     * ID new, and its {@link Action#reservation} decided. The result is complete only after the last fill.
+     */
+    public void apply(Action action, Result result, FillListener fills) {
+        matcher.apply(action, result, fills);
+    }
+
+    /** The instrument's last sequence number, or 0. */
+    public long sequence(int instrument) {
+        Book book = resting.existingBook(instrument);
+        return book == null ? 0 : book.sequence;
+    }
+
+    /** Gives the sequence numbers above 0, by rising instrument. */
+    public void forEachSequence(SequenceConsumer consumer) {
+        for (int instrument = 1; instrument < resting.instrumentLimit(); instrument++) {
+            if (sequence(instrument) > 0) {
+                consumer.accept(instrument, sequence(instrument));
+            }
+        }
+    }
+
+    public long openOrderCount() {
+        return resting.count();
+    }
+
+    public boolean isOpen(int account, int instrument, ClientId id) {
+        return find(account, instrument, id) != Slab.NONE;
+    }
+
+    /** Returns false, leaving {@code out} as it was, if no open order has this name. */
+    public boolean findOpen(int account, int instrument, ClientId id, OpenOrder out) {
+        int order = find(account, instrument, id);
+        if (order == Slab.NONE) {
+            return false;
+        }
+        resting.read(order, out);
+        return true;
+    }
+
+    /** Opens a picture of the selected orders as they are now. Nothing is delivered before this returns. */
+    public OrderView view(OrderFilter filter, Consumer<OpenOrder> consumer) {
+        return resting.views().open(resting, filter, consumer);
+    }
+
+    /** A hash of every open order and sequence number, however they came about. It takes no time to read. */
+    public long stateHash() {
+        return resting.stateHash();
+    }
+
+    private int find(int account, int instrument, ClientId id) {
+        return resting.existingBook(instrument) == null ? Slab.NONE : resting.find(account, instrument, id);
+    }
+}

@@ -1,0 +1,114 @@
+package halyard.book;
+
+import halyard.orders.Action;
+import halyard.orders.MalformedDataException;
+import halyard.orders.OpenOrder;
+
+/** Rebuilds {@link Books} from a view of all orders and the sequence numbers of the same moment, in any order. */
+public final class BooksLoader {
+    private static final int DIGIT_BITS = 11;
+    private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+
+    private final RestingOrders resting;
+    private boolean finished;
+
+    public BooksLoader(long hashSeed) {
+        resting = new RestingOrders(hashSeed);
+    }
+
+    public void sequence(int instrument, long sequence) {
+        Book book = book(instrument);
+        resting.advanceSequence(book, sequence - book.sequence);
+    }
+
+    /** Copies the order, or throws {@link MalformedDataException} if no book could have held it. */
+    public void order(OpenOrder order) {
+        Book book = book(order.instrument);
+        if (order.account < 1
+                || order.priority < 1
+                || order.price < 1
+                || order.price > Action.MAX_PRICE
+                || order.openQuantity < 1
+                || order.openQuantity > Action.MAX_QUANTITY) {
+            throw new MalformedDataException("order " + order.clientId + " has impossible terms");
+        }
+        resting.place(
+                book.ladder(order.side),
+                resting.create(book, order),
+                order.price,
+                order.priority,
+                order.openQuantity,
+                order.filledQuantity);
+    }
+
+    /** Ends the loader's use. */
+    public Books finish() {
+        requireUnfinished();
+        finished = true;
+        for (int order : ordersByPriority()) {
+            resting.enqueue(resting.ladderOf(order), order);
+        }
+        return new Books(resting);
+    }
+
+    /** A radix sort, since the JDK can't sort one primitive array by another. */
+    private int[] ordersByPriority() {
+        OrderTable table = resting.table();
+        int count = resting.count();
+        var from = new Column(new long[count], new int[count]);
+        var to = new Column(new long[count], new int[count]);
+        long usedBits = 0;
+        for (int i = 0, order = Slab.NONE; i < count; i++) {
+            order = table.recordAfter(order);
+            from.orders[i] = order;
+            from.priorities[i] = table.priority(order);
+            usedBits |= from.priorities[i];
+        }
+        for (int shift = 0; shift < Long.SIZE && usedBits >>> shift != 0; shift += DIGIT_BITS) {
+            from.sortByDigitInto(to, shift);
+            Column sorted = to;
+            to = from;
+            from = sorted;
+        }
+        return from.orders;
+    }
+
+    private Book book(int instrument) {
+        requireUnfinished();
+        if (instrument < 1 || instrument > Action.MAX_INSTRUMENT) {
+            throw new MalformedDataException("there is no instrument " + instrument);
+        }
+        return resting.book(instrument);
+    }
+
+    private void requireUnfinished() {
+        if (finished) {
+            throw new IllegalStateException("the books are already loaded");
+        }
+    }
+
+    private static final class Column {
+        final long[] priorities;
+        final int[] orders;
+
+        Column(long[] priorities, int[] orders) {
+            this.priorities = priorities;
+            this.orders = orders;
+        }
+
+        void sortByDigitInto(Column target, int shift) {
+            int[] starts = new int[DIGIT_MASK + 2];
+            for (long priority : priorities) {
+                starts[1 + ((int) (priority >>> shift) & DIGIT_MASK)]++;
+            }
+            for (int digit = 1; digit < starts.length; digit++) {
+                starts[digit] += starts[digit - 1];
+            }
+            for (int i = 0; i < orders.length; i++) {
+                int place = starts[(int) (priorities[i] >>> shift) & DIGIT_MASK]++;
+                target.priorities[place] = priorities[i];
+                target.orders[place] = orders[i];
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package halyard.book;
+
+import halyard.orders.OpenOrder;
+import java.util.function.Consumer;
+import org.agrona.collections.ArrayUtil;
+
+/**
+ * Warns the open views before an order changes. Each view starts a generation, and an order's stamp is below a view's
+ * generation exactly when the order is still as it was when that view was opened.
+ */
+final class OpenViews {
+    private final OrderTable orders;
+    // Replaced rather than changed, since a consumer may close its view in the middle of a warning.
+    private OrderView[] views = {};
+    private long generation;
+
+    OpenViews(OrderTable orders) {
+        this.orders = orders;
+    }
+
+    OrderView open(RestingOrders resting, OrderFilter filter, Consumer<OpenOrder> consumer) {
+        var view = new OrderView(resting, filter, consumer, ++generation);
+        views = ArrayUtil.add(views, view);
+        return view;
+    }
+
+    void remove(OrderView view) {
+        views = ArrayUtil.remove(views, view);
+    }
+
+    void stamp(int order) {
+        orders.setStamp(order, generation);
+    }
+
+    void beforeChange(int order) {
+        if (views.length > 0) {
+            for (OrderView view : views) {
+                view.beforeChange(order);
+            }
+            stamp(order);
+        }
+    }
+}

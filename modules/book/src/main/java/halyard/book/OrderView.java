@@ -1,0 +1,82 @@
+package halyard.book;
+
+import halyard.orders.OpenOrder;
+import java.util.function.Consumer;
+
+/**
+ * Delivers each selected order exactly once, as it was when the view was opened, while matching goes on. Orders come in
+ * no set order: from {@link #advance}, or from within {@link Books#apply} when one is about to change. So one action may
+ * deliver as many orders as it fills.
+ *
+ * <p>The consumer must copy what it keeps. It may close the view, but must not call the books.
+ */
+public final class OrderView implements AutoCloseable {
+    private final RestingOrders resting;
+    private final OrderTable orders;
+    private final OrderFilter filter;
+    private final Consumer<OpenOrder> consumer;
+    private final OrderCursor cursor;
+    private final OpenOrder delivered = new OpenOrder();
+    private final long generation;
+    // Counting what is owed ends the tour even if new orders arrive faster than it moves.
+    private int owed;
+
+    OrderView(RestingOrders resting, OrderFilter filter, Consumer<OpenOrder> consumer, long generation) {
+        this.resting = resting;
+        this.orders = resting.table();
+        this.filter = filter;
+        this.consumer = consumer;
+        this.generation = generation;
+        cursor =
+                filter.instruments().length == 0 ? new TableScan(resting) : new BookWalk(resting, filter.instruments());
+        owed = cursor.orderCount();
+    }
+
+    /** Looks at up to {@code budget} more orders. Returns true once nothing more will be delivered. */
+    public boolean advance(int budget) {
+        for (int i = 0; i < budget && owed > 0; i++) {
+            int order = cursor.current();
+            cursor.step();
+            if (isUnchanged(order)) {
+                settle(order);
+            }
+        }
+        if (owed > 0) {
+            return false;
+        }
+        close();
+        return true;
+    }
+
+    /** Stops deliveries. A view that has advanced to its end is already closed. */
+    @Override
+    public void close() {
+        owed = 0;
+        resting.views().remove(this);
+    }
+
+    void beforeChange(int order) {
+        if (owed == 0) {
+            return;
+        }
+        boolean due = isUnchanged(order) && cursor.isAhead(order);
+        if (order == cursor.current()) {
+            cursor.step();
+        }
+        if (due) {
+            settle(order);
+        }
+    }
+
+    private boolean isUnchanged(int order) {
+        return orders.stamp(order) < generation;
+    }
+
+    private void settle(int order) {
+        owed--;
+        if (filter.hasAccount(orders.account(order))) {
+            resting.read(order, delivered);
+            consumer.accept(delivered);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package halyard.book;
+
+/** Tours all orders by their address, which is the quickest way to read many. */
+final class TableScan implements OrderCursor {
+    private final OrderTable orders;
+    private final int orderCount;
+    private int current;
+
+    TableScan(RestingOrders resting) {
+        orders = resting.table();
+        orderCount = resting.count();
+        current = orders.recordAfter(Slab.NONE);
+    }
+
+    @Override
+    public int orderCount() {
+        return orderCount;
+    }
+
+    @Override
+    public int current() {
+        return current;
+    }
+
+    @Override
+    public void step() {
+        current = orders.recordAfter(current);
+    }
+
+    @Override
+    public boolean isAhead(int order) {
+        return current != Slab.NONE && order >= current;
+    }
+}
