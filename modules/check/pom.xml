@@ -16,5 +16,20 @@
       <artifactId>halyard-reference-book</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-client-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.14.1</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,21 @@
+package halyard.check;
+
+/**
+ * What a note in a record says. Each starts with its kind, the microseconds since the last note, and a connection's
+ * number. The order of the constants is stored.
+ */
+enum NoteKind {
+    /** A client began to connect. Its number follows. */
+    CONNECTING,
+    CLOSED,
+    /** A request number and a well-formed action. */
+    ATTEMPT,
+    /** A report number and a {@link SeenAck}. */
+    ACK,
+    /** A report number and a {@link SeenFill}. */
+    FILL,
+    /** A {@link SeenUpdate}. */
+    UPDATE,
+    /** A length and a frame as it was on the wire: one of a rare kind, or a malformed one. */
+    FRAME
+}
