@@ -1,0 +1,102 @@
+package halyard.runtime;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** An open file of a {@link FileDisk}. Reads always go through the page cache, so they need no alignment. */
+final class ChannelFile implements DiskFile {
+    private final Path path;
+    private final FileChannel cached;
+    private final @Nullable FileChannel writeThrough;
+
+    ChannelFile(Path path, FileChannel cached, @Nullable FileChannel writeThrough) {
+        this.path = path;
+        this.cached = cached;
+        this.writeThrough = writeThrough;
+    }
+
+    @Override
+    public long size() {
+        try {
+            return cached.size();
+        } catch (IOException e) {
+            throw FileDisk.failure("measure", path, e);
+        }
+    }
+
+    @Override
+    public int read(long position, ByteBuffer into) {
+        try {
+            int total = 0;
+            while (into.hasRemaining()) {
+                int count = cached.read(into, position + total);
+                if (count < 0) {
+                    break;
+                }
+                total += count;
+            }
+            return total;
+        } catch (IOException e) {
+            throw FileDisk.failure("read", path, e);
+        }
+    }
+
+    @Override
+    public void write(long position, ByteBuffer from) {
+        FileChannel channel = cached;
+        if (writeThrough != null) {
+            requireAligned(position, from);
+            channel = writeThrough;
+        }
+        try {
+            long next = position;
+            while (from.hasRemaining()) {
+                next += channel.write(from, next);
+            }
+        } catch (IOException e) {
+            throw FileDisk.failure("write", path, e);
+        }
+    }
+
+    /** Checked here so that a mistake shows on every file system, not only on those that take O_DIRECT. */
+    private void requireAligned(long position, ByteBuffer from) {
+        if (position % Disk.BLOCK_SIZE != 0
+                || from.remaining() % Disk.BLOCK_SIZE != 0
+                || (from.isDirect() && from.alignmentOffset(from.position(), Disk.BLOCK_SIZE) != 0)) {
+            throw new IllegalArgumentException("a write of " + from.remaining() + " bytes at " + position + " to "
+                    + path + " is not aligned to " + Disk.BLOCK_SIZE + " in position, length and memory");
+        }
+    }
+
+    @Override
+    public void truncate(long size) {
+        try {
+            cached.truncate(size);
+        } catch (IOException e) {
+            throw FileDisk.failure("truncate", path, e);
+        }
+    }
+
+    @Override
+    public void sync() {
+        try {
+            cached.force(false);
+        } catch (IOException e) {
+            throw FileDisk.failure("sync", path, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try (cached) {
+            if (writeThrough != null) {
+                writeThrough.close();
+            }
+        } catch (IOException e) {
+            throw FileDisk.failure("close", path, e);
+        }
+    }
+}

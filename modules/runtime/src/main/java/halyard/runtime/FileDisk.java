@@ -1,0 +1,174 @@
+package halyard.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.BufferUtil;
+
+/** A {@link Disk} on a real folder. Never interrupt a thread that uses it: the JDK would close the file. */
+public final class FileDisk implements Disk {
+    private final Path folder;
+    private final boolean triesDirectIo;
+
+    /** Creates the folder, durably, if need be. */
+    public FileDisk(Path folder) {
+        this(folder, true);
+    }
+
+    FileDisk(Path folder, boolean triesDirectIo) {
+        this.folder = folder.toAbsolutePath();
+        this.triesDirectIo = triesDirectIo;
+        createDurably(this.folder);
+    }
+
+    /** Claims a folder until the result is closed or the process ends. Throws if it is claimed already. */
+    public static AutoCloseable lock(Path folder) {
+        createDurably(folder.toAbsolutePath());
+        return FolderLock.acquire(folder);
+    }
+
+    @Override
+    public DiskFile open(String name) {
+        Path path = resolve(name);
+        try {
+            return new ChannelFile(path, FileChannel.open(path, CREATE, READ, WRITE), null);
+        } catch (IOException e) {
+            throw failure("open", path, e);
+        }
+    }
+
+    @Override
+    public DiskFile openWriteThrough(String name) {
+        Path path = resolve(name);
+        try {
+            FileChannel cached = FileChannel.open(path, CREATE, READ, WRITE);
+            try {
+                return new ChannelFile(path, cached, openSynchronous(path));
+            } catch (IOException e) {
+                cached.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw failure("open", path, e);
+        }
+    }
+
+    /** O_DSYNC alone makes a write durable; O_DIRECT only makes it quicker, so a refusal is no error. */
+    private FileChannel openSynchronous(Path path) throws IOException {
+        try {
+            if (triesDirectIo && BLOCK_SIZE % Files.getFileStore(path).getBlockSize() == 0) {
+                return FileChannel.open(path, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
+            }
+        } catch (IOException | UnsupportedOperationException refused) {
+            // Any cause other than O_DIRECT will show again below.
+        }
+        return FileChannel.open(path, WRITE, DSYNC);
+    }
+
+    @Override
+    public List<String> list() {
+        try (Stream<Path> paths = Files.list(folder)) {
+            return paths.filter(Files::isRegularFile)
+                    .map(path -> path.getFileName().toString())
+                    .filter(name -> !name.equals(FolderLock.FILE_NAME))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw failure("list", folder, e);
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        Path path = resolve(name);
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            throw failure("delete", path, e);
+        }
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        Path source = resolve(from);
+        try {
+            Files.move(source, resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw failure("rename", source, e);
+        }
+    }
+
+    @Override
+    public void syncFolder() {
+        sync(folder);
+    }
+
+    @Override
+    public Disk folder(String name) {
+        return new FileDisk(resolve(name), triesDirectIo);
+    }
+
+    @Override
+    public long freeBytes() {
+        try {
+            return Files.getFileStore(folder).getUsableSpace();
+        } catch (IOException e) {
+            throw failure("measure the free space of", folder, e);
+        }
+    }
+
+    @Override
+    public ByteBuffer allocateAligned(int capacity) {
+        return BufferUtil.allocateDirectAligned(capacity, BLOCK_SIZE);
+    }
+
+    private Path resolve(String name) {
+        if (name.isEmpty() || name.equals(".") || name.equals("..") || name.contains("/")) {
+            throw new IllegalArgumentException("'" + name + "' is not the name of a file in " + folder);
+        }
+        return folder.resolve(name);
+    }
+
+    private static void createDurably(Path folder) {
+        Path parent = folder.getParent();
+        if (parent == null) {
+            return;
+        }
+        if (!Files.isDirectory(parent)) {
+            createDurably(parent);
+        }
+        try {
+            Files.createDirectories(folder);
+        } catch (IOException e) {
+            throw failure("create the folder", folder, e);
+        }
+        // Also when the folder was there: the process that made it may have died before this step.
+        if (Files.isReadable(parent)) {
+            sync(parent);
+        }
+    }
+
+    private static void sync(Path folder) {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        } catch (IOException e) {
+            throw failure("sync", folder, e);
+        }
+    }
+
+    static UncheckedIOException failure(String verb, Path path, IOException cause) {
+        return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
+    }
+}

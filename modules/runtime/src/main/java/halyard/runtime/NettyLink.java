@@ -1,0 +1,229 @@
+package halyard.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import java.util.Objects;
+import java.util.function.Function;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Link} on a Netty channel. It is the last handler of the pipeline, so TLS can go in front of it. */
+final class NettyLink extends ChannelInboundHandlerAdapter implements Link, FrameReader.Sink {
+    private static final int MAX_READ_PER_TURN = 1024 * 1024;
+
+    /** With this mark, "writable" means that the operating system has taken everything. */
+    private static final WriteBufferWaterMark UNTIL_DRAINED = new WriteBufferWaterMark(1, 1);
+
+    private enum State {
+        CONNECTING,
+        OPEN,
+        ENDED
+    }
+
+    private final NettyLoop loop;
+    private final Links links;
+    private final FrameReader reader;
+    private final FrameWriter writer = new FrameWriter();
+    private State state = State.CONNECTING;
+    private @Nullable SocketChannel channel;
+    private @Nullable LinkHandler handler;
+    private boolean awaitsFlush;
+    private boolean backlogWasSeen;
+
+    NettyLink(NettyLoop loop, Links links, int maxFrameLength) {
+        this.loop = loop;
+        this.links = links;
+        this.reader = new FrameReader(maxFrameLength, this);
+    }
+
+    void dial(Address address, LinkHandler handler) {
+        this.handler = handler;
+        loop.sockets().dial(address, this::attach, this::end);
+    }
+
+    void accept(SocketChannel accepted, Function<Link, LinkHandler> acceptor) {
+        attach(accepted);
+        // The channel can't be written to before it is registered, which is done when it becomes active.
+        handler = new Accepting(acceptor);
+    }
+
+    private void attach(SocketChannel socket) {
+        channel = socket;
+        socket.config()
+                .setWriteBufferWaterMark(UNTIL_DRAINED)
+                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(FrameWriter.BUFFER_SIZE)
+                        .maxMessagesPerRead(MAX_READ_PER_TURN / FrameWriter.BUFFER_SIZE));
+        socket.pipeline().addLast(this);
+    }
+
+    @Override
+    public boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    @Override
+    public MutableDirectBuffer claim(int maxLength) {
+        return isOpen() ? writer.claim(maxLength) : links.discarded(maxLength);
+    }
+
+    @Override
+    public void commit(int length) {
+        if (isOpen()) {
+            writer.commit(length);
+            flushAtEndOfTurn();
+        }
+    }
+
+    @Override
+    public void flush() {
+        // Behind a stalled write, frames stay in our buffers, where later ones can pack in beside them.
+        if (isOpen() && channel().isWritable()) {
+            writer.writeTo(channel());
+        }
+    }
+
+    @Override
+    public int backlog() {
+        int bytes = isOpen() ? writer.backlog(channel()) : 0;
+        backlogWasSeen |= bytes > 0;
+        return bytes;
+    }
+
+    @Override
+    public void close() {
+        if (state == State.ENDED) {
+            return;
+        }
+        if (isOpen()) {
+            writer.writeTo(channel());
+        }
+        end();
+        if (channel != null) {
+            Sockets.closeGently(channel);
+        }
+    }
+
+    /** Returns true if a backlog that the sender may be waiting on has just gone, which no socket event would tell. */
+    boolean finishTurn() {
+        flush();
+        boolean relieved = backlogWasSeen && channel().isWritable();
+        awaitsFlush = false;
+        backlogWasSeen = false;
+        return relieved;
+    }
+
+    void announceClosed() {
+        handler().onClosed(this);
+    }
+
+    @Override
+    public boolean wantsFrames() {
+        return isOpen() && loop.isRunning();
+    }
+
+    @Override
+    public void onFrame(DirectBuffer frame, int length) {
+        handler().onFrame(this, frame, length);
+    }
+
+    @Override
+    public void onOversizedFrame(long length) {
+        handler().onOversizedFrame(this, length);
+        close();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        if (state == State.ENDED) {
+            Sockets.closeGently(channel());
+            return;
+        }
+        state = State.OPEN;
+        loop.guard(() -> handler().onOpen(this));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        try {
+            reader.read(input);
+        } catch (Throwable failure) {
+            loop.fail(failure);
+        } finally {
+            input.release();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (isOpen() && channel().isWritable() && writer.backlog(channel()) > 0) {
+            flushAtEndOfTurn();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        end();
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing more can be done if closing fails.
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof Error) {
+            loop.fail(cause);
+        }
+        end();
+        context.close();
+    }
+
+    private void flushAtEndOfTurn() {
+        if (!awaitsFlush) {
+            awaitsFlush = true;
+            links.flushLater(this);
+        }
+    }
+
+    private void end() {
+        if (state != State.ENDED) {
+            state = State.ENDED;
+            reader.release();
+            writer.release();
+            links.announceLater(this);
+        }
+    }
+
+    private SocketChannel channel() {
+        return Objects.requireNonNull(channel);
+    }
+
+    private LinkHandler handler() {
+        return Objects.requireNonNull(handler);
+    }
+
+    /** Stands in for an incoming link's handler until the link is open and the acceptor can be asked for it. */
+    private final class Accepting implements LinkHandler {
+        private final Function<Link, LinkHandler> acceptor;
+
+        Accepting(Function<Link, LinkHandler> acceptor) {
+            this.acceptor = acceptor;
+        }
+
+        @Override
+        public void onOpen(Link link) {
+            handler = acceptor.apply(link);
+        }
+
+        @Override
+        public void onFrame(Link link, DirectBuffer frame, int length) {
+            throw new IllegalStateException("a frame arrived before its link was open");
+        }
+
+        @Override
+        public void onClosed(Link link) {}
+    }
+}

@@ -1,0 +1,272 @@
+package halyard.runtime;
+
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.invoke.VarHandle;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The real {@link Loop}: one thread that drives a Netty event loop by hand. */
+public final class NettyLoop implements Loop, AutoCloseable {
+    private static final long ORIGIN_NS = Math.min(0, System.nanoTime());
+    private static final long MAX_SLEEP_NS = TimeUnit.HOURS.toNanos(1);
+    private static final long WALL_CLOCK_REFRESH_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_COMMANDS_PER_TURN = 4096;
+    private static final DateTimeFormatter LOG_TIME = DateTimeFormatter.ofPattern(
+                    "uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+
+    private final String name;
+    private final long spinNs;
+    private final Consumer<Throwable> onFailure;
+    private final Thread thread;
+    private final ManualIoEventLoop events;
+    private final Sockets sockets;
+    private final Links links = new Links(this);
+    private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
+    private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private final AtomicReference<Function<Loop, Duty>> factory = new AtomicReference<>();
+    private final AtomicReference<Throwable> failure = new AtomicReference<>();
+    private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+    private volatile boolean running = true;
+    private boolean closing;
+    private @Nullable RandomGenerator random;
+    private long wallOffsetMicros;
+    private long wallRefreshNs;
+
+    /**
+     * @param spinNs how long the loop and its workers poll after their last work before they sleep
+     * @param onFailure hears, once and on the loop's thread, the exception that stopped the loop
+     */
+    public NettyLoop(String name, long spinNs, Consumer<Throwable> onFailure) {
+        this(name, spinNs, onFailure, Transport.best());
+    }
+
+    NettyLoop(String name, long spinNs, Consumer<Throwable> onFailure, Transport transport) {
+        this.name = name;
+        this.spinNs = spinNs;
+        this.onFailure = onFailure;
+        // Netty's pools keep a cache only for this kind of thread.
+        thread = new FastThreadLocalThread(this::live, name);
+        events = new ManualIoEventLoop(thread, transport.ioHandlers()) {
+            @Override
+            protected boolean canBlock() {
+                return !woken.get();
+            }
+        };
+        sockets = new Sockets(this, events, transport);
+    }
+
+    /** Runs the factory on the loop's thread, waits for it and rethrows its failure. Its duty then runs every turn. */
+    public void start(Function<Loop, Duty> dutyFactory) {
+        if (!factory.compareAndSet(null, dutyFactory)) {
+            throw new IllegalStateException("loop " + name + " was already started or closed");
+        }
+        thread.start();
+        if (!started.join()) {
+            Throwable cause = failure.get();
+            if (cause instanceof Error error) {
+                throw error;
+            }
+            throw cause instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(cause);
+        }
+    }
+
+    /**
+     * Runs a command on the loop's thread, in order, before the duty. Safe from any thread. The caller bounds how many
+     * it queues. A loop that has stopped drops them.
+     */
+    public void execute(Runnable command) {
+        if (running) {
+            commands.add(command);
+            wake();
+        }
+    }
+
+    /**
+     * Runs the commands queued so far, finishes that turn, and closes every socket; handlers hear nothing of it.
+     * Called from outside the loop and its workers, it waits until their threads have ended.
+     */
+    @Override
+    public void close() {
+        execute(() -> closing = true);
+        if (factory.compareAndSet(null, loop -> nowNs -> nowNs)) {
+            // Only its own thread may free what Netty holds.
+            thread.start();
+        }
+        if (Thread.currentThread() != thread && workers.stream().noneMatch(ThreadWorker::isCurrentThread)) {
+            Threads.join(thread);
+        }
+    }
+
+    /** Byte streams on this loop, for code that never runs in the simulator. */
+    public Sockets sockets() {
+        return sockets;
+    }
+
+    /** Stops the loop for good, as an exception from a callback does. Safe from any thread. */
+    public void fail(Throwable cause) {
+        failure.compareAndSet(null, cause);
+        running = false;
+        wake();
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime() - ORIGIN_NS;
+    }
+
+    @Override
+    public long wallMicros() {
+        // Reading the wall clock itself allocates.
+        long nowNs = nanoTime();
+        if (nowNs >= wallRefreshNs) {
+            Instant now = Instant.now();
+            nowNs = nanoTime();
+            wallOffsetMicros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1000 - nowNs / 1000;
+            wallRefreshNs = nowNs + WALL_CLOCK_REFRESH_NS;
+        }
+        return wallOffsetMicros + nowNs / 1000;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        if (random == null) {
+            random = new SecureRandom();
+        }
+        return random;
+    }
+
+    @Override
+    public void listen(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
+        sockets.listen(address, channel -> new NettyLink(this, links, maxFrameLength).accept(channel, acceptor));
+    }
+
+    @Override
+    public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
+        NettyLink link = new NettyLink(this, links, maxFrameLength);
+        link.dial(address, handler);
+        return link;
+    }
+
+    @Override
+    public Worker worker(String workerName) {
+        ThreadWorker worker = new ThreadWorker(this, name + "-" + workerName, spinNs);
+        workers.add(worker);
+        worker.start();
+        return worker;
+    }
+
+    @Override
+    public void log(String line) {
+        System.out.println(LOG_TIME.format(Instant.now()) + " " + name + " " + line);
+    }
+
+    @Override
+    public void wake() {
+        // What the caller has just published must be visible before we decide that a turn is already due.
+        VarHandle.fullFence();
+        if (!woken.get() && !woken.getAndSet(true)) {
+            events.wakeup();
+        }
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    /** Runs a callback from inside Netty, which would log its exception and carry on. */
+    void guard(Runnable callback) {
+        try {
+            if (running) {
+                callback.run();
+            }
+        } catch (Throwable cause) {
+            fail(cause);
+        }
+    }
+
+    private void live() {
+        guard(() -> {
+            Threads.removeTimerSlack();
+            Duty duty = Objects.requireNonNull(factory.get()).apply(this);
+            started.complete(true);
+            takeTurns(duty);
+        });
+        running = false;
+        try {
+            closeSockets();
+        } finally {
+            // A worker may be stuck in a sick disk, so the failure is told before they are waited for.
+            Throwable cause = failure.get();
+            if (!started.complete(false) && cause != null) {
+                onFailure.accept(cause);
+            }
+            workers.forEach(ThreadWorker::awaitEnd);
+        }
+    }
+
+    private void takeTurns(Duty duty) {
+        long deadlineNs = 0;
+        long spinUntilNs = 0;
+        while (running && !closing) {
+            long nowNs = nanoTime();
+            boolean polls = nowNs >= deadlineNs || nowNs < spinUntilNs;
+            int handled = polls ? events.runNow() : events.run(Math.min(deadlineNs - nowNs, MAX_SLEEP_NS));
+            boolean hasWork = (woken.get() && woken.getAndSet(false)) || handled > 0;
+            if (hasWork || nanoTime() >= deadlineNs) {
+                deadlineNs = finishTurn(duty);
+            }
+            if (hasWork && spinNs > 0) {
+                spinUntilNs = nanoTime() + spinNs;
+            }
+        }
+    }
+
+    private long finishTurn(Duty duty) {
+        for (int i = 0; i < workers.size(); i++) {
+            workers.get(i).finishJobs();
+        }
+        runCommands();
+        links.announceClosed();
+        long deadlineNs = running ? duty.work(nanoTime()) : 0;
+        links.flush();
+        return deadlineNs;
+    }
+
+    private void runCommands() {
+        for (int i = 0; i < MAX_COMMANDS_PER_TURN; i++) {
+            Runnable command = running ? commands.poll() : null;
+            if (command == null) {
+                return;
+            }
+            command.run();
+        }
+        wake();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // We drive it to its end ourselves.
+    private void closeSockets() {
+        events.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        while (!events.isTerminated()) {
+            events.runNow();
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package halyard.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plain TCP channels on a {@link NettyLoop}, for its links and for code that needs bytes rather than frames. Use it
+ * only on the loop's thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A channel's failures also reach its pipeline.
+public final class Sockets {
+    /** The operating system lowers this to its own limit. */
+    private static final int ACCEPT_BACKLOG = 65_535;
+
+    private static final long ACCEPT_PAUSE_MS = 100;
+    private static final long LINGER_MS = 1000;
+
+    private final NettyLoop loop;
+    private final EventLoop events;
+    private final Transport transport;
+    private @Nullable Worker resolver;
+
+    Sockets(NettyLoop loop, EventLoop events, Transport transport) {
+        this.loop = loop;
+        this.events = events;
+        this.transport = transport;
+    }
+
+    static ByteBufAllocator allocator() {
+        return PooledByteBufAllocator.DEFAULT;
+    }
+
+    /** Accepts connections; {@code setUp} fills each one's pipeline. Throws if the address can't be had. */
+    public void listen(Address address, Consumer<SocketChannel> setUp) {
+        ServerSocketChannel server = transport.newServerSocket();
+        server.config().setReuseAddress(true).setBacklog(ACCEPT_BACKLOG).setAllocator(allocator());
+        server.pipeline().addLast(new Acceptor(address, setUp));
+        events.register(server);
+        // On the loop's own thread, binding is over when the call returns.
+        Throwable cause = server.bind(resolve(address)).cause();
+        if (cause != null) {
+            server.close();
+            throw new UncheckedIOException("cannot listen on " + address + ": " + cause, new IOException(cause));
+        }
+    }
+
+    /** Starts to connect. {@code setUp} fills the pipeline first. Neither callback runs inside this call. */
+    public void dial(Address address, Consumer<SocketChannel> setUp, Runnable onFailure) {
+        if (NetUtil.isValidIpV4Address(address.host())) {
+            events.execute(() -> loop.guard(() -> connect(resolve(address), setUp, onFailure)));
+            return;
+        }
+        if (resolver == null) {
+            resolver = loop.worker("resolver");
+        }
+        var target = new AtomicReference<InetSocketAddress>();
+        resolver.run(
+                () -> target.set(resolve(address)),
+                () -> connect(Objects.requireNonNull(target.get()), setUp, onFailure));
+    }
+
+    /**
+     * Sends what is queued and then the end of the stream, and closes when the peer does or a second has passed.
+     * Closing at once with input unread would reset the connection, and the peer could lose our last words.
+     */
+    public static void closeGently(SocketChannel channel) {
+        if (!channel.isActive()) {
+            channel.close();
+            return;
+        }
+        Future<?> limit = channel.eventLoop().schedule(() -> channel.close(), LINGER_MS, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(closed -> limit.cancel(false));
+        channel.config().setAutoRead(true);
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> channel.shutdownOutput());
+    }
+
+    private void connect(InetSocketAddress target, Consumer<SocketChannel> setUp, Runnable onFailure) {
+        SocketChannel channel;
+        try {
+            channel = transport.newSocket();
+        } catch (ChannelException outOfDescriptors) {
+            loop.log("cannot open a socket to " + target + ": " + outOfDescriptors);
+            onFailure.run();
+            return;
+        }
+        adopt(channel, setUp);
+        ChannelFuture connecting = channel.connect(target);
+        connecting.addListener(done -> {
+            if (!done.isSuccess()) {
+                channel.close();
+                loop.guard(onFailure);
+            }
+        });
+    }
+
+    private void adopt(SocketChannel channel, Consumer<SocketChannel> setUp) {
+        channel.config().setAllocator(allocator());
+        loop.guard(() -> {
+            channel.config().setTcpNoDelay(true);
+            setUp.accept(channel);
+        });
+        // Even after a failure, so that the loop's end closes it.
+        events.register(channel);
+    }
+
+    private static InetSocketAddress resolve(Address address) {
+        return new InetSocketAddress(address.host(), address.port());
+    }
+
+    private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private final Address address;
+        private final Consumer<SocketChannel> setUp;
+
+        Acceptor(Address address, Consumer<SocketChannel> setUp) {
+            this.address = address;
+            this.setUp = setUp;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object accepted) {
+            adopt((SocketChannel) accepted, setUp);
+        }
+
+        /** Most likely we are out of descriptors. The connection stays in the backlog, so trying on would spin. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            loop.log("cannot accept on " + address + ": " + cause);
+            context.channel().config().setAutoRead(false);
+            events.schedule(() -> context.channel().config().setAutoRead(true), ACCEPT_PAUSE_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+}

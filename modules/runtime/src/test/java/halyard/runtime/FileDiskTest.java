@@ -1,0 +1,131 @@
+package halyard.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.Paths;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileDiskTest {
+    private static final int BLOCK = Disk.BLOCK_SIZE;
+
+    @Test
+    void readsStopAtTheEndOfTheFile(@TempDir Path folder) {
+        try (DiskFile file = new FileDisk(folder.resolve("new/nested")).open("a")) {
+            file.write(2, text("hello"));
+            file.sync();
+            assertThat(read(file, 4, 100)).isEqualTo("llo");
+            assertThat(read(file, 50, 100)).isEmpty();
+            file.truncate(5);
+            assertThat(file.size()).isEqualTo(5);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void writeThroughShowsAtOnceInAHandleThatHadCachedTheOldBytes(boolean direct, @TempDir Path folder) {
+        Disk disk = new FileDisk(folder, direct);
+        ByteBuffer block = disk.allocateAligned(BLOCK);
+        try (DiskFile writer = disk.openWriteThrough("a");
+                DiskFile reader = disk.open("a")) {
+            for (String word : List.of("first", "later")) {
+                block.clear().put(text(word)).clear();
+                writer.write(BLOCK, block);
+                assertThat(read(reader, BLOCK, 5)).isEqualTo(word);
+                assertThat(read(writer, BLOCK + 1, 4)).isEqualTo(word.substring(1));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unalignedWriteThroughIsRefused(boolean direct, @TempDir Path folder) {
+        Disk disk = new FileDisk(folder, direct);
+        ByteBuffer blocks = disk.allocateAligned(2 * BLOCK);
+        try (DiskFile file = disk.openWriteThrough("segment")) {
+            assertThatThrownBy(() -> file.write(1, blocks)).hasMessageContaining("segment");
+            assertThatThrownBy(() -> file.write(0, blocks.slice(0, 100))).hasMessageContaining("not aligned");
+            assertThatThrownBy(() -> file.write(0, blocks.slice(8, BLOCK))).hasMessageContaining("not aligned");
+            assertThat(file.size()).isZero();
+        }
+    }
+
+    @Test
+    void handlesOutliveRenameAndDelete(@TempDir Path folder) {
+        Disk disk = new FileDisk(folder);
+        try (DiskFile file = disk.open("b")) {
+            file.write(0, text("kept"));
+            disk.open("c").close();
+            disk.open("a").close();
+            disk.folder("inner").open("d").close();
+            disk.rename("b", "c");
+            disk.syncFolder();
+            assertThat(disk.list()).containsExactly("a", "c");
+            disk.delete("c");
+            disk.delete("absent");
+            assertThat(disk.list()).containsExactly("a");
+            assertThat(read(file, 0, 4)).isEqualTo("kept");
+            assertThat(disk.freeBytes()).isPositive();
+        }
+    }
+
+    @Test
+    void failuresNameTheFile(@TempDir Path folder) {
+        Disk disk = new FileDisk(folder);
+        DiskFile closed = disk.open("closed");
+        closed.close();
+        assertThatThrownBy(closed::sync)
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining(folder.resolve("closed").toString());
+        assertThatThrownBy(() -> disk.rename("absent", "b")).hasMessageContaining("absent");
+        assertThatThrownBy(() -> disk.open("../outside")).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void aLockedFolderRefusesThisProcessAndOthersUntilItIsFreed(@TempDir Path folder) throws Exception {
+        try (AutoCloseable unused = FileDisk.lock(folder)) {
+            assertThatThrownBy(() -> FileDisk.lock(folder)).hasMessageContaining("already in use");
+            assertThat(lockInAnotherProcess(folder))
+                    .contains("in use by another process (pid "
+                            + ProcessHandle.current().pid());
+            assertThat(new FileDisk(folder).list()).isEmpty();
+        }
+        assertThat(lockInAnotherProcess(folder)).contains("locked");
+    }
+
+    private static String lockInAnotherProcess(Path folder) throws IOException {
+        String java = Paths.get(System.getProperty("java.home"), "bin", "java").toString();
+        Process process = new ProcessBuilder(
+                        java, "-cp", System.getProperty("java.class.path"), Locker.class.getName(), folder.toString())
+                .redirectErrorStream(true)
+                .start();
+        return new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+
+    static final class Locker {
+        private Locker() {}
+
+        public static void main(String[] arguments) throws Exception {
+            FileDisk.lock(Path.of(arguments[0])).close();
+            System.out.println("locked");
+        }
+    }
+
+    private static ByteBuffer text(String text) {
+        return StandardCharsets.US_ASCII.encode(text);
+    }
+
+    private static String read(DiskFile file, long position, int length) {
+        byte[] bytes = new byte[length];
+        return new String(bytes, 0, file.read(position, ByteBuffer.wrap(bytes)), StandardCharsets.US_ASCII);
+    }
+}
