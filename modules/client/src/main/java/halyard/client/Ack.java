@@ -1,0 +1,87 @@
+package halyard.client;
+
+import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** An action's final ack. Reused: valid only during the callback. */
+public final class Ack {
+    public long position;
+    /** Its number in the session's stream from this shard, or 0 if it came outside the stream. */
+    public long reportNumber;
+
+    public int epoch;
+    public long sequence;
+    public long timeMicros;
+    public int account;
+    public int instrument;
+    public ActionKind kind = ActionKind.NEW;
+    public final ClientId clientId = new ClientId();
+    /** Empty for a new order. */
+    public final ClientId refId = new ClientId();
+
+    public Outcome outcome = Outcome.RESTED;
+    public long orderId;
+    public long openQuantity;
+    public long filledQuantity;
+    public int fillCount;
+    /** Whether this answers an ID that had been sequenced before. */
+    public boolean repeat;
+
+    private final List<FillReport> fills = new ArrayList<>();
+    private int fillsHeld;
+
+    /** One of the {@link #fillCount} fills that the action made. They are all here in {@link ClientListener#onAcked}. */
+    public FillReport fill(int index) {
+        return fills.get(Objects.checkIndex(index, fillsHeld));
+    }
+
+    void read(AckDecoder in) {
+        position = in.position();
+        reportNumber = in.reportNumber();
+        epoch = in.epoch();
+        sequence = in.sequence();
+        timeMicros = in.timeMicros();
+        account = in.account();
+        instrument = in.instrument();
+        kind = Wire.kind(in.kindRaw());
+        outcome = Wire.outcome(in.outcomeRaw());
+        orderId = in.orderId();
+        openQuantity = in.openQuantity();
+        filledQuantity = in.filledQuantity();
+        fillCount = in.fillCount();
+        repeat = in.repeatRaw() != 0;
+        Wire.readId(in.buffer(), Wire.readId(in.buffer(), in.limit(), clientId), refId);
+        fillsHeld = 0;
+    }
+
+    boolean isWhole() {
+        return fillsHeld >= fillCount;
+    }
+
+    boolean awaits(FillReport fill) {
+        return !isWhole() && !fill.maker && fill.instrument == instrument && fill.sequence == sequence;
+    }
+
+    void add(FillReport fill) {
+        if (fillsHeld == fills.size()) {
+            fills.add(new FillReport());
+        }
+        fills.get(fillsHeld++).set(fill);
+    }
+
+    void clear() {
+        fillCount = 0;
+        fillsHeld = 0;
+    }
+
+    @Override
+    public String toString() {
+        return kind + " " + clientId + " account " + account + " instrument " + instrument + ": " + outcome
+                + " sequence " + sequence + " epoch " + epoch + (repeat ? " (repeat)" : "");
+    }
+}

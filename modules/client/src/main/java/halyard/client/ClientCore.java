@@ -1,0 +1,314 @@
+package halyard.client;
+
+import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.FillReportDecoder;
+import halyard.clientprotocol.sbe.HeartbeatDecoder;
+import halyard.clientprotocol.sbe.InvalidDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.clientprotocol.sbe.OpenOrdersDecoder;
+import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
+import halyard.clientprotocol.sbe.RejectDecoder;
+import halyard.clientprotocol.sbe.UnknownDecoder;
+import halyard.clientprotocol.sbe.UnsubscribeEncoder;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.runtime.Duty;
+import halyard.runtime.Loop;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session of one firm, on any {@link Loop}. Call {@link #work} in every turn, and everything else on the loop's
+ * thread too. Many cores may share a loop. It makes no garbage for an action, a report or a feed update.
+ */
+public final class ClientCore implements Duty {
+    private final ClientSettings settings;
+    private final ClientListener listener;
+    private final Submissions submissions;
+    private final ReportStream reports;
+    private final Queries queries;
+    private final GatewayFinder finder;
+    private @Nullable Connection connection;
+    private @Nullable Listing listing;
+    private @Nullable FeedStream feed;
+    /** Queries and subscriptions count down from -1, and attempts are positive. */
+    private long lastRequest;
+
+    private boolean closed;
+
+    public ClientCore(Loop loop, ClientSettings settings, ClientListener listener) {
+        this(loop, settings, listener, AttemptObserver.NONE);
+    }
+
+    public ClientCore(Loop loop, ClientSettings settings, ClientListener listener, AttemptObserver observer) {
+        this.settings = settings;
+        this.listener = listener;
+        // Without a cursor, a broken connection could lose the action's reports for good.
+        submissions = new Submissions(loop, settings, listener, observer, shard -> reportPosition(shard) >= 0);
+        reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
+        queries = new Queries(loop, settings.patienceNs(), () -> --lastRequest);
+        finder = new GatewayFinder(loop, settings, reports::cursors, new Session());
+    }
+
+    /**
+     * Submits a copy of an action whose ID is new. The listener later hears its final answer, with {@code tag}.
+     *
+     * @return false, and nothing is sent, if the window is full
+     * @throws IllegalArgumentException if the action is malformed
+     */
+    public boolean submit(Action action, long tag) {
+        return submit(action, tag, false);
+    }
+
+    /** Like {@link #submit}, for an ID that may have been used before, so that no gateway sheds it unseen. */
+    public boolean resubmit(Action action, long tag) {
+        return submit(action, tag, true);
+    }
+
+    public void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {
+        requireOpen();
+        queries.orderStatus(account, instrument, clientId, reply);
+    }
+
+    /** An account or instrument of 0 means all. The answer is sorted by instrument and then by age. */
+    public void openOrders(int account, int instrument, Reply<List<RestingOrder>> reply) {
+        requireOpen();
+        queries.openOrders(account, instrument, reply);
+    }
+
+    /** Starts the public feed, in place of any earlier subscription. */
+    public void subscribe(Subscription subscription, FeedListener feedListener) {
+        requireOpen();
+        feed = new FeedStream(subscription, feedListener);
+        requestFeed();
+    }
+
+    public void unsubscribe() {
+        feed = null;
+        if (connection != null) {
+            var out = new UnsubscribeEncoder().wrapAndApplyHeader(connection.claim(0), 0, connection.header);
+            connection.commit(out.limit());
+        }
+    }
+
+    /** Covers every report that has been delivered, the one in a callback included. */
+    public Cursors reportCursors() {
+        return reports.cursors();
+    }
+
+    public Cursors feedCursors() {
+        return feed == null ? Cursors.NONE : feed.cursors();
+    }
+
+    /** The position up to which a shard's reports have all been delivered, or -1. */
+    public long reportPosition(int shard) {
+        return reports.position(shard);
+    }
+
+    /** The position up to which a shard's feed has all been delivered, or -1. */
+    public long feedPosition(int shard) {
+        return feed == null ? -1 : feed.position(shard);
+    }
+
+    /** The gateway that the session is logged on to, if any. */
+    public @Nullable GatewayAddress gateway() {
+        return connection == null ? null : connection.gateway;
+    }
+
+    /** Whether the gateway's last heartbeat said that it reaches every shard. */
+    public boolean isReady() {
+        return connection != null && connection.reach() >= connection.listing().shardCount();
+    }
+
+    /** Why the last connection or dial ended. */
+    public String lastProblem() {
+        return finder.lastProblem();
+    }
+
+    /** Submissions without a final answer. */
+    public int outstanding() {
+        return submissions.size();
+    }
+
+    /** How many submissions could not be sent at once, for want of a gateway or behind a retry. */
+    public long heldBack() {
+        return submissions.heldBack();
+    }
+
+    /** Takes the memory for this many outstanding actions now, rather than in the middle of a burst. */
+    public void reserve(int actions) {
+        submissions.reserve(actions);
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Disconnects, and fails whatever is outstanding. Orders in the book stay there. */
+    public void close() {
+        if (!closed) {
+            closed = true;
+            finder.close();
+            detach();
+            submissions.failAll();
+            queries.failAll();
+        }
+    }
+
+    @Override
+    public long work(long nowNs) {
+        if (closed) {
+            return Long.MAX_VALUE;
+        }
+        long dueNs = finder.work(nowNs);
+        return Math.min(dueNs, Math.min(submissions.work(nowNs), queries.work(nowNs)));
+    }
+
+    private boolean submit(Action action, long tag, boolean reused) {
+        requireOpen();
+        String problem = settings.session() == 0 ? "session 0 can't submit actions" : action.problem();
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        return submissions.submit(action, tag, reused);
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new IllegalStateException("the client is closed");
+        }
+    }
+
+    private void requestFeed() {
+        if (feed == null || connection == null) {
+            return;
+        }
+        if (feed.suits(connection.listing())) {
+            feed.request(connection, --lastRequest);
+        } else {
+            refuseFeed("the feed's cursors are from another venue");
+        }
+    }
+
+    private void refuseFeed(String reason) {
+        FeedStream refused = Objects.requireNonNull(feed);
+        unsubscribe();
+        refused.refuse(reason);
+    }
+
+    private void detach() {
+        connection = null;
+        reports.onDisconnected();
+        queries.onDisconnected();
+        submissions.onDisconnected();
+    }
+
+    /** Hands what the current gateway says to the part that it concerns. */
+    private final class Session implements Connection.Owner {
+        private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+        private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
+        private final RejectDecoder reject = new RejectDecoder();
+        private final UnknownDecoder unknown = new UnknownDecoder();
+
+        @Override
+        public void onAccepted(Connection accepted) {
+            Listing latest = accepted.listing();
+            if (listing == null) {
+                if (!settings.cursors().suit(latest)) {
+                    accepted.end(Disconnect.Cause.REFUSED, "the cursors are from another venue");
+                    return;
+                }
+                reports.layOut(latest);
+                submissions.layOut(latest);
+            } else if (listing.venueId() != latest.venueId()) {
+                accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
+                return;
+            }
+            listing = latest;
+            connection = accepted;
+            submissions.onConnected(accepted);
+            queries.onConnected(accepted);
+            requestFeed();
+            listener.onConnected(accepted.gateway, latest);
+        }
+
+        @Override
+        public void onMessage(Connection from, int templateId, DirectBuffer frame) {
+            switch (templateId) {
+                case AckDecoder.TEMPLATE_ID -> reports.onAck(frame);
+                case FillReportDecoder.TEMPLATE_ID -> reports.onFill(frame);
+                case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
+                case RejectDecoder.TEMPLATE_ID -> onReject(frame);
+                case InvalidDecoder.TEMPLATE_ID -> onInvalid(frame);
+                case UnknownDecoder.TEMPLATE_ID -> onUnknown(frame);
+                case OrderStatusReplyDecoder.TEMPLATE_ID -> queries.onStatus(frame);
+                case OpenOrdersDecoder.TEMPLATE_ID -> queries.onOrders(frame, from.listing());
+                default -> {
+                    if (feed != null) {
+                        feed.onMessage(templateId, frame);
+                    }
+                }
+            }
+        }
+
+        @Override
+        public void onEnded(Connection ended, Disconnect disconnect) {
+            if (connection != null) {
+                detach();
+                listener.onDisconnected(ended.gateway, disconnect);
+            }
+            if (disconnect.cause() == Disconnect.Cause.REFUSED) {
+                close();
+                listener.onRefused(disconnect.reason());
+            }
+        }
+
+        private void onHeartbeat(DirectBuffer frame) {
+            for (var shard : heartbeat.wrapAndApplyHeader(frame, 0, header).shards()) {
+                reports.onHeartbeat(shard.shard(), shard.reportPosition(), shard.reportNumber());
+                if (feed != null) {
+                    feed.onHeartbeat(shard.shard(), shard.feedPosition());
+                }
+            }
+        }
+
+        private void onReject(DirectBuffer frame) {
+            reject.wrapAndApplyHeader(frame, 0, header);
+            if (reject.trySiteRaw() < Site.COUNT) {
+                finder.suggest(Site.at(reject.trySiteRaw()));
+            }
+            RejectCause cause = Wire.cause(reject.causeRaw());
+            long retryAfterNs = TimeUnit.MILLISECONDS.toNanos(reject.retryAfterMs());
+            if (reject.request() < 0) {
+                queries.onReject(reject.request(), cause, retryAfterNs);
+            } else {
+                submissions.onReject(reject.request(), cause, retryAfterNs);
+            }
+        }
+
+        private void onInvalid(DirectBuffer frame) {
+            var invalid = new InvalidDecoder().wrapAndApplyHeader(frame, 0, header);
+            if (invalid.request() >= 0) {
+                submissions.onInvalid(invalid.request(), invalid.reason());
+            } else if (feed != null && feed.hasRequest(invalid.request())) {
+                refuseFeed(invalid.reason());
+            } else {
+                queries.onInvalid(invalid.request(), invalid.reason());
+            }
+        }
+
+        private void onUnknown(DirectBuffer frame) {
+            long request = unknown.wrapAndApplyHeader(frame, 0, header).request();
+            if (request < 0) {
+                queries.onReject(request, RejectCause.UNREACHABLE, 0);
+            } else {
+                submissions.onUnknown(request);
+            }
+        }
+    }
+}

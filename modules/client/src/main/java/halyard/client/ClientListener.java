@@ -1,0 +1,27 @@
+package halyard.client;
+
+import halyard.orders.Action;
+
+/**
+ * Hears a {@link ClientCore}, on its loop's thread. Each accepted submission ends in exactly one {@link #onAcked} or
+ * {@link #onFailed}. A callback may call the core.
+ */
+public interface ClientListener {
+    /** A submission's final ack, with its fills. */
+    default void onAcked(long tag, Ack ack) {}
+
+    default void onFailed(long tag, Action action, Failure failure) {}
+
+    /** The next ack in the session's report stream, whoever submitted the action. Its fills follow. */
+    default void onReport(Ack ack) {}
+
+    /** The next fill in the session's report stream, as maker or taker. Each comes exactly once. */
+    default void onFill(FillReport fill) {}
+
+    default void onConnected(GatewayAddress gateway, Listing listing) {}
+
+    default void onDisconnected(GatewayAddress gateway, Disconnect disconnect) {}
+
+    /** The venue refused the key or the cursors, and the client has closed. */
+    default void onRefused(String reason) {}
+}

@@ -1,0 +1,100 @@
+package halyard.client;
+
+import halyard.orders.SessionKey;
+import halyard.orders.Site;
+import java.util.List;
+
+/**
+ * How a client connects and behaves. Start from {@link #of}.
+ *
+ * @param session the session's durable name within the firm; with 0 there are only queries and the feed
+ * @param window the most actions without a final answer; cancels may take an eighth more
+ * @param patienceNs how long after its submission an action or query may still be sent
+ * @param silenceNs the silence after which a gateway counts as lost
+ * @param cursors where the report stream resumes
+ */
+public record ClientSettings(
+        List<GatewayAddress> gateways,
+        Site home,
+        String key,
+        int session,
+        int window,
+        Retries retries,
+        long patienceNs,
+        long silenceNs,
+        Cursors cursors) {
+
+    /** 650 ms of the whole venue's peak. Memory is taken only as the window fills. */
+    public static final int DEFAULT_WINDOW = 1 << 18;
+
+    public static final int MAX_WINDOW = 1 << 22;
+    /** A patience that never runs out. */
+    public static final long FOREVER = Long.MAX_VALUE / 4;
+
+    private static final long DEFAULT_PATIENCE_NS = 30_000_000_000L;
+    private static final long DEFAULT_SILENCE_NS = 300_000_000;
+    private static final long HEARTBEAT_NS = 100_000_000;
+    private static final int MAX_KEY_LENGTH = 1024;
+
+    public ClientSettings {
+        gateways = List.copyOf(gateways);
+        require(!gateways.isEmpty(), "a client needs at least one gateway");
+        require(!key.isEmpty() && key.length() <= MAX_KEY_LENGTH, "the key must be 1 to 1024 characters");
+        require(session >= 0 && session <= SessionKey.MAX_NUMBER, "the session must be 0 to 65535");
+        require(window >= 1 && window <= MAX_WINDOW, "the window must be 1 to " + MAX_WINDOW);
+        require(patienceNs > 0, "the patience must be above zero");
+        require(silenceNs > HEARTBEAT_NS, "the silence must be longer than the 100 ms between heartbeats");
+        patienceNs = Math.min(patienceNs, FOREVER);
+        silenceNs = Math.min(silenceNs, FOREVER);
+    }
+
+    public static ClientSettings of(List<GatewayAddress> gateways, Site home, String key, int session) {
+        return new ClientSettings(
+                gateways,
+                home,
+                key,
+                session,
+                DEFAULT_WINDOW,
+                Retries.ALL,
+                DEFAULT_PATIENCE_NS,
+                DEFAULT_SILENCE_NS,
+                Cursors.NONE);
+    }
+
+    public ClientSettings withWindow(int window) {
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+    }
+
+    public ClientSettings withRetries(Retries retries) {
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+    }
+
+    public ClientSettings withPatienceNs(long patienceNs) {
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+    }
+
+    public ClientSettings withSilenceNs(long silenceNs) {
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+    }
+
+    public ClientSettings withCursors(Cursors cursors) {
+        return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+    }
+
+    /** 0 for the home site, 1 for the nearest and 2 for the last. */
+    int rankOf(Site site) {
+        return site == home ? 0 : site == home.nearest() ? 1 : 2;
+    }
+
+    /** Leaves the key out, so that it can't end up in a log. */
+    @Override
+    public String toString() {
+        return "session " + session + " in " + home;
+    }
+
+    private static void require(boolean condition, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException(problem);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package halyard.client;
+
+import halyard.clientprotocol.sbe.CloseCode;
+import halyard.clientprotocol.sbe.CloseDecoder;
+import halyard.clientprotocol.sbe.HeartbeatDecoder;
+import halyard.clientprotocol.sbe.ListingDecoder;
+import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
+import halyard.clientprotocol.sbe.LogonEncoder;
+import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.PingEncoder;
+import halyard.orders.MalformedDataException;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to one gateway: the logon, pings, and the watch for silence. */
+final class Connection implements LinkHandler {
+    /** Hears a connection. Nothing follows {@link #onEnded}. */
+    interface Owner {
+        /** A probe has no use for the symbols. */
+        default boolean isProbe() {
+            return false;
+        }
+
+        default void onAccepted(Connection connection) {}
+
+        /** Any later frame but a close. Throwing {@link MalformedDataException} ends the connection. */
+        default void onMessage(Connection connection, int templateId, DirectBuffer frame) {}
+
+        void onEnded(Connection connection, Disconnect disconnect);
+    }
+
+    private static final int MAX_FRAME_LENGTH = 1 << 20;
+    /** Enough for any request's fixed fields and two IDs. */
+    private static final int FIXED_ROOM = 128;
+
+    private static final long LOGON_TIMEOUT_NS = 2_000_000_000L;
+    private static final long PING_INTERVAL_NS = 250_000_000;
+    /** A silence is believed only after one more look, in case it was this process that stood still. */
+    private static final long SECOND_LOOK_NS = 5_000_000;
+
+    final GatewayAddress gateway;
+    final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    private final ClientSettings logon;
+    private final Owner owner;
+    private final Link link;
+    private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
+    private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
+    private final PingEncoder ping = new PingEncoder();
+    private final Map<String, Integer> instruments = new LinkedHashMap<>();
+    private @Nullable Listing listing;
+    private int reach = -1;
+    private boolean ended;
+    private boolean heard;
+    private boolean suspected;
+    private long deadlineNs;
+    private long nextPingNs;
+
+    /** Starts to connect, and will log on with the key, session and cursors of {@code logon}. */
+    Connection(Loop loop, GatewayAddress gateway, ClientSettings logon, Owner owner) {
+        this.gateway = gateway;
+        this.logon = logon;
+        this.owner = owner;
+        deadlineNs = loop.nanoTime() + Math.max(LOGON_TIMEOUT_NS, logon.silenceNs());
+        nextPingNs = loop.nanoTime() + PING_INTERVAL_NS;
+        link = loop.connect(gateway.address(), MAX_FRAME_LENGTH, this);
+    }
+
+    Listing listing() {
+        return Objects.requireNonNull(listing);
+    }
+
+    /** How many shards the gateway can send to, as of its last heartbeat, or -1 before the first. */
+    int reach() {
+        return reach;
+    }
+
+    MutableDirectBuffer claim(int variableLength) {
+        return link.claim(FIXED_ROOM + variableLength);
+    }
+
+    void commit(int length) {
+        link.commit(length);
+    }
+
+    long work(long nowNs) {
+        if (heard && listing != null) {
+            heard = false;
+            suspected = false;
+            deadlineNs = nowNs + logon.silenceNs();
+        } else if (nowNs >= deadlineNs) {
+            if (suspected) {
+                end(Disconnect.Cause.SILENT, listing == null ? "no answer to the logon" : "the gateway went silent");
+                return nowNs;
+            }
+            suspected = true;
+            deadlineNs = nowNs + SECOND_LOOK_NS;
+        }
+        if (nowNs >= nextPingNs) {
+            nextPingNs = nowNs + PING_INTERVAL_NS;
+            if (listing != null && link.backlog() == 0) {
+                commit(ping.wrapAndApplyHeader(claim(0), 0, header).limit());
+            }
+        }
+        return Math.min(deadlineNs, nextPingNs);
+    }
+
+    /** Closes without telling the owner. */
+    void abandon() {
+        ended = true;
+        link.close();
+    }
+
+    void end(Disconnect.Cause cause, String reason) {
+        if (!ended) {
+            abandon();
+            owner.onEnded(this, new Disconnect(cause, reason));
+        }
+    }
+
+    @Override
+    public void onOpen(Link opened) {
+        if (ended) {
+            return;
+        }
+        List<Cursors.Shard> cursors = logon.cursors().shards();
+        MutableDirectBuffer frame = claim(18 * cursors.size() + 3 * logon.key().length());
+        var out = new LogonEncoder().wrapAndApplyHeader(frame, 0, header).session(logon.session());
+        var cursorsOut = out.cursorsCount(cursors.size());
+        for (Cursors.Shard cursor : cursors) {
+            cursorsOut.next().shard(cursor.shard()).position(cursor.position()).reportNumber(cursor.number());
+        }
+        commit(out.key(logon.key()).limit());
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer frame, int length) {
+        if (ended) {
+            return;
+        }
+        heard = true;
+        try {
+            read(frame, length);
+        } catch (MalformedDataException e) {
+            end(Disconnect.Cause.FAULTY, String.valueOf(e.getMessage()));
+        }
+    }
+
+    @Override
+    public void onOversizedFrame(Link from, long length) {
+        end(Disconnect.Cause.FAULTY, "a frame of " + length + " bytes; is this a Halyard gateway?");
+    }
+
+    @Override
+    public void onClosed(Link closed) {
+        end(Disconnect.Cause.CLOSED, listing == null ? "could not connect" : "the connection broke");
+    }
+
+    private void read(DirectBuffer frame, int length) {
+        if (length < MessageHeaderDecoder.ENCODED_LENGTH
+                || headerIn.wrap(frame, 0).schemaId() != MessageHeaderDecoder.SCHEMA_ID
+                || MessageHeaderDecoder.ENCODED_LENGTH + headerIn.blockLength() > length) {
+            throw new MalformedDataException("a frame is not of the client protocol");
+        }
+        int templateId = headerIn.templateId();
+        if (templateId == CloseDecoder.TEMPLATE_ID) {
+            onClose(new CloseDecoder().wrapAndApplyHeader(frame, 0, headerIn));
+        } else if (listing != null) {
+            if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
+                countReach(frame);
+            }
+            owner.onMessage(this, templateId, frame);
+        } else if (templateId == ListingDecoder.TEMPLATE_ID && !owner.isProbe()) {
+            for (var entry :
+                    new ListingDecoder().wrapAndApplyHeader(frame, 0, headerIn).instruments()) {
+                int instrument = entry.instrument();
+                instruments.put(entry.symbol(), instrument);
+            }
+        } else if (templateId == LogonAcceptedDecoder.TEMPLATE_ID) {
+            onAccepted(new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, headerIn));
+        }
+    }
+
+    private void countReach(DirectBuffer frame) {
+        reach = 0;
+        for (var shard : heartbeat.wrapAndApplyHeader(frame, 0, headerIn).shards()) {
+            reach += shard.reachableRaw() != 0 ? 1 : 0;
+        }
+    }
+
+    private void onAccepted(LogonAcceptedDecoder in) {
+        if (in.shardCount() < 1) {
+            throw new MalformedDataException("a venue without shards");
+        }
+        var symbols = new HashMap<Integer, String>();
+        instruments.forEach((symbol, instrument) -> symbols.put(instrument, symbol));
+        listing = new Listing(
+                in.venueId(),
+                in.shardCount(),
+                in.firstAccount(),
+                in.lastAccount(),
+                Collections.unmodifiableMap(instruments),
+                Collections.unmodifiableMap(symbols));
+        owner.onAccepted(this);
+    }
+
+    private void onClose(CloseDecoder in) {
+        int code = in.causeRaw();
+        boolean refused = code == CloseCode.BAD_KEY.value() || code == CloseCode.BAD_CURSOR.value();
+        end(refused ? Disconnect.Cause.REFUSED : Disconnect.Cause.CLOSED, in.reason());
+    }
+}

@@ -1,0 +1,66 @@
+package halyard.client;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How far a report stream or a feed has been delivered. Save {@link #toString} and give {@link #parse} of it back after
+ * a restart. A feed's cursors suit only the same set of instruments.
+ */
+public record Cursors(long venueId, List<Shard> shards) {
+    /** Starts every shard from now. */
+    public static final Cursors NONE = new Cursors(0, List.of());
+
+    /**
+     * One shard's cursor.
+     *
+     * @param position everything up to here has been delivered
+     * @param number for reports, the last one's number, or 0; for the feed, the updates delivered of the next position
+     */
+    public record Shard(int shard, long position, long number) {
+        public Shard {
+            if (shard < 0 || shard >= 0xFFFF || position < 0 || number < 0) {
+                throw new IllegalArgumentException("a cursor is out of range");
+            }
+        }
+    }
+
+    public Cursors {
+        shards = List.copyOf(shards);
+    }
+
+    /** Reads what {@link #toString} wrote, or throws {@link IllegalArgumentException}. */
+    public static Cursors parse(String text) {
+        String[] words = text.strip().split(" ", -1);
+        var shards = new ArrayList<Shard>();
+        try {
+            for (int i = 1; i < words.length; i++) {
+                String[] parts = words[i].split(":", -1);
+                if (parts.length != 3) {
+                    throw new IllegalArgumentException("expected shard:position:number");
+                }
+                shards.add(new Shard(Integer.parseInt(parts[0]), Long.parseLong(parts[1]), Long.parseLong(parts[2])));
+            }
+            return new Cursors(Long.parseUnsignedLong(words[0], 16), shards);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("'" + text + "' is not a saved set of cursors", e);
+        }
+    }
+
+    boolean suit(Listing listing) {
+        return shards.isEmpty()
+                || (venueId == listing.venueId() && shards.stream().allMatch(s -> s.shard < listing.shardCount()));
+    }
+
+    @Override
+    public String toString() {
+        var text = new StringBuilder(Long.toHexString(venueId));
+        shards.forEach(s -> text.append(' ')
+                .append(s.shard)
+                .append(':')
+                .append(s.position)
+                .append(':')
+                .append(s.number));
+        return text.toString();
+    }
+}

@@ -1,0 +1,20 @@
+package halyard.client;
+
+import java.util.List;
+
+/** Hears the public feed of a {@link ClientCore}, on its loop's thread. */
+public interface FeedListener {
+    /**
+     * Replaces all that is known of one shard's subscribed instruments. Those left out are empty and at sequence 0.
+     */
+    default void onSnapshot(int shard, long position, List<BookSnapshot> books) {}
+
+    /** The instrument's next sequence number, whole. */
+    void onUpdate(FeedUpdate update);
+
+    /** The latest sequence number of an instrument that has been quiet for a second. */
+    default void onIdle(int instrument, long sequence) {}
+
+    /** The gateway refused the subscription, which has ended. */
+    default void onRefused(String reason) {}
+}

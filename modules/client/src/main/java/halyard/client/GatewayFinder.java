@@ -1,0 +1,168 @@
+package halyard.client;
+
+import halyard.clientprotocol.sbe.HeartbeatDecoder;
+import halyard.orders.Site;
+import halyard.runtime.Loop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the session on one gateway. With none, it dials them in order of preference without waiting for the slow ones,
+ * and the first to accept wins. With one, its {@link Scout} looks for a better.
+ */
+final class GatewayFinder implements Connection.Owner {
+    private static final long HEAD_START_NS = 50_000_000;
+    private static final long REST_NS = 200_000_000;
+
+    private final Loop loop;
+    private final ClientSettings settings;
+    private final Supplier<Cursors> cursors;
+    private final Connection.Owner session;
+    private final List<Candidate> candidates;
+    private final Scout scout;
+    private @Nullable Connection current;
+    private long nextDialNs;
+    private String lastProblem = "no gateway has answered yet";
+
+    GatewayFinder(Loop loop, ClientSettings settings, Supplier<Cursors> cursors, Connection.Owner session) {
+        this.loop = loop;
+        this.settings = settings;
+        this.cursors = cursors;
+        this.session = session;
+        List<GatewayAddress> preferred = byPreference(settings);
+        candidates = preferred.stream().map(Candidate::new).toList();
+        scout = new Scout(loop, settings, preferred);
+    }
+
+    /** Sessions start at different gateways of a site, to share the load. */
+    private static List<GatewayAddress> byPreference(ClientSettings settings) {
+        var preferred = new ArrayList<GatewayAddress>();
+        for (Site site : Site.values()) {
+            var local = new ArrayList<>(settings.gateways().stream().distinct().toList());
+            local.removeIf(gateway -> gateway.site() != site);
+            Collections.rotate(local, -settings.session());
+            preferred.addAll(local);
+        }
+        preferred.sort(Comparator.comparingInt(gateway -> settings.rankOf(gateway.site())));
+        return preferred;
+    }
+
+    String lastProblem() {
+        return lastProblem;
+    }
+
+    void suggest(Site site) {
+        scout.suggest(site);
+    }
+
+    long work(long nowNs) {
+        Connection connection = current;
+        if (connection == null) {
+            return dial(nowNs);
+        }
+        long dueNs = connection.work(nowNs);
+        return current == null ? nowNs : Math.min(dueNs, scout.work(connection, nowNs));
+    }
+
+    void close() {
+        abandonDials();
+        scout.reset();
+        if (current != null) {
+            current.abandon();
+            current = null;
+        }
+    }
+
+    @Override
+    public void onAccepted(Connection connection) {
+        candidateOf(connection.gateway).dial = null;
+        abandonDials();
+        current = connection;
+        session.onAccepted(connection);
+    }
+
+    @Override
+    public void onMessage(Connection connection, int templateId, DirectBuffer frame) {
+        session.onMessage(connection, templateId, frame);
+        if (templateId == HeartbeatDecoder.TEMPLATE_ID && current != null) {
+            long nowNs = loop.nanoTime();
+            GatewayAddress better = scout.judge(connection, nowNs);
+            if (better != null) {
+                candidateOf(better).startDial(nowNs);
+                connection.end(Disconnect.Cause.MOVED, "moving to " + better);
+            }
+        }
+    }
+
+    @Override
+    public void onEnded(Connection connection, Disconnect disconnect) {
+        long nowNs = loop.nanoTime();
+        Candidate candidate = candidateOf(connection.gateway);
+        boolean wasCurrent = candidate.dial == null;
+        candidate.dial = null;
+        candidate.restedNs = nowNs + REST_NS + loop.random().nextLong(REST_NS);
+        lastProblem = connection.gateway + ": " + disconnect.reason();
+        if (disconnect.cause() != Disconnect.Cause.MOVED) {
+            nextDialNs = nowNs;
+        }
+        if (wasCurrent) {
+            current = null;
+            scout.reset();
+        }
+        if (wasCurrent || disconnect.cause() == Disconnect.Cause.REFUSED) {
+            session.onEnded(connection, disconnect);
+        }
+    }
+
+    private long dial(long nowNs) {
+        long dueNs = Long.MAX_VALUE;
+        for (Candidate candidate : candidates) {
+            if (candidate.dial == null && nowNs >= Math.max(nextDialNs, candidate.restedNs)) {
+                candidate.startDial(nowNs);
+            }
+            Connection dial = candidate.dial;
+            dueNs = Math.min(dueNs, dial == null ? Math.max(nextDialNs, candidate.restedNs) : dial.work(nowNs));
+        }
+        return dueNs;
+    }
+
+    private void abandonDials() {
+        for (Candidate candidate : candidates) {
+            if (candidate.dial != null) {
+                candidate.dial.abandon();
+                candidate.dial = null;
+            }
+        }
+    }
+
+    private Candidate candidateOf(GatewayAddress gateway) {
+        return candidates.stream()
+                .filter(c -> c.gateway.equals(gateway))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private final class Candidate {
+        final GatewayAddress gateway;
+
+        @Nullable
+        Connection dial;
+
+        long restedNs;
+
+        Candidate(GatewayAddress gateway) {
+            this.gateway = gateway;
+        }
+
+        /** The cursors stand still until some dial is accepted, so every dial's are up to date. */
+        void startDial(long nowNs) {
+            dial = new Connection(loop, gateway, settings.withCursors(cursors.get()), GatewayFinder.this);
+            nextDialNs = nowNs + HEAD_START_NS;
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package halyard.client;
+
+import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.FillReportDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.orders.MalformedDataException;
+import halyard.orders.Sharding;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** The session's acks and fills, carried across connections with no gap or repeat. */
+final class ReportStream {
+    private static final long NONE = -1;
+
+    private final Cursors start;
+    private final ClientListener listener;
+    private final AttemptObserver observer;
+    private final Consumer<Ack> onWholeAck;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final AckDecoder ackDecoder = new AckDecoder();
+    private final FillReportDecoder fillDecoder = new FillReportDecoder();
+    private final FillReport fill = new FillReport();
+    private Shard[] shards = {};
+    private long venueId;
+
+    ReportStream(Cursors start, ClientListener listener, AttemptObserver observer, Consumer<Ack> onWholeAck) {
+        this.start = start;
+        this.listener = listener;
+        this.observer = observer;
+        this.onWholeAck = onWholeAck;
+    }
+
+    void layOut(Listing listing) {
+        venueId = listing.venueId();
+        shards = new Shard[listing.shardCount()];
+        Arrays.setAll(shards, unused -> new Shard());
+        for (Cursors.Shard cursor : start.shards()) {
+            shards[cursor.shard()].position = cursor.position();
+            shards[cursor.shard()].number = cursor.number();
+        }
+    }
+
+    /** An ack in the stream goes on waiting, because the stream resumes at its next fill. */
+    void onDisconnected() {
+        for (Shard shard : shards) {
+            shard.repeated.clear();
+        }
+    }
+
+    void onHeartbeat(int shardIndex, long position, long number) {
+        Shard shard = Wire.ofShard(shards, shardIndex);
+        if (number > shard.number) {
+            throw gap(shard, number);
+        }
+        shard.position = Math.max(shard.position, position);
+    }
+
+    void onAck(DirectBuffer frame) {
+        ackDecoder.wrapAndApplyHeader(frame, 0, header);
+        Shard shard = shardOf(ackDecoder.instrument());
+        boolean inStream = ackDecoder.reportNumber() != 0;
+        Ack ack = inStream ? shard.streamed : shard.repeated;
+        if (!ack.isWhole()) {
+            throw new MalformedDataException("an ack came before the last one's fills");
+        }
+        if (inStream) {
+            requireNext(shard, ackDecoder.reportNumber());
+        }
+        ack.read(ackDecoder);
+        observer.onAck(ack);
+        if (inStream) {
+            shard.pass(ack.position, ack.reportNumber);
+            listener.onReport(ack);
+        }
+        if (ack.isWhole()) {
+            onWholeAck.accept(ack);
+        }
+    }
+
+    void onFill(DirectBuffer frame) {
+        fill.read(fillDecoder.wrapAndApplyHeader(frame, 0, header));
+        Shard shard = shardOf(fill.instrument);
+        boolean inStream = fill.reportNumber != 0;
+        if (inStream) {
+            requireNext(shard, fill.reportNumber);
+        }
+        observer.onFill(fill);
+        if (inStream) {
+            shard.pass(fill.position, fill.reportNumber);
+            listener.onFill(fill);
+        }
+        Ack ack = inStream ? shard.streamed : shard.repeated;
+        if (ack.awaits(fill)) {
+            ack.add(fill);
+            if (ack.isWhole()) {
+                onWholeAck.accept(ack);
+            }
+        }
+    }
+
+    long position(int shard) {
+        return shard < shards.length ? shards[shard].position : NONE;
+    }
+
+    Cursors cursors() {
+        if (shards.length == 0) {
+            return start;
+        }
+        var cursors = new ArrayList<Cursors.Shard>();
+        for (int i = 0; i < shards.length; i++) {
+            if (shards[i].position != NONE) {
+                cursors.add(new Cursors.Shard(i, shards[i].position, shards[i].number));
+            }
+        }
+        return new Cursors(venueId, cursors);
+    }
+
+    private Shard shardOf(int instrument) {
+        return Wire.ofShard(shards, Sharding.shardOf(instrument, shards.length));
+    }
+
+    /** A stream that started from now may begin at any number. */
+    private static void requireNext(Shard shard, long number) {
+        if (shard.number != 0 && number != shard.number + 1) {
+            throw gap(shard, number);
+        }
+    }
+
+    private static MalformedDataException gap(Shard shard, long number) {
+        return new MalformedDataException("the reports went from number " + shard.number + " to " + number);
+    }
+
+    private static final class Shard {
+        final Ack streamed = new Ack();
+        final Ack repeated = new Ack();
+        long position = NONE;
+        long number;
+
+        /** More reports of the same position may follow, so only the one before it is complete. */
+        void pass(long reportPosition, long reportNumber) {
+            position = Math.max(position, reportPosition - 1);
+            number = reportNumber;
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package halyard.client;
+
+import halyard.orders.Action;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The pool of submissions, with the open ones found by ID or by request number. It grows only as far as it is used. */
+final class SubmissionTable {
+    private static final int SLOT_BITS = 24;
+    private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
+
+    private final long seed;
+    private final List<Submission> slots = new ArrayList<>();
+    /** A stack, so that the same few stay in the cache. */
+    private final IntArrayList free = new IntArrayList();
+
+    private @Nullable Submission[] buckets = new Submission[16];
+    private int size;
+    private long requestCount;
+
+    SubmissionTable(long seed) {
+        this.seed = seed;
+    }
+
+    int size() {
+        return size;
+    }
+
+    void reserve(int count) {
+        free.ensureCapacity(count);
+        while (slots.size() < count) {
+            free.pushInt(slots.size());
+            slots.add(new Submission(slots.size()));
+        }
+    }
+
+    /** Opens a submission. If another has the same ID, both are marked as reused. */
+    Submission open(Action action) {
+        if (free.isEmpty()) {
+            reserve(slots.size() + 1);
+        }
+        Submission submission = slots.get(free.popInt());
+        submission.action.set(action);
+        submission.hash = action.clientId.hash(seed, action.account, action.instrument);
+        submission.reused = false;
+        if (++size > buckets.length / 2) {
+            grow();
+        }
+        for (Submission other = buckets[bucketOf(submission.hash)]; other != null; other = other.next) {
+            if (other.hasId(submission.hash, action.account, action.instrument, action.clientId)) {
+                other.reused = true;
+                submission.reused = true;
+            }
+        }
+        link(submission);
+        return submission;
+    }
+
+    /** The oldest open submission up to {@code lastSerial} that has been sent with the ack's ID. */
+    @Nullable
+    Submission answeredBy(Ack ack, long lastSerial) {
+        long hash = ack.clientId.hash(seed, ack.account, ack.instrument);
+        Submission oldest = null;
+        for (Submission other = buckets[bucketOf(hash)]; other != null; other = other.next) {
+            if (other.attempts > 0
+                    && other.serial <= (oldest == null ? lastSerial : oldest.serial)
+                    && other.hasId(hash, ack.account, ack.instrument, ack.clientId)) {
+                oldest = other;
+            }
+        }
+        return oldest;
+    }
+
+    /** A positive number that no other attempt of this client has. */
+    long newRequest(Submission submission) {
+        requestCount = (requestCount + 1) & (Long.MAX_VALUE >> SLOT_BITS);
+        submission.request = requestCount << SLOT_BITS | submission.slot;
+        return submission.request;
+    }
+
+    @Nullable
+    Submission inFlight(long request) {
+        int slot = (int) request & SLOT_MASK;
+        Submission submission = slot < slots.size() ? slots.get(slot) : null;
+        return submission != null && submission.state == Submission.State.IN_FLIGHT && submission.request == request
+                ? submission
+                : null;
+    }
+
+    /** Those in a state, in the session's order. */
+    List<Submission> inState(Submission.State state) {
+        return slots.stream()
+                .filter(submission -> submission.state == state)
+                .sorted(Comparator.comparingLong(submission -> submission.serial))
+                .toList();
+    }
+
+    void close(Submission submission) {
+        int bucket = bucketOf(submission.hash);
+        Submission before = Objects.requireNonNull(buckets[bucket]);
+        if (before == submission) {
+            buckets[bucket] = submission.next;
+        } else {
+            while (before.next != submission) {
+                before = Objects.requireNonNull(before.next);
+            }
+            before.next = submission.next;
+        }
+        submission.state = Submission.State.DONE;
+        size--;
+    }
+
+    /** Returns a closed submission to the pool, once no queue holds it. */
+    void recycle(Submission submission) {
+        free.pushInt(submission.slot);
+    }
+
+    private int bucketOf(long hash) {
+        return (int) hash & (buckets.length - 1);
+    }
+
+    private void link(Submission submission) {
+        int bucket = bucketOf(submission.hash);
+        submission.next = buckets[bucket];
+        buckets[bucket] = submission;
+    }
+
+    private void grow() {
+        @Nullable Submission[] old = buckets;
+        buckets = new Submission[old.length * 4];
+        for (Submission first : old) {
+            for (Submission submission = first, next; submission != null; submission = next) {
+                next = submission.next;
+                link(submission);
+            }
+        }
+    }
+}

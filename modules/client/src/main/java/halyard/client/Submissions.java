@@ -1,0 +1,316 @@
+package halyard.client;
+
+import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.SideCode;
+import halyard.clientprotocol.sbe.SubmitEncoder;
+import halyard.clientprotocol.sbe.TimeInForceCode;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
+import halyard.orders.Sharding;
+import halyard.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Long2LongCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/** Takes each submitted action to its final answer: sends it, and sends it again when it is rejected or in doubt. */
+final class Submissions {
+    private static final long FIRST_BACKOFF_NS = 4_000_000;
+    private static final long MAX_BACKOFF_NS = 64_000_000;
+    private static final int MAX_DOUBLINGS = 8;
+    /** Lets the resumed report stream settle what it can before anything is resubmitted. */
+    private static final long RESUME_GRACE_NS = 2_000_000;
+    /** How long an action in doubt that may not be resubmitted waits for the report stream. */
+    private static final long LISTEN_NS = 3_000_000_000L;
+
+    private final Loop loop;
+    private final ClientSettings settings;
+    private final ClientListener listener;
+    private final AttemptObserver observer;
+    private final IntPredicate hasCursor;
+    private final SubmissionTable table;
+    private final SubmitEncoder encoder = new SubmitEncoder();
+    /** How many wait in a lane for each account and instrument. Later actions of theirs, cancels apart, queue behind. */
+    private final Long2LongCounterMap blockers = new Long2LongCounterMap(0);
+
+    private final ArrayDeque<Submission> listening = new ArrayDeque<>();
+    /** For each shard, a lane for cancels and one for the rest. Until the first logon, as if there were one shard. */
+    private Lane[] lanes = {new Lane(), new Lane()};
+
+    private int shardCount = 1;
+    private @Nullable Connection connection;
+    private long serial;
+    private int queued;
+    private long heldBack;
+
+    Submissions(
+            Loop loop,
+            ClientSettings settings,
+            ClientListener listener,
+            AttemptObserver observer,
+            IntPredicate hasCursor) {
+        this.loop = loop;
+        this.settings = settings;
+        this.listener = listener;
+        this.observer = observer;
+        this.hasCursor = hasCursor;
+        table = new SubmissionTable(loop.random().nextLong());
+    }
+
+    int size() {
+        return table.size();
+    }
+
+    long heldBack() {
+        return heldBack;
+    }
+
+    void reserve(int count) {
+        table.reserve(Math.min(count, settings.window()));
+    }
+
+    boolean submit(Action action, long tag, boolean reused) {
+        if (table.size() >= limitFor(action.kind, settings.window())) {
+            return false;
+        }
+        Submission submission = table.open(action);
+        submission.tag = tag;
+        submission.serial = ++serial;
+        submission.submittedNs = settings.patienceNs() == ClientSettings.FOREVER ? 0 : loop.nanoTime();
+        submission.attempts = 0;
+        submission.setbacks = 0;
+        submission.inDoubt = false;
+        submission.reused |= reused;
+        submission.lastCause = RejectCause.UNREACHABLE;
+        if (connection != null && hasCursor.test(shardOf(action)) && !isBlocked(action)) {
+            send(connection, submission);
+        } else {
+            heldBack++;
+            enqueue(submission, 0);
+            loop.wake();
+        }
+        return true;
+    }
+
+    static int limitFor(ActionKind kind, int window) {
+        return kind == ActionKind.CANCEL ? window + window / 8 : window;
+    }
+
+    void layOut(Listing listing) {
+        Lane[] unsharded = lanes;
+        shardCount = listing.shardCount();
+        lanes = new Lane[2 * shardCount];
+        Arrays.setAll(lanes, unused -> new Lane());
+        for (Lane lane : unsharded) {
+            for (Submission head = lane.head(); head != null; head = lane.head()) {
+                lane.removeHead();
+                laneOf(head.action).add(head);
+            }
+        }
+    }
+
+    void onConnected(Connection connection) {
+        this.connection = connection;
+    }
+
+    void onDisconnected() {
+        connection = null;
+        for (Submission submission : table.inState(Submission.State.IN_FLIGHT)) {
+            doubt(submission, RESUME_GRACE_NS);
+        }
+    }
+
+    /** One ack answers every submission that has been sent with its ID. */
+    void onAck(Ack ack) {
+        long lastSerial = serial;
+        for (Submission answered = table.answeredBy(ack, lastSerial); answered != null; ) {
+            long tag = answered.tag;
+            boolean mayHaveTwin = answered.reused;
+            if (close(answered)) {
+                table.recycle(answered);
+            }
+            listener.onAcked(tag, ack);
+            ack.repeat = true;
+            answered = mayHaveTwin ? table.answeredBy(ack, lastSerial) : null;
+        }
+    }
+
+    void onReject(long request, RejectCause cause, long retryAfterNs) {
+        Submission submission = table.inFlight(request);
+        if (submission == null) {
+            return;
+        }
+        observer.onReject(submission.tag, submission.action, submission.attempts, cause);
+        submission.lastCause = cause;
+        if (settings.retries() != Retries.ALL && !submission.inDoubt) {
+            fail(submission, Failure.rejected(cause));
+            return;
+        }
+        if (submission.attempts > 1) {
+            laneOf(submission.action).slowDown();
+        }
+        enqueue(submission, loop.nanoTime() + backoffNs(submission, retryAfterNs));
+    }
+
+    void onInvalid(long request, String reason) {
+        Submission submission = table.inFlight(request);
+        if (submission != null) {
+            observer.onInvalid(submission.tag, submission.action, submission.attempts, reason);
+            fail(
+                    submission,
+                    submission.inDoubt ? new Failure(Failure.Kind.UNKNOWN, null, reason) : Failure.invalid(reason));
+        }
+    }
+
+    void onUnknown(long request) {
+        Submission submission = table.inFlight(request);
+        if (submission != null) {
+            doubt(submission, backoffNs(submission, 0));
+        }
+    }
+
+    long work(long nowNs) {
+        long dueNs = Long.MAX_VALUE;
+        for (int i = 0; queued > 0 && i < lanes.length; i++) {
+            dueNs = Math.min(dueNs, drain(lanes[i], i / 2, nowNs));
+        }
+        for (Submission head = listening.peek(); head != null; head = listening.peek()) {
+            if (head.state != Submission.State.DONE && nowNs < head.notBeforeNs) {
+                return Math.min(dueNs, head.notBeforeNs);
+            }
+            giveUp(listening.remove());
+        }
+        return dueNs;
+    }
+
+    /** Fails everything, after {@link #onDisconnected}. */
+    void failAll() {
+        for (Submission submission : table.inState(Submission.State.WAITING)) {
+            giveUp(submission);
+        }
+    }
+
+    private long drain(Lane lane, int shard, long nowNs) {
+        for (Submission head = lane.head(); head != null; head = lane.head()) {
+            long expiryNs = head.submittedNs + settings.patienceNs();
+            boolean over = head.state == Submission.State.DONE || nowNs >= expiryNs;
+            Connection open = connection;
+            if (over) {
+                lane.removeHead();
+                queued--;
+                giveUp(head);
+            } else if (open == null || !hasCursor.test(shard)) {
+                return expiryNs;
+            } else if (nowNs < head.notBeforeNs) {
+                return Math.min(head.notBeforeNs, expiryNs);
+            } else if (lane.takeTurn(nowNs)) {
+                lane.removeHead();
+                queued--;
+                unblock(head);
+                send(open, head);
+            } else {
+                return lane.nextRoundNs();
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private void send(Connection to, Submission submission) {
+        Action action = submission.action;
+        boolean resubmission = submission.inDoubt || submission.reused;
+        MutableDirectBuffer frame = to.claim(0);
+        encoder.wrapAndApplyHeader(frame, 0, to.header)
+                .request(table.newRequest(submission))
+                .price(action.hasPrice() ? action.price : 0)
+                .quantity(action.hasQuantity() ? action.quantity : 0)
+                .account(action.account)
+                .instrument(action.instrument)
+                .kind(KindCode.get((short) action.kind.ordinal()))
+                .side(SideCode.get((short) action.side.ordinal()))
+                .timeInForce(TimeInForceCode.get((short) action.timeInForce.ordinal()))
+                .resubmission(Wire.bool(resubmission));
+        if (!action.hasRef()) {
+            action.refId.clear();
+        }
+        to.commit(Wire.writeId(frame, Wire.writeId(frame, encoder.limit(), action.clientId), action.refId));
+        submission.state = Submission.State.IN_FLIGHT;
+        observer.onAttempt(submission.tag, action, ++submission.attempts, resubmission);
+    }
+
+    private void doubt(Submission submission, long delayNs) {
+        observer.onUnknown(submission.tag, submission.action, submission.attempts);
+        submission.inDoubt = true;
+        if (settings.retries() == Retries.NONE) {
+            submission.state = Submission.State.WAITING;
+            submission.notBeforeNs = loop.nanoTime() + LISTEN_NS;
+            listening.add(submission);
+        } else {
+            enqueue(submission, loop.nanoTime() + delayNs);
+        }
+    }
+
+    private long backoffNs(Submission submission, long atLeastNs) {
+        long backoffNs = Math.min(MAX_BACKOFF_NS, FIRST_BACKOFF_NS << Math.min(submission.setbacks++, MAX_DOUBLINGS));
+        return Math.max(atLeastNs, backoffNs / 2) + loop.random().nextLong(backoffNs / 2);
+    }
+
+    private void enqueue(Submission submission, long notBeforeNs) {
+        submission.state = Submission.State.WAITING;
+        submission.notBeforeNs = notBeforeNs;
+        laneOf(submission.action).add(submission);
+        queued++;
+        submission.blocks = submission.action.kind != ActionKind.CANCEL;
+        if (submission.blocks) {
+            blockers.incrementAndGet(ownerOf(submission.action));
+        }
+    }
+
+    private boolean isBlocked(Action action) {
+        return queued > 0 && action.kind != ActionKind.CANCEL && blockers.containsKey(ownerOf(action));
+    }
+
+    private void unblock(Submission submission) {
+        if (submission.blocks) {
+            submission.blocks = false;
+            blockers.decrementAndGet(ownerOf(submission.action));
+        }
+    }
+
+    /** Ends a submission that has left its queue, unless it was answered there. */
+    private void giveUp(Submission submission) {
+        if (submission.state != Submission.State.DONE) {
+            fail(submission, submission.inDoubt ? Failure.IN_DOUBT : Failure.rejected(submission.lastCause));
+        } else {
+            table.recycle(submission);
+        }
+    }
+
+    private void fail(Submission submission, Failure failure) {
+        close(submission);
+        listener.onFailed(submission.tag, submission.action, failure);
+        table.recycle(submission);
+    }
+
+    /** Returns false if a queue may still hold it. */
+    private boolean close(Submission submission) {
+        boolean wasInFlight = submission.state == Submission.State.IN_FLIGHT;
+        unblock(submission);
+        table.close(submission);
+        return wasInFlight;
+    }
+
+    private int shardOf(Action action) {
+        return Sharding.shardOf(action.instrument, shardCount);
+    }
+
+    private Lane laneOf(Action action) {
+        return lanes[2 * shardOf(action) + (action.kind == ActionKind.CANCEL ? 0 : 1)];
+    }
+
+    private static long ownerOf(Action action) {
+        return (long) action.account << 32 | action.instrument;
+    }
+}
