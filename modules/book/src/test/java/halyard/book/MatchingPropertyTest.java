@@ -1,0 +1,71 @@
+package halyard.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Action;
+import halyard.orders.BookChange;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.Outcome;
+import halyard.orders.Result;
+import halyard.orders.Side;
+import halyard.referencebook.ReferenceBooks;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class MatchingPropertyTest {
+    @Property(tries = 300)
+    void everyResultAndFillIsTheReferenceBooks(@ForAll long seed) {
+        var flow = new RandomFlow(seed);
+        var books = new Books(seed);
+        var reference = new ReferenceBooks();
+        for (int i = 0; i < 1500; i++) {
+            Action action = flow.next();
+            var expected = new ArrayList<String>();
+            var result = new Result();
+            reference.apply(action, result, fill -> expected.add(Transcripts.of(fill)));
+            expected.add(Transcripts.of(result));
+
+            assertThat(Transcripts.apply(books, action)).as("%s", action).isEqualTo(expected);
+            assertThat(books.sequence(action.instrument)).isEqualTo(result.sequence);
+            assertThatLookupAgrees(books, action, result);
+        }
+        long resting = 0;
+        for (int instrument = 1; instrument <= RandomFlow.INSTRUMENTS; instrument++) {
+            resting += reference.orders(instrument, Side.BUY).size()
+                    + reference.orders(instrument, Side.SELL).size();
+        }
+        assertThat(books.openOrderCount()).isEqualTo(resting);
+    }
+
+    @Test
+    void theRandomFlowReachesEveryOutcomeAndChange() {
+        var flow = new RandomFlow(1);
+        var books = new Books(1);
+        var result = new Result();
+        var seen = new HashSet<Object>();
+        for (int i = 0; i < 5000; i++) {
+            books.apply(flow.next(), result, fill -> {});
+            seen.add(result.outcome);
+            seen.add(result.change);
+        }
+        assertThat(seen).contains((Object[]) Outcome.values()).contains((Object[]) BookChange.values());
+    }
+
+    private static void assertThatLookupAgrees(Books books, Action action, Result result) {
+        ClientId name = action.hasRef() ? action.refId : action.clientId;
+        var order = new OpenOrder();
+        boolean open = result.openQuantity > 0;
+        assertThat(books.isOpen(action.account, action.instrument, name)).isEqualTo(open);
+        assertThat(books.findOpen(action.account, action.instrument, name, order))
+                .isEqualTo(open);
+        if (open) {
+            assertThat(List.of(order.clientId, order.orderId, order.openQuantity, order.filledQuantity))
+                    .isEqualTo(List.of(name, result.orderId, result.openQuantity, result.filledQuantity));
+        }
+    }
+}

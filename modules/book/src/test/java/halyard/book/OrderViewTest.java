@@ -1,0 +1,115 @@
+package halyard.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Action;
+import halyard.orders.OpenOrder;
+import halyard.orders.TimeInForce;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class OrderViewTest {
+    private record Watch(OrderView view, List<String> delivered, List<String> expected) {}
+
+    @Property(tries = 150)
+    void overlappingViewsEachShowTheirOwnMoment(@ForAll long seed) {
+        var random = new SplittableRandom(~seed);
+        var flow = new RandomFlow(seed);
+        var books = new Books(seed);
+        var history = new ArrayList<Action>();
+        var watches = new ArrayList<Watch>();
+        for (int i = 0; i < 1500 || !watches.isEmpty(); i++) {
+            history.add(flow.next());
+            Transcripts.apply(books, history.get(i));
+            if (i < 1500 && random.nextInt(40) == 0) {
+                watches.add(watch(books, history, random));
+            }
+            for (Watch watch : List.copyOf(watches)) {
+                if (watch.view().advance(random.nextInt(3))) {
+                    assertThat(watch.delivered().stream().sorted().toList()).isEqualTo(watch.expected());
+                    watches.remove(watch);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aClosedViewDeliversNothingMore() {
+        var market = new TestMarket();
+        market.sell(1, "a", 10, 1);
+        market.sell(1, "b", 10, 1);
+        var delivered = new ArrayList<Long>();
+        var views = new ArrayList<OrderView>();
+        for (int i = 0; i < 2; i++) {
+            views.add(market.books.view(OrderFilter.ALL, order -> {
+                delivered.add(order.orderId);
+                views.get(0).close();
+            }));
+        }
+
+        market.buy(2, "c", 10, 2, TimeInForce.IOC);
+
+        assertThat(delivered).containsExactly(1L, 1L, 2L);
+        assertThat(views).allMatch(view -> view.advance(1));
+        assertThat(delivered).hasSize(3);
+    }
+
+    @Test
+    void aViewOfASmallBookIgnoresTheSizeOfOthers() {
+        var market = new TestMarket();
+        for (int i = 0; i < 50_000; i++) {
+            market.sell(1, "a" + i, 10, 1);
+        }
+        market.instrument = 2;
+        market.sell(1, "b", 10, 1);
+        var delivered = new ArrayList<String>();
+
+        OrderView view = market.books.view(
+                new OrderFilter(1, 1, new int[] {2}), order -> delivered.add(order.clientId.toString()));
+
+        assertThat(view.advance(1)).isTrue();
+        assertThat(delivered).containsExactly("b");
+    }
+
+    @Test
+    void aViewEndsThoughOrdersArriveFasterThanItMoves() {
+        var market = new TestMarket();
+        market.sell(1, "a", 10, 1);
+        market.sell(1, "b", 10, 1);
+        OrderView view = market.books.view(new OrderFilter(1, 1, new int[] {1}), order -> {});
+
+        assertThat(view.advance(1)).isFalse();
+        market.sell(1, "c", 10, 1);
+        market.sell(1, "d", 10, 1);
+        assertThat(view.advance(1)).isTrue();
+    }
+
+    /** Works out what the view must show by looking up every order ever made. */
+    private static Watch watch(Books books, List<Action> history, SplittableRandom random) {
+        int first = 1 + random.nextInt(2);
+        int last = RandomFlow.ACCOUNTS - random.nextInt(2);
+        int[] instruments =
+                random.ints(random.nextInt(4), 1, RandomFlow.INSTRUMENTS + 3).toArray();
+        var expected = new ArrayList<String>();
+        var order = new OpenOrder();
+        for (Action action : history) {
+            if (action.account >= first
+                    && action.account <= last
+                    && (instruments.length == 0 || Arrays.stream(instruments).anyMatch(i -> i == action.instrument))
+                    && books.findOpen(action.account, action.instrument, action.clientId, order)) {
+                expected.add(Transcripts.of(order));
+            }
+        }
+        Collections.sort(expected);
+        var delivered = new ArrayList<String>();
+        OrderView view =
+                books.view(new OrderFilter(first, last, instruments), seen -> delivered.add(Transcripts.of(seen)));
+        return new Watch(view, delivered, expected);
+    }
+}

@@ -1,0 +1,93 @@
+package halyard.book;
+
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/** Well-formed actions with fresh IDs that crowd a few accounts, instruments and prices, so that the rules collide. */
+final class RandomFlow {
+    static final int INSTRUMENTS = 3;
+    static final int ACCOUNTS = 6;
+
+    private final SplittableRandom random;
+    private final List<Action> orders = new ArrayList<>();
+    private final long[] prices;
+    private final long maxQuantity;
+    private final int newPercent;
+    private int idCount;
+
+    RandomFlow(long seed) {
+        random = new SplittableRandom(seed);
+        int count = 1 << random.nextInt(1, 9);
+        long width = 1L << random.nextInt(1, 50);
+        long low = random.nextLong(1, Action.MAX_PRICE - width);
+        prices = random.longs(count, low, low + width).sorted().toArray();
+        if (random.nextBoolean()) {
+            prices[0] = 1;
+            prices[count - 1] = Action.MAX_PRICE;
+        }
+        maxQuantity = random.nextInt(4) == 0 ? Action.MAX_QUANTITY : 12;
+        newPercent = random.nextInt(35, 80);
+    }
+
+    Action next() {
+        var action = new Action();
+        action.session = random.nextInt(Integer.MAX_VALUE);
+        action.clientId.setText(nextId());
+        action.quantity = 1 + random.nextLong(maxQuantity);
+        action.reservation = random.nextInt(20) == 0;
+        if (orders.isEmpty() || random.nextInt(100) < newPercent) {
+            makeNew(action);
+        } else {
+            makeAmendment(action);
+        }
+        return action;
+    }
+
+    private void makeNew(Action action) {
+        action.account = 1 + random.nextInt(ACCOUNTS);
+        action.instrument = 1 + random.nextInt(INSTRUMENTS);
+        action.side = Side.values()[random.nextInt(2)];
+        action.timeInForce = random.nextBoolean() ? TimeInForce.GTC : TimeInForce.values()[random.nextInt(4)];
+        if (action.timeInForce == TimeInForce.FOK) {
+            action.quantity = Math.min(action.quantity * random.nextInt(1, 5), Action.MAX_QUANTITY);
+        }
+        boolean market = action.timeInForce != TimeInForce.POST && random.nextInt(20) == 0;
+        action.price = market ? Action.MARKET_PRICE : price(action.side);
+        orders.add(action);
+    }
+
+    private void makeAmendment(Action action) {
+        Action order = orders.get(orders.size() - 1 - random.nextInt(Math.min(orders.size(), 8 << random.nextInt(6))));
+        action.kind = ActionKind.values()[random.nextInt(1, 4)];
+        action.account = random.nextInt(20) == 0 ? 1 + random.nextInt(ACCOUNTS) : order.account;
+        action.instrument = random.nextInt(20) == 0 ? 1 + random.nextInt(INSTRUMENTS) : order.instrument;
+        action.refId.set(order.clientId);
+        action.reservation = action.kind == ActionKind.CANCEL && random.nextInt(10) == 0;
+        if (action.reservation) {
+            action.refId.setText(nextId());
+        }
+        action.price = order.price != Action.MARKET_PRICE && random.nextBoolean() ? order.price : price(order.side);
+    }
+
+    /** Mostly on the side's own half, so that books grow deep. */
+    private long price(Side side) {
+        int half = prices.length / 2;
+        boolean low = (side == Side.BUY) == (random.nextInt(6) > 0);
+        return prices[(low ? 0 : half) + random.nextInt(half)];
+    }
+
+    private String nextId() {
+        idCount++;
+        return switch (random.nextInt(3)) {
+            case 0 -> "c" + idCount;
+            case 1 -> new UUID(random.nextLong(), idCount).toString();
+            default -> "x".repeat(random.nextInt(12, 31)) + idCount + "y";
+        };
+    }
+}
