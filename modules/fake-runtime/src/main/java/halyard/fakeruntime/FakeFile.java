@@ -36,13 +36,14 @@ final class FakeFile implements DiskFile {
 
     @Override
     public int read(long position, ByteBuffer into) {
-        requireUsable(position, into);
+        requireOpen();
         return inode.read(position, into);
     }
 
     @Override
     public void write(long position, ByteBuffer from) {
-        requireUsable(position, from);
+        requireOpen();
+        requireAligned(position, from);
         if (device.failsNextWrite) {
             device.failsNextWrite = false;
             throw Device.failure("Input/output error in a write to " + name);
@@ -90,14 +91,10 @@ final class FakeFile implements DiskFile {
         }
     }
 
-    private void requireUsable(long position, ByteBuffer buffer) {
-        requireOpen();
-        if (position < 0) {
-            throw new IllegalArgumentException("negative position in " + name);
-        }
+    private void requireAligned(long position, ByteBuffer buffer) {
         if (writeThrough && (position | buffer.remaining() | memoryOffset(buffer)) % Disk.BLOCK_SIZE != 0) {
-            throw Device.failure(name + " is write-through, so position " + position + ", length " + buffer.remaining()
-                    + " and the memory must all be aligned");
+            throw new IllegalArgumentException(name + " is write-through, so position " + position + ", length "
+                    + buffer.remaining() + " and the memory must all be aligned");
         }
     }
 
