@@ -1,0 +1,81 @@
+package halyard.flow;
+
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.Side;
+import org.agrona.BitUtil;
+
+/** The orders that a generated flow will come back to, on a timing wheel that counts rows. Its size is fixed. */
+final class LiveOrders {
+    private static final int ROWS_PER_BUCKET = 8;
+    private static final int NONE = 0;
+
+    // An order's words. Three hold any ID that Traders makes.
+    private static final int ID_WORDS = 3;
+    private static final int ACCOUNT_AND_INSTRUMENT = 3;
+    private static final int TERMS = 4;
+    private static final int NEXT = 5;
+    private static final int STRIDE = 6;
+
+    private final long[] words;
+    private final int[] buckets;
+    private final int capacity;
+    private int count;
+    private int used;
+    private int firstFree = NONE;
+    private long cursor;
+
+    LiveOrders(int capacity, int longestWaitRows) {
+        this.capacity = capacity;
+        words = new long[(capacity + 1) * STRIDE];
+        buckets = new int[BitUtil.findNextPositivePowerOfTwo(longestWaitRows / ROWS_PER_BUCKET + 2)];
+    }
+
+    /** Keeps an order's name and its action's terms until a row. Only after a {@link #takeDue}, which makes room. */
+    void add(ClientId name, Action action, long dueRow) {
+        int at = firstFree;
+        if (at == NONE) {
+            at = ++used * STRIDE;
+        } else {
+            firstFree = (int) words[at + NEXT];
+        }
+        for (int i = 0; i < ID_WORDS; i++) {
+            words[at + i] = name.word(i);
+        }
+        words[at + ACCOUNT_AND_INSTRUMENT] = (long) action.account << 32 | action.instrument;
+        words[at + TERMS] = action.price << 32 | action.quantity << 1 | (action.side == Side.SELL ? 1 : 0);
+        int bucket = bucket(Math.max(cursor, dueRow / ROWS_PER_BUCKET));
+        words[at + NEXT] = buckets[bucket];
+        buckets[bucket] = at;
+        count++;
+    }
+
+    /** Moves an order that is due, or the next one when full, into the action's ref ID and terms. */
+    boolean takeDue(long row, Action action) {
+        while (buckets[bucket(cursor)] == NONE) {
+            if (cursor >= row / ROWS_PER_BUCKET && count < capacity) {
+                return false;
+            }
+            cursor++;
+        }
+        int at = buckets[bucket(cursor)];
+        buckets[bucket(cursor)] = (int) words[at + NEXT];
+        words[at + NEXT] = firstFree;
+        firstFree = at;
+        count--;
+        action.refId.clear();
+        for (int i = 0; i < ID_WORDS; i++) {
+            action.refId.setWord(i, words[at + i]);
+        }
+        action.account = (int) (words[at + ACCOUNT_AND_INSTRUMENT] >>> 32);
+        action.instrument = (int) words[at + ACCOUNT_AND_INSTRUMENT];
+        action.price = words[at + TERMS] >>> 32;
+        action.quantity = words[at + TERMS] >>> 1 & Integer.MAX_VALUE;
+        action.side = (words[at + TERMS] & 1) == 0 ? Side.BUY : Side.SELL;
+        return true;
+    }
+
+    private int bucket(long tick) {
+        return (int) tick & (buckets.length - 1);
+    }
+}

@@ -1,0 +1,58 @@
+package halyard.flow;
+
+import halyard.orders.Side;
+import halyard.venue.Instrument;
+import java.util.SplittableRandom;
+import org.agrona.collections.Hashing;
+
+/** The instruments of a generated flow: how active each is, and its price. */
+final class Market {
+    /** No mid is ever lower. Mids don't depend on the seed, so that runs can follow each other in the same books. */
+    static final int LOWEST_MID = 10_000;
+
+    private static final int MID_SPREAD = 40_000;
+    private static final int BUSY_INSTRUMENTS = 10;
+    private static final Distribution LOTS = Distribution.through(
+            new double[] {0, 10, 25, 78, 93, 99, 100}, new double[] {1, 17, 100, 100, 300, 1000, 5000});
+
+    private final SplittableRandom random;
+    private final int[] instruments;
+    private final Distribution ranks;
+    private final double hotShare;
+    private int hot;
+
+    Market(FlowScope scope, double hotShare, SplittableRandom random) {
+        this.random = random;
+        this.hotShare = hotShare;
+        instruments = scope.instruments().stream().mapToInt(Instrument::id).toArray();
+        ranks = Distribution.ranks(instruments.length, BUSY_INSTRUMENTS);
+        hot = random.nextInt(instruments.length);
+    }
+
+    /** In ticks. It drifts by a tick or two a second, as the sum of a slow and a fast zigzag. */
+    static long mid(int instrument, long timeMicros) {
+        int trait = Hashing.hash((long) instrument) >>> 1;
+        long millis = timeMicros / 1000 + trait;
+        return LOWEST_MID + trait % MID_SPREAD + zigzag(millis / 1300, 100) + zigzag(millis / 700, 7);
+    }
+
+    void changeHotInstrument() {
+        hot = (hot + 1 + random.nextInt(Math.max(1, instruments.length - 1))) % instruments.length;
+    }
+
+    int drawInstrument() {
+        return instruments[random.nextDouble() < hotShare ? hot : (int) ranks.draw(random)];
+    }
+
+    long drawQuantity() {
+        return Math.round(LOTS.draw(random));
+    }
+
+    Side drawSide() {
+        return random.nextBoolean() ? Side.BUY : Side.SELL;
+    }
+
+    private static long zigzag(long step, int height) {
+        return Math.abs(step % (2L * height) - height);
+    }
+}

@@ -1,0 +1,125 @@
+package halyard.flow;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The CSV records of a stream that may be gzipped. A record with broken quotes costs only its own line. */
+final class Records implements Closeable {
+    private static final int BUFFER_LENGTH = 1 << 16;
+    private static final int UTF_16_LITTLE_ENDIAN = 0xFEFF;
+    private static final int UTF_16_BIG_ENDIAN = 0xFFFE;
+
+    private final LineFeed lines;
+    private Iterator<CsvRecord> parser;
+
+    Records(InputStream stream) throws IOException {
+        InputStream bytes = buffered(stream);
+        if (peekTwoBytes(bytes) == GZIPInputStream.GZIP_MAGIC) {
+            bytes = buffered(new GZIPInputStream(bytes, BUFFER_LENGTH));
+        }
+        int mark = peekTwoBytes(bytes);
+        boolean wide = mark == UTF_16_LITTLE_ENDIAN || mark == UTF_16_BIG_ENDIAN;
+        lines = new LineFeed(new InputStreamReader(bytes, wide ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8));
+        parser = parse(lines);
+    }
+
+    static boolean isBlank(List<String> record, int from) {
+        for (int i = from; i < record.size(); i++) {
+            if (!record.get(i).isBlank()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The next record that isn't blank, or null at the end. */
+    @Nullable
+    List<String> next() throws IOException, Malformed {
+        try {
+            for (lines.beginRecord(); parser.hasNext(); lines.beginRecord()) {
+                List<String> record = parser.next().getFields();
+                if (!isBlank(record, 0)) {
+                    return record;
+                }
+            }
+            return null;
+        } catch (UncheckedIOException e) {
+            throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+        } catch (CsvParseException | LineFeed.RecordTooLong e) {
+            boolean tooLong = lines.lastLineRead() < line() && isTooLong(e);
+            lines.skipFirstLineOfRecord();
+            parser = parse(lines);
+            throw new Malformed(
+                    tooLong
+                            ? "the line is over a million characters long"
+                            : "a quote is not closed where its field ends");
+        }
+    }
+
+    /** Where the last record began. */
+    long line() {
+        return lines.recordLine();
+    }
+
+    long lastLine() {
+        return lines.lastLineRead();
+    }
+
+    @Override
+    public void close() throws IOException {
+        lines.close();
+    }
+
+    private static boolean isTooLong(RuntimeException failure) {
+        return failure instanceof LineFeed.RecordTooLong || failure.getCause() instanceof LineFeed.RecordTooLong;
+    }
+
+    private static Iterator<CsvRecord> parse(LineFeed lines) {
+        return CsvReader.builder()
+                .skipEmptyLines(false)
+                .allowUnclosedQuote(false)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .ofCsvRecord(lines)
+                .iterator();
+    }
+
+    private static InputStream buffered(InputStream stream) {
+        return new BufferedInputStream(stream, BUFFER_LENGTH) {
+            /** GZIPInputStream takes 0 for the end, and would silently drop the later parts of a piped file. */
+            @Override
+            public synchronized int available() {
+                return 1;
+            }
+
+            /** The inherited method asks a pipe what is available, which a named pipe's channel refuses. */
+            @Override
+            public synchronized int read(byte[] into, int offset, int length) throws IOException {
+                return pos < count
+                        ? super.read(into, offset, Math.min(length, count - pos))
+                        : in.read(into, offset, length);
+            }
+        };
+    }
+
+    private static int peekTwoBytes(InputStream bytes) throws IOException {
+        bytes.mark(2);
+        int both = bytes.read() | bytes.read() << 8;
+        bytes.reset();
+        return both;
+    }
+}
