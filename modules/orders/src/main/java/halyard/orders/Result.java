@@ -24,6 +24,8 @@ public final class Result {
     public long filledQuantity;
     /** The fills that this action made. */
     public int fillCount;
+    /** If this action made fills, what the order had filled before them. Otherwise 0. */
+    public long filledBefore;
 
     public void write(ByteWriter out) {
         out.writeByte(outcome.ordinal() | change.ordinal() << 4 | side.ordinal() << 7);
@@ -33,6 +35,7 @@ public final class Result {
         out.writeVarLong(filledQuantity << 1 | (fillCount > 0 ? 1 : 0));
         if (fillCount > 0) {
             out.writeVarLong(fillCount);
+            out.writeVarLong(filledBefore);
         }
     }
 
@@ -48,5 +51,6 @@ public final class Result {
         long filled = in.readVarLong();
         filledQuantity = filled >>> 1;
         fillCount = (filled & 1) == 0 ? 0 : in.readVarInt();
+        filledBefore = fillCount == 0 ? 0 : in.readVarLong();
     }
 }
