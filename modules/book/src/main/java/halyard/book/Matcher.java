@@ -35,6 +35,7 @@ final class Matcher {
         result.openQuantity = 0;
         result.filledQuantity = 0;
         result.fillCount = 0;
+        result.filledBefore = 0;
         result.outcome =
                 action.kind == ActionKind.NEW ? enter(book, action, result, fills) : amend(book, action, result, fills);
     }
@@ -142,6 +143,7 @@ final class Matcher {
             result.fillCount++;
             fills.onFill(fill);
         }
+        result.filledBefore = left == quantity ? 0 : result.filledQuantity - (quantity - left);
         return left;
     }
 

@@ -79,7 +79,7 @@ class ExtremesTest {
         market.sell(1, "a", 10, 10);
         market.buy(2, "b", 10, 6, TimeInForce.IOC);
 
-        assertThat(Transcripts.of(market.replace(1, "a", 11, 8))).isEqualTo("[RESTED, MOVED, 3, 1, SELL, 2, 6, 0]");
+        assertThat(Transcripts.of(market.replace(1, "a", 11, 8))).isEqualTo("[RESTED, MOVED, 3, 1, SELL, 2, 6, 0, 0]");
         assertThat(Transcripts.of(market.replace(1, "a", 11, 6)))
                 .isEqualTo("[CANCELLED, REMOVED, 4, 1, SELL, 0, 6, 0]");
     }

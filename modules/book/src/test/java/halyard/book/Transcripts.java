@@ -40,7 +40,8 @@ final class Transcripts {
                 result.side,
                 result.openQuantity,
                 result.filledQuantity,
-                result.fillCount);
+                result.fillCount,
+                result.filledBefore);
     }
 
     static String of(Fill fill) {
@@ -79,6 +80,7 @@ final class Transcripts {
         result.openQuantity = -1;
         result.filledQuantity = -1;
         result.fillCount = -1;
+        result.filledBefore = -1;
         return result;
     }
 

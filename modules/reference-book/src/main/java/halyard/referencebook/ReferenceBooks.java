@@ -55,6 +55,8 @@ public final class ReferenceBooks {
         result.openQuantity = order == null ? 0 : order.open();
         result.filledQuantity = order == null ? 0 : order.filled();
         result.fillCount = ruling.trades().size();
+        long traded = ruling.trades().stream().mapToLong(Ruling.Trade::quantity).sum();
+        result.filledBefore = traded == 0 ? 0 : result.filledQuantity - traded;
     }
 
     private static Fill fillOf(Ruling.Trade trade) {
