@@ -1,0 +1,33 @@
+package halyard.gateway;
+
+/**
+ * A gateway's limits.
+ *
+ * @param pendingAttempts unanswered attempts for each shard; a quarter is kept for cancels and reduces
+ * @param replicaBacklogBytes unsent bytes towards a replica above which new orders are rejected; cancels get double
+ * @param recentBytes how much of each shard's latest history is kept, so that short catch-ups need no replica
+ * @param streamBacklogBytes unsent bytes towards a client above which its streams wait for it
+ * @param clientBacklogBytes unsent bytes at which a client is closed
+ * @param totalBacklogBytes unsent bytes of all clients above which those that are behind are closed
+ * @param sessions connections that have logged on
+ * @param strangers connections that have not
+ * @param queries outstanding queries for each shard; one session may have a sixteenth as many
+ */
+public record GatewaySettings(
+        int pendingAttempts,
+        int replicaBacklogBytes,
+        int recentBytes,
+        int streamBacklogBytes,
+        int clientBacklogBytes,
+        long totalBacklogBytes,
+        int sessions,
+        int strangers,
+        int queries) {
+
+    public static final GatewaySettings DEFAULT =
+            new GatewaySettings(1 << 18, 2 << 20, 8 << 20, 1 << 20, 64 << 20, 512 << 20, 20_000, 4096, 16_384);
+
+    /** Small enough that a simulation reaches the limits. */
+    public static final GatewaySettings TINY =
+            new GatewaySettings(256, 16 << 10, 16 << 10, 8 << 10, 1 << 20, 8 << 20, 64, 16, 128);
+}

@@ -1,0 +1,62 @@
+package halyard.gateway.binary;
+
+import halyard.clientprotocol.sbe.CloseCode;
+import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.GatewayCore;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
+import halyard.venue.GatewayNode;
+import halyard.venue.Venue;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Serves the binary protocol of docs/protocol.md. */
+public final class BinaryServer {
+    static final int MAX_FRAME_LENGTH = 64 << 10;
+
+    private static final long LOGON_LIMIT_NS = 5_000_000_000L;
+
+    final GatewayCore core;
+    final GatewaySettings settings;
+    final int shardCount;
+    final RequestReader requests = new RequestReader();
+    final ReportWriter reports = new ReportWriter();
+    final FeedWriter feed = new FeedWriter();
+    final SessionWriter sessions;
+
+    /** Connections that have not logged on, oldest first. */
+    private final Set<Connection> strangers = new LinkedHashSet<>();
+
+    public BinaryServer(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings, GatewayCore core) {
+        this.core = core;
+        this.settings = settings;
+        shardCount = venue.shardCount();
+        sessions = new SessionWriter(venue, node.site());
+        loop.listen(node.address(), MAX_FRAME_LENGTH, this::accept);
+    }
+
+    public void closeLateStrangers() {
+        while (!strangers.isEmpty() && oldestStranger().silenceNs() > LOGON_LIMIT_NS) {
+            oldestStranger().close(CloseCode.SILENT, "no Logon came within 5 seconds");
+        }
+    }
+
+    void forgetStranger(Connection connection) {
+        strangers.remove(connection);
+    }
+
+    private LinkHandler accept(Link link) {
+        // The oldest gives way, so that idle connections can't lock clients out.
+        if (strangers.size() >= settings.strangers()) {
+            oldestStranger().close(CloseCode.UNAVAILABLE, "too many connections have not logged on");
+        }
+        var connection = new Connection(this, link);
+        strangers.add(connection);
+        return connection;
+    }
+
+    private Connection oldestStranger() {
+        return strangers.iterator().next();
+    }
+}

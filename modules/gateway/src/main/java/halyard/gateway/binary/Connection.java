@@ -1,0 +1,183 @@
+package halyard.gateway.binary;
+
+import halyard.clientprotocol.sbe.CloseCode;
+import halyard.events.EventReader;
+import halyard.gateway.core.Client;
+import halyard.gateway.core.Cursor;
+import halyard.gateway.core.EndCause;
+import halyard.gateway.core.FeedUpdate;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.Sequences;
+import halyard.gateway.core.Session;
+import halyard.gateway.core.ViewPart;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.venue.Firm;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One client's link. It turns frames into calls on its session, and the core's answers into frames. */
+final class Connection implements LinkHandler, Client {
+    private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
+
+    private final BinaryServer server;
+    private final Link link;
+    private @Nullable Session session;
+    private long heardNs;
+    private boolean closed;
+
+    Connection(BinaryServer server, Link link) {
+        this.server = server;
+        this.link = link;
+        heardNs = server.core.awakeNs();
+    }
+
+    long silenceNs() {
+        return server.core.awakeNs() - heardNs;
+    }
+
+    void close(CloseCode cause, String reason) {
+        if (!closed) {
+            server.sessions.close(link, cause, reason);
+            link.close();
+            onClosed(link);
+        }
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer frame, int length) {
+        if (closed) {
+            return;
+        }
+        heardNs = server.core.awakeNs();
+        RequestReader requests = server.requests;
+        String problem = requests.wrap(frame, length);
+        if (problem != null) {
+            close(CloseCode.MALFORMED, problem);
+        } else if (requests.isLogon() != (session == null)) {
+            close(CloseCode.MALFORMED, "Logon must be the first frame, and only the first");
+        } else if (session == null) {
+            logOn(requests.logon());
+        } else if (link.backlog() > server.settings.clientBacklogBytes()) {
+            close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
+        } else {
+            requests.dispatch(session, this);
+        }
+    }
+
+    @Override
+    public void onOversizedFrame(Link from, long length) {
+        close(
+                CloseCode.MALFORMED,
+                "a frame of " + length + " bytes is over the limit of " + BinaryServer.MAX_FRAME_LENGTH);
+    }
+
+    @Override
+    public void onClosed(Link from) {
+        closed = true;
+        server.forgetStranger(this);
+        if (session != null) {
+            session.close();
+        }
+    }
+
+    @Override
+    public int backlog() {
+        return link.backlog();
+    }
+
+    @Override
+    public void onTick() {
+        if (silenceNs() > SILENCE_LIMIT_NS) {
+            close(CloseCode.SILENT, "nothing came for 10 seconds; send a Ping every second");
+        } else {
+            sendHeartbeat();
+        }
+    }
+
+    void sendHeartbeat() {
+        server.sessions.heartbeat(link, Objects.requireNonNull(session), server.core);
+    }
+
+    @Override
+    public void onAck(EventReader event, boolean repeat) {
+        server.reports.ack(link, event, repeat);
+    }
+
+    @Override
+    public void onFill(EventReader event, OwnFill own, boolean repeat) {
+        server.reports.fill(link, event, own, repeat);
+    }
+
+    @Override
+    public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        server.reports.reject(link, request, cause, retryAfterMs, trySite);
+    }
+
+    @Override
+    public void onInvalid(long request, String reason) {
+        server.reports.invalid(link, request, reason);
+    }
+
+    @Override
+    public void onUnknown(long request) {
+        server.reports.unknown(link, request);
+    }
+
+    @Override
+    public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {
+        server.reports.orderStatus(link, request, position, status, order);
+    }
+
+    @Override
+    public void onOpenOrders(long request, ViewPart part, boolean last) {
+        server.reports.openOrders(link, request, part, last);
+    }
+
+    @Override
+    public void onSubscribed(long request) {
+        server.feed.subscribed(link, request);
+    }
+
+    @Override
+    public void onSnapshot(ViewPart part) {
+        server.feed.snapshot(link, part);
+    }
+
+    @Override
+    public void onFeedUpdate(FeedUpdate update) {
+        server.feed.update(link, update);
+    }
+
+    @Override
+    public void onFeedHeartbeat(Sequences idle) {
+        server.feed.heartbeat(link, idle);
+    }
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        close(cause == EndCause.TOO_SLOW ? CloseCode.TOO_SLOW : CloseCode.SUPERSEDED, reason);
+    }
+
+    private void logOn(RequestReader.Logon logon) {
+        Firm firm = server.core.authenticate(logon.key());
+        String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
+        if (firm == null) {
+            close(CloseCode.BAD_KEY, "no firm has this key");
+        } else if (cursorProblem != null) {
+            close(CloseCode.BAD_CURSOR, cursorProblem);
+        } else if (server.core.isFull()) {
+            close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
+        } else {
+            server.forgetStranger(this);
+            server.sessions.accept(link, firm);
+            session = server.core.open(firm, logon.session(), logon.cursors(), this);
+            sendHeartbeat();
+        }
+    }
+}

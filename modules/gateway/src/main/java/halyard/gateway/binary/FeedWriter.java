@@ -1,0 +1,96 @@
+package halyard.gateway.binary;
+
+import halyard.clientprotocol.sbe.FeedEventCode;
+import halyard.clientprotocol.sbe.FeedHeartbeatEncoder;
+import halyard.clientprotocol.sbe.FeedUpdateEncoder;
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.SnapshotPartEncoder;
+import halyard.clientprotocol.sbe.SubscribedEncoder;
+import halyard.gateway.core.FeedUpdate;
+import halyard.gateway.core.Sequences;
+import halyard.gateway.core.ViewPart;
+import halyard.orders.OpenOrder;
+import halyard.runtime.Link;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Encodes the public feed. No account or client ID passes through here. */
+final class FeedWriter {
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final FeedUpdateEncoder update = new FeedUpdateEncoder();
+    private final FeedHeartbeatEncoder heartbeat = new FeedHeartbeatEncoder();
+    private final SnapshotPartEncoder snapshot = new SnapshotPartEncoder();
+    private final ExpandableArrayBuffer encodedUpdate = new ExpandableArrayBuffer();
+    private long encodedVersion = -1;
+
+    void subscribed(Link link, long request) {
+        link.commit(new SubscribedEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .request(request)
+                .limit());
+    }
+
+    void update(Link link, FeedUpdate source) {
+        if (source.version != encodedVersion) {
+            encodedVersion = source.version;
+            encode(source);
+        }
+        Frames.copy(link, encodedUpdate, update.limit());
+    }
+
+    void heartbeat(Link link, Sequences idle) {
+        int room = Frames.ROOM + idle.size() * FeedHeartbeatEncoder.InstrumentsEncoder.sbeBlockLength();
+        var instruments =
+                heartbeat.wrapAndApplyHeader(link.claim(room), 0, header).instrumentsCount(idle.size());
+        for (int i = 0; i < idle.size(); i++) {
+            instruments.next().instrument(idle.instrument(i)).sequence(idle.sequence(i));
+        }
+        link.commit(heartbeat.limit());
+    }
+
+    void snapshot(Link link, ViewPart part) {
+        int room = Frames.ROOM
+                + part.sequences.size() * SnapshotPartEncoder.SequencesEncoder.sbeBlockLength()
+                + part.orderCount * SnapshotPartEncoder.OrdersEncoder.sbeBlockLength();
+        var sequences = snapshot.wrapAndApplyHeader(link.claim(room), 0, header)
+                .position(part.position)
+                .shard(part.shard)
+                .first(Frames.bool(part.first))
+                .last(Frames.bool(part.last))
+                .sequencesCount(part.sequences.size());
+        for (int i = 0; i < part.sequences.size(); i++) {
+            sequences.next().instrument(part.sequences.instrument(i)).sequence(part.sequences.sequence(i));
+        }
+        var orders = snapshot.ordersCount(part.orderCount);
+        for (int i = 0; i < part.orderCount; i++) {
+            OpenOrder order = part.order(i);
+            orders.next()
+                    .orderId(order.orderId)
+                    .priority(order.priority)
+                    .price(order.price)
+                    .quantity(order.openQuantity)
+                    .instrument(order.instrument)
+                    .side(Frames.side(order.side));
+        }
+        link.commit(snapshot.limit());
+    }
+
+    private void encode(FeedUpdate source) {
+        var events = update.wrapAndApplyHeader(encodedUpdate, 0, header)
+                .position(source.position)
+                .sequence(source.sequence)
+                .timeMicros(source.timeMicros)
+                .epoch(source.epoch)
+                .instrument(source.instrument)
+                .last(Frames.bool(source.last))
+                .eventsCount(source.eventCount);
+        for (int i = 0; i < source.eventCount; i++) {
+            FeedUpdate.Event event = source.event(i);
+            events.next()
+                    .orderId(event.orderId)
+                    .price(event.price)
+                    .quantity(event.quantity)
+                    .kind(FeedEventCode.get((short) event.kind.ordinal()))
+                    .side(Frames.side(event.side));
+        }
+    }
+}

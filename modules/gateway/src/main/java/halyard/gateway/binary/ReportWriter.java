@@ -1,0 +1,148 @@
+package halyard.gateway.binary;
+
+import halyard.clientprotocol.sbe.AckEncoder;
+import halyard.clientprotocol.sbe.CauseCode;
+import halyard.clientprotocol.sbe.FillReportEncoder;
+import halyard.clientprotocol.sbe.InvalidEncoder;
+import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.OpenOrdersEncoder;
+import halyard.clientprotocol.sbe.OrderStatusReplyEncoder;
+import halyard.clientprotocol.sbe.OutcomeCode;
+import halyard.clientprotocol.sbe.RejectEncoder;
+import halyard.clientprotocol.sbe.StatusCode;
+import halyard.clientprotocol.sbe.UnknownEncoder;
+import halyard.events.EventReader;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.ViewPart;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Result;
+import halyard.orders.SessionKey;
+import halyard.orders.Site;
+import halyard.runtime.Link;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes what only a session's own firm may see. */
+final class ReportWriter {
+    private static final int OPEN_ORDER_ROOM =
+            OpenOrdersEncoder.OrdersEncoder.sbeBlockLength() + 1 + ClientId.MAX_TEXT_LENGTH;
+
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final AckEncoder ack = new AckEncoder();
+    private final FillReportEncoder fill = new FillReportEncoder();
+    private final RejectEncoder reject = new RejectEncoder();
+    private final InvalidEncoder invalid = new InvalidEncoder();
+    private final UnknownEncoder unknown = new UnknownEncoder();
+    private final OrderStatusReplyEncoder orderStatus = new OrderStatusReplyEncoder();
+    private final OpenOrdersEncoder openOrders = new OpenOrdersEncoder();
+
+    void ack(Link link, EventReader event, boolean repeat) {
+        Action action = event.action;
+        Result result = event.result;
+        MutableDirectBuffer frame = link.claim(Frames.ROOM);
+        ack.wrapAndApplyHeader(frame, 0, header)
+                .position(event.position)
+                .reportNumber(repeat ? 0 : event.reportNumber)
+                .sequence(result.sequence)
+                .timeMicros(event.timeMicros)
+                .orderId(result.orderId)
+                .openQuantity(result.openQuantity)
+                .filledQuantity(result.filledQuantity)
+                .epoch(event.epoch)
+                .account(action.account)
+                .instrument(action.instrument)
+                .fillCount(result.fillCount)
+                .kind(KindCode.get((short) action.kind.ordinal()))
+                .outcome(OutcomeCode.get((short) result.outcome.ordinal()))
+                .repeat(Frames.bool(repeat));
+        int refId = Frames.putId(frame, ack.limit(), action.clientId);
+        link.commit(Frames.putId(frame, refId, action.refId));
+    }
+
+    void fill(Link link, EventReader event, OwnFill own, boolean repeat) {
+        MutableDirectBuffer frame = link.claim(Frames.ROOM);
+        fill.wrapAndApplyHeader(frame, 0, header)
+                .position(event.position)
+                .reportNumber(repeat ? 0 : own.reportNumber)
+                .sequence(event.result.sequence)
+                .timeMicros(event.timeMicros)
+                .orderId(own.orderId)
+                .price(event.fill.price)
+                .quantity(event.fill.quantity)
+                .openQuantity(own.openQuantity)
+                .epoch(event.epoch)
+                .account(own.account)
+                .instrument(event.action.instrument)
+                .fillIndex(own.index)
+                .side(Frames.side(own.side))
+                .maker(Frames.bool(own.maker))
+                .repeat(Frames.bool(repeat));
+        link.commit(Frames.putId(frame, fill.limit(), own.orderName));
+    }
+
+    void reject(Link link, long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        link.commit(reject.wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .request(request)
+                .retryAfterMs(retryAfterMs)
+                .cause(CauseCode.get((short) cause.ordinal()))
+                .trySite(Frames.site(trySite))
+                .limit());
+    }
+
+    void invalid(Link link, long request, String reason) {
+        link.commit(invalid.wrapAndApplyHeader(link.claim(Frames.roomFor(reason)), 0, header)
+                .request(request)
+                .reason(reason)
+                .limit());
+    }
+
+    void unknown(Link link, long request) {
+        link.commit(unknown.wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .request(request)
+                .limit());
+    }
+
+    void orderStatus(Link link, long request, long position, OrderStatus status, OpenOrder order) {
+        link.commit(orderStatus
+                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .request(request)
+                .position(position)
+                .orderId(order.orderId)
+                .price(order.price)
+                .openQuantity(order.openQuantity)
+                .filledQuantity(order.filledQuantity)
+                .side(Frames.side(order.side))
+                .status(StatusCode.get((short) status.ordinal()))
+                .limit());
+    }
+
+    void openOrders(Link link, long request, ViewPart part, boolean last) {
+        MutableDirectBuffer frame = link.claim(Frames.ROOM + part.orderCount * OPEN_ORDER_ROOM);
+        var orders = openOrders
+                .wrapAndApplyHeader(frame, 0, header)
+                .request(request)
+                .position(part.position)
+                .shard(part.shard)
+                .last(Frames.bool(last))
+                .ordersCount(part.orderCount);
+        for (int i = 0; i < part.orderCount; i++) {
+            OpenOrder order = part.order(i);
+            orders.next()
+                    .orderId(order.orderId)
+                    .price(order.price)
+                    .openQuantity(order.openQuantity)
+                    .filledQuantity(order.filledQuantity)
+                    .account(order.account)
+                    .instrument(order.instrument)
+                    .session(SessionKey.number(order.session))
+                    .side(Frames.side(order.side));
+            openOrders.limit(Frames.putId(frame, openOrders.limit(), order.clientId));
+        }
+        link.commit(openOrders.limit());
+    }
+}

@@ -1,0 +1,182 @@
+package halyard.gateway.binary;
+
+import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.LogonDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.clientprotocol.sbe.OpenOrdersRequestDecoder;
+import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
+import halyard.clientprotocol.sbe.PingDecoder;
+import halyard.clientprotocol.sbe.SubmitDecoder;
+import halyard.clientprotocol.sbe.SubscribeDecoder;
+import halyard.clientprotocol.sbe.UnsubscribeDecoder;
+import halyard.gateway.core.Cursor;
+import halyard.gateway.core.Session;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and decodes what clients send. */
+final class RequestReader {
+    record Logon(int session, List<Cursor> cursors, String key) {}
+
+    private static final ActionKind[] KINDS = ActionKind.values();
+    private static final Side[] SIDES = Side.values();
+    private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
+    private static final int ID_PREFIX = SubmitDecoder.clientIdHeaderLength();
+    private static final Layout LOGON = new Layout(
+            "Logon",
+            LogonDecoder.BLOCK_LENGTH,
+            List.of(LogonDecoder.CursorsDecoder.sbeBlockLength()),
+            1,
+            LogonDecoder.keyHeaderLength());
+    private static final Layout PING = new Layout("Ping", PingDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+    private static final Layout SUBMIT = new Layout("Submit", SubmitDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
+    private static final Layout ORDER_STATUS =
+            new Layout("OrderStatusRequest", OrderStatusRequestDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
+    private static final Layout OPEN_ORDERS =
+            new Layout("OpenOrdersRequest", OpenOrdersRequestDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+    private static final Layout SUBSCRIBE = new Layout(
+            "Subscribe",
+            SubscribeDecoder.BLOCK_LENGTH,
+            List.of(
+                    SubscribeDecoder.InstrumentsDecoder.sbeBlockLength(),
+                    SubscribeDecoder.CursorsDecoder.sbeBlockLength()),
+            0,
+            0);
+    private static final Layout UNSUBSCRIBE =
+            new Layout("Unsubscribe", UnsubscribeDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final SubmitDecoder submit = new SubmitDecoder();
+    private final Action action = new Action();
+    private DirectBuffer frame = new UnsafeBuffer();
+
+    /** Returns why the frame is malformed, or null if it is safe to decode. */
+    @Nullable
+    String wrap(DirectBuffer frame, int length) {
+        if (length < MessageHeaderDecoder.ENCODED_LENGTH) {
+            return "a frame is too short for its 8-byte header";
+        }
+        this.frame = frame;
+        header.wrap(frame, 0);
+        if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+            return "the schema ID must be " + MessageHeaderDecoder.SCHEMA_ID + ", not " + header.schemaId();
+        }
+        Layout layout = switch (header.templateId()) {
+            case SubmitDecoder.TEMPLATE_ID -> SUBMIT;
+            case PingDecoder.TEMPLATE_ID -> PING;
+            case LogonDecoder.TEMPLATE_ID -> LOGON;
+            case OrderStatusRequestDecoder.TEMPLATE_ID -> ORDER_STATUS;
+            case OpenOrdersRequestDecoder.TEMPLATE_ID -> OPEN_ORDERS;
+            case SubscribeDecoder.TEMPLATE_ID -> SUBSCRIBE;
+            case UnsubscribeDecoder.TEMPLATE_ID -> UNSUBSCRIBE;
+            default -> null;
+        };
+        return layout == null
+                ? "a client sends no message with template ID " + header.templateId()
+                : layout.problem(header, frame, length);
+    }
+
+    boolean isLogon() {
+        return header.templateId() == LogonDecoder.TEMPLATE_ID;
+    }
+
+    Logon logon() {
+        var logon = new LogonDecoder().wrapAndApplyHeader(frame, 0, header);
+        var cursors = new ArrayList<Cursor>();
+        for (var cursor : logon.cursors()) {
+            cursors.add(new Cursor(cursor.shard(), cursor.position(), cursor.reportNumber()));
+        }
+        return new Logon(logon.session(), cursors, logon.key());
+    }
+
+    void dispatch(Session session, Connection connection) {
+        switch (header.templateId()) {
+            case SubmitDecoder.TEMPLATE_ID -> submit(session, connection);
+            case OrderStatusRequestDecoder.TEMPLATE_ID -> {
+                var query = new OrderStatusRequestDecoder().wrapAndApplyHeader(frame, 0, header);
+                readId(query.limit(), action.clientId);
+                session.queryOrder(query.request(), query.account(), query.instrument(), action.clientId);
+            }
+            case OpenOrdersRequestDecoder.TEMPLATE_ID -> {
+                var query = new OpenOrdersRequestDecoder().wrapAndApplyHeader(frame, 0, header);
+                session.queryOpenOrders(query.request(), query.account(), query.instrument());
+            }
+            case SubscribeDecoder.TEMPLATE_ID -> subscribe(session, connection);
+            case UnsubscribeDecoder.TEMPLATE_ID -> session.unsubscribe();
+            default -> {} // A Ping has done its work by arriving.
+        }
+    }
+
+    private void submit(Session session, Connection connection) {
+        submit.wrapAndApplyHeader(frame, 0, header);
+        String problem = codeProblem();
+        if (problem != null) {
+            connection.onInvalid(submit.request(), problem);
+            return;
+        }
+        action.kind = KINDS[submit.kindRaw()];
+        boolean isNew = action.kind == ActionKind.NEW;
+        action.side = isNew ? SIDES[submit.sideRaw()] : Side.BUY;
+        action.timeInForce = isNew ? TIMES_IN_FORCE[submit.timeInForceRaw()] : TimeInForce.GTC;
+        action.account = submit.account();
+        action.instrument = submit.instrument();
+        action.price = submit.price();
+        action.quantity = submit.quantity();
+        int refId = readId(submit.limit(), action.clientId);
+        if (!isNew) {
+            readId(refId, action.refId);
+        }
+        session.submit(submit.request(), action, submit.resubmission() == Bool.YES);
+    }
+
+    private @Nullable String codeProblem() {
+        if (submit.kindRaw() >= KINDS.length) {
+            return "the kind must be 0 to 3";
+        }
+        if (submit.resubmissionRaw() > 1) {
+            return "resubmission must be 0 or 1";
+        }
+        if (submit.kind() != KindCode.NEW) {
+            return null;
+        }
+        if (submit.sideRaw() >= SIDES.length) {
+            return "the side must be 0 or 1";
+        }
+        return submit.timeInForceRaw() >= TIMES_IN_FORCE.length ? "the time in force must be 0 to 3" : null;
+    }
+
+    private void subscribe(Session session, Connection connection) {
+        var subscribe = new SubscribeDecoder().wrapAndApplyHeader(frame, 0, header);
+        if (subscribe.snapshotRaw() > 1) {
+            connection.onInvalid(subscribe.request(), "snapshot must be 0 or 1");
+            return;
+        }
+        var instruments = new IntArrayList();
+        for (var entry : subscribe.instruments()) {
+            instruments.addInt(entry.instrument());
+        }
+        var cursors = new ArrayList<Cursor>();
+        for (var cursor : subscribe.cursors()) {
+            cursors.add(new Cursor(cursor.shard(), cursor.position(), 0));
+        }
+        session.subscribe(subscribe.request(), instruments.toIntArray(), cursors, subscribe.snapshot() == Bool.YES);
+        connection.sendHeartbeat();
+    }
+
+    /** Leaves the ID empty if the text is no ID. Returns where the next field starts. */
+    private int readId(int field, ClientId id) {
+        int length = frame.getByte(field) & 0xFF;
+        id.setText(frame, field + ID_PREFIX, length);
+        return field + ID_PREFIX + length;
+    }
+}

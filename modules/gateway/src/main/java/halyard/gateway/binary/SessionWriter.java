@@ -1,0 +1,89 @@
+package halyard.gateway.binary;
+
+import halyard.clientprotocol.sbe.CloseCode;
+import halyard.clientprotocol.sbe.CloseEncoder;
+import halyard.clientprotocol.sbe.HeartbeatEncoder;
+import halyard.clientprotocol.sbe.ListingEncoder;
+import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Session;
+import halyard.orders.Site;
+import halyard.runtime.Link;
+import halyard.venue.Firm;
+import halyard.venue.Instrument;
+import halyard.venue.Venue;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Encodes the frames that start, keep up and end a connection. */
+final class SessionWriter {
+    private static final int INSTRUMENTS_PER_LISTING = 200;
+
+    private final Venue venue;
+    private final Site site;
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
+    private final List<DirectBuffer> listings = new ArrayList<>();
+
+    SessionWriter(Venue venue, Site site) {
+        this.venue = venue;
+        this.site = site;
+        List<Instrument> all = venue.instruments();
+        for (int from = 0; from < all.size(); from += INSTRUMENTS_PER_LISTING) {
+            listings.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING))));
+        }
+    }
+
+    void accept(Link link, Firm firm) {
+        listings.forEach(listing -> Frames.copy(link, listing, listing.capacity()));
+        link.commit(new LogonAcceptedEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .venueId(venue.id())
+                .firstAccount(firm.firstAccount())
+                .lastAccount(firm.lastAccount())
+                .shardCount(venue.shardCount())
+                .site(Frames.site(site))
+                .limit());
+    }
+
+    void heartbeat(Link link, Session session, GatewayCore core) {
+        int heard = 0;
+        for (int shard = 0; shard < venue.shardCount(); shard++) {
+            heard += session.reportPosition(shard) == Session.NO_POSITION ? 0 : 1;
+        }
+        int room = Frames.ROOM + heard * HeartbeatEncoder.ShardsEncoder.sbeBlockLength();
+        var shards = heartbeat.wrapAndApplyHeader(link.claim(room), 0, header).shardsCount(heard);
+        for (int shard = 0; shard < venue.shardCount(); shard++) {
+            if (session.reportPosition(shard) != Session.NO_POSITION) {
+                shards.next()
+                        .shard(shard)
+                        .reportPosition(session.reportPosition(shard))
+                        .reportNumber(session.reportNumber(shard))
+                        .feedPosition(session.feedPosition(shard))
+                        .reachable(Frames.bool(core.canReach(shard)));
+            }
+        }
+        link.commit(heartbeat.limit());
+    }
+
+    void close(Link link, CloseCode cause, String reason) {
+        link.commit(new CloseEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.roomFor(reason)), 0, header)
+                .cause(cause)
+                .reason(reason)
+                .limit());
+    }
+
+    private DirectBuffer listing(List<Instrument> instruments) {
+        var frame = new ExpandableArrayBuffer();
+        var listing = new ListingEncoder().wrapAndApplyHeader(frame, 0, header);
+        var group = listing.instrumentsCount(instruments.size());
+        instruments.forEach(
+                instrument -> group.next().instrument(instrument.id()).symbol(instrument.symbol()));
+        return new UnsafeBuffer(frame, 0, listing.limit());
+    }
+}

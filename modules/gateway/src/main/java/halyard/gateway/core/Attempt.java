@@ -1,0 +1,51 @@
+package halyard.gateway.core;
+
+import halyard.orders.Action;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One action that a client is waiting for. Pooled by {@link AttemptTable}. */
+final class Attempt {
+    /** In place of an epoch: any replica just looks the ID up. */
+    static final int LOOKUP = 0;
+    /** In place of an epoch: not sent, and waiting for a primary. */
+    static final int HELD = -1;
+
+    final Action action = new Action();
+    /** Unique to each sending. The low bits are the attempt's slot. */
+    long number;
+    /** Null while the attempt is in the pool. */
+    @Nullable
+    Session session;
+
+    long request;
+    long arrivedNs;
+    int epoch;
+    boolean resubmission;
+
+    int bucket;
+
+    @Nullable
+    Attempt nextInBucket;
+
+    @Nullable
+    Attempt older;
+
+    @Nullable
+    Attempt newer;
+
+    Attempt(int slot) {
+        number = slot;
+    }
+
+    Session owner() {
+        return Objects.requireNonNull(session);
+    }
+
+    boolean isFor(Action other) {
+        return action.session == other.session
+                && action.account == other.account
+                && action.instrument == other.instrument
+                && action.clientId.equals(other.clientId);
+    }
+}

@@ -1,0 +1,48 @@
+package halyard.gateway.core;
+
+import halyard.events.EventReader;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A protocol adapter's end of a {@link Session}. Arguments are valid only during a call. Only {@link #onTick} may call
+ * back into the session.
+ */
+public interface Client {
+    /** Bytes that the client has yet to take. The core paces streams by it. */
+    int backlog();
+
+    /** Comes every 100 ms, for heartbeats. */
+    void onTick();
+
+    /** The final answer to {@code event.action}. A repeat is outside the session's stream of reports. */
+    void onAck(EventReader event, boolean repeat);
+
+    /** One party's side of {@code event.fill}. */
+    void onFill(EventReader event, OwnFill own, boolean repeat);
+
+    void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite);
+
+    void onInvalid(long request, String reason);
+
+    void onUnknown(long request);
+
+    /** Of {@code order}, the price, side and open quantity are zero unless it is open. */
+    void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order);
+
+    void onOpenOrders(long request, ViewPart part, boolean last);
+
+    void onSubscribed(long request);
+
+    void onSnapshot(ViewPart part);
+
+    void onFeedUpdate(FeedUpdate update);
+
+    void onFeedHeartbeat(Sequences idle);
+
+    /** The core has ended the session. */
+    void onEnded(EndCause cause, String reason);
+}

@@ -1,0 +1,34 @@
+package halyard.gateway.core;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Where a client resumes a shard's stream. The feed has no report numbers. */
+public record Cursor(int shard, long position, long reportNumber) {
+    /** Why the cursors make no sense, or null. */
+    public static @Nullable String problem(List<Cursor> cursors, int shardCount) {
+        var named = new boolean[shardCount];
+        for (Cursor cursor : cursors) {
+            if (cursor.shard < 0 || cursor.shard >= shardCount) {
+                return "there is no shard " + cursor.shard;
+            }
+            if (named[cursor.shard]) {
+                return "shard " + cursor.shard + " has two cursors";
+            }
+            if (cursor.position < 0 || cursor.reportNumber < 0) {
+                return "the cursor of shard " + cursor.shard + " is negative";
+            }
+            named[cursor.shard] = true;
+        }
+        return null;
+    }
+
+    static @Nullable Cursor find(List<Cursor> cursors, int shard) {
+        for (Cursor cursor : cursors) {
+            if (cursor.shard == shard) {
+                return cursor;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,139 @@
+package halyard.gateway.core;
+
+import halyard.gateway.GatewaySettings;
+import halyard.orders.SessionKey;
+import halyard.orders.Sharding;
+import halyard.orders.Site;
+import halyard.runtime.Duty;
+import halyard.runtime.Loop;
+import halyard.venue.Firm;
+import halyard.venue.Venue;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
+public final class GatewayCore implements Duty {
+    private static final long SESSION_TICK_NS = 100_000_000;
+    // Each heartbeat is a system call, and acks must not wait behind thousands. Only overdue ones go past this.
+    private static final int SESSION_TICKS_PER_TURN = 16;
+
+    final Context context;
+    final Shard[] shards;
+
+    private final Map<String, Firm> firmsByKeyDigest = new HashMap<>();
+    private final IntHashSet listed = new IntHashSet();
+    private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
+    private final ArrayDeque<Session> byNextTick = new ArrayDeque<>();
+    private int sessionCount;
+    private long totalBacklog;
+
+    public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
+        var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
+        context = new Context(venue, site, loop, settings, clock);
+        venue.firms().forEach(firm -> firm.keyDigests().forEach(digest -> firmsByKeyDigest.put(digest, firm)));
+        venue.instruments().forEach(instrument -> listed.add(instrument.id()));
+        var update = new FeedUpdate();
+        shards = new Shard[venue.shardCount()];
+        Arrays.setAll(shards, index -> new Shard(context, index, named, update));
+    }
+
+    /** The firm that a key logs on as, if any. */
+    public @Nullable Firm authenticate(String key) {
+        return firmsByKeyDigest.get(Firm.digestOf(key));
+    }
+
+    public boolean isFull() {
+        return sessionCount >= context.settings().sessions();
+    }
+
+    /**
+     * Starts a session, and ends any other with its name. The client hears nothing during this call.
+     *
+     * @param number the session's name within the firm, or 0 for one without actions and reports
+     * @param cursors must have passed {@link Cursor#problem}
+     */
+    public Session open(Firm firm, int number, List<Cursor> cursors, Client client) {
+        int key = SessionKey.of(firm.id(), number);
+        Session earlier = named.get(key);
+        if (earlier != null) {
+            earlier.end(EndCause.SUPERSEDED, "the session has logged on again");
+        }
+        var session = new Session(this, firm, key, cursors, client);
+        if (number != 0) {
+            named.put(key, session);
+        }
+        sessionCount++;
+        scheduleTick(session);
+        return session;
+    }
+
+    /** A clock for timeouts. It leaves out the pauses of this gateway. */
+    public long awakeNs() {
+        return context.clock().nowNs();
+    }
+
+    /** Whether this gateway can send to the shard's primary. */
+    public boolean canReach(int shard) {
+        return shards[shard].replicas.primary() != null;
+    }
+
+    @Override
+    public long work(long nowNs) {
+        context.clock().onTurn(nowNs);
+        long waitNs = context.clock().tickNs();
+        for (Shard shard : shards) {
+            waitNs = Math.min(waitNs, shard.work());
+        }
+        return nowNs + (tickSessions() ? 0 : waitNs);
+    }
+
+    boolean isListed(int instrument) {
+        return listed.contains(instrument);
+    }
+
+    Shard shardOf(int instrument) {
+        return shards[Sharding.shardOf(instrument, shards.length)];
+    }
+
+    void addBacklog(int bytes) {
+        totalBacklog += bytes;
+    }
+
+    boolean isShortOfMemory() {
+        return totalBacklog > context.settings().totalBacklogBytes();
+    }
+
+    void onClosed(Session session) {
+        named.remove(session.key);
+        sessionCount--;
+    }
+
+    /** Returns whether more may be due. */
+    private boolean tickSessions() {
+        for (int ticked = 0; ; ticked++) {
+            Session session = byNextTick.peek();
+            if (session == null || session.nextTickNs > awakeNs()) {
+                return false;
+            }
+            if (ticked >= SESSION_TICKS_PER_TURN && awakeNs() - session.nextTickNs < SESSION_TICK_NS / 2) {
+                return true;
+            }
+            byNextTick.remove();
+            if (session.isOpen()) {
+                scheduleTick(session);
+                session.tick();
+            }
+        }
+    }
+
+    private void scheduleTick(Session session) {
+        session.nextTickNs = awakeNs() + SESSION_TICK_NS;
+        byNextTick.add(session);
+    }
+}

@@ -1,0 +1,91 @@
+package halyard.gateway.core;
+
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.Fill;
+import halyard.orders.Result;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Reads events, and keeps the running totals that the fills of a group need. */
+final class GroupReader {
+    /** All that a reader must know to go on in the middle of a group. */
+    static final class Progress {
+        private final UnsafeBuffer actionAndResult =
+                new UnsafeBuffer(new byte[Action.MAX_ENCODED_LENGTH + Result.MAX_ENCODED_LENGTH]);
+        private final int fillsRead;
+        private final long takerOpenQuantity;
+
+        private Progress(GroupReader reader) {
+            var out = new ByteWriter().wrap(actionAndResult, 0);
+            reader.event.action.write(out);
+            reader.event.result.write(out);
+            fillsRead = reader.fillsRead;
+            takerOpenQuantity = reader.takerOpenQuantity;
+        }
+    }
+
+    final EventReader event = new EventReader();
+
+    private final OwnFill own = new OwnFill();
+    private int fillsRead;
+    private long takerOpenQuantity;
+
+    boolean next() {
+        if (!event.next()) {
+            return false;
+        }
+        if (event.kind == EventKind.FILL) {
+            fillsRead++;
+            takerOpenQuantity -= event.fill.quantity;
+        } else {
+            fillsRead = 0;
+            takerOpenQuantity = event.action.quantity - event.result.filledBefore;
+        }
+        return true;
+    }
+
+    /** The current fill as the incoming order sees it. Valid until {@link #maker} is called. */
+    OwnFill taker() {
+        Action action = event.action;
+        own.maker = false;
+        own.session = action.session;
+        own.account = action.account;
+        own.orderId = event.result.orderId;
+        own.side = event.result.side;
+        own.orderName = action.hasRef() ? action.refId : action.clientId;
+        own.openQuantity = takerOpenQuantity;
+        own.index = fillsRead - 1;
+        own.reportNumber = event.reportNumber;
+        return own;
+    }
+
+    /** The current fill as the resting order sees it. Valid until {@link #taker} is called. */
+    OwnFill maker() {
+        Fill fill = event.fill;
+        own.maker = true;
+        own.session = fill.makerSession;
+        own.account = fill.makerAccount;
+        own.orderId = fill.makerOrderId;
+        own.side = event.result.side.opposite();
+        own.orderName = fill.makerId;
+        own.openQuantity = fill.makerOpenQuantity;
+        own.index = fillsRead - 1;
+        own.reportNumber = event.makerReportNumber;
+        return own;
+    }
+
+    Progress save() {
+        return new Progress(this);
+    }
+
+    void restore(Progress progress) {
+        var in = new ByteReader().wrap(progress.actionAndResult, 0, progress.actionAndResult.capacity());
+        event.action.read(in);
+        event.result.read(in);
+        fillsRead = progress.fillsRead;
+        takerOpenQuantity = progress.takerOpenQuantity;
+    }
+}

@@ -1,0 +1,110 @@
+package halyard.gateway.core;
+
+import halyard.orders.ByteReader;
+import halyard.orders.RejectCause;
+import halyard.orders.Sharding;
+import halyard.venue.Instrument;
+import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
+
+/** Each instrument's last sequence number at the live stream's position, for the feed's heartbeats. */
+final class LatestSequences {
+    private static final long IDLE_NS = 1_000_000_000;
+
+    private final AwakeClock clock;
+    private final Queries queries;
+    private final int[] listed;
+    private final Sequences idle = new Sequences();
+    // By instrument.
+    private final long[] sequences;
+    private final long[] updatedNs;
+    /** What a replica said of the time before the stream started. It is true once the stream reaches its position. */
+    private final LongArrayList seed = new LongArrayList();
+
+    private long seedPosition = Long.MAX_VALUE;
+    private boolean complete;
+
+    LatestSequences(Context context, int shard, Queries queries) {
+        this.clock = context.clock();
+        this.queries = queries;
+        listed = context.venue().instruments().stream()
+                .mapToInt(Instrument::id)
+                .filter(id -> Sharding.shardOf(id, context.venue().shardCount()) == shard)
+                .toArray();
+        sequences = new long[Arrays.stream(listed).max().orElse(0) + 1];
+        updatedNs = new long[sequences.length];
+    }
+
+    void start(long streamPosition) {
+        queries.start(new SeedView(streamPosition));
+    }
+
+    void onSequenced(int instrument, long sequence) {
+        if (instrument < sequences.length) {
+            sequences[instrument] = sequence;
+            updatedNs[instrument] = clock.nowNs();
+        }
+    }
+
+    void work(long streamPosition) {
+        if (!complete && streamPosition >= seedPosition) {
+            complete = true;
+            for (int i = 0; i < seed.size(); i += 2) {
+                int instrument = (int) seed.getLong(i);
+                if (instrument < sequences.length) {
+                    sequences[instrument] = Math.max(sequences[instrument], seed.getLong(i + 1));
+                }
+            }
+        }
+    }
+
+    /** The reader must be level with the live stream. */
+    void sendIdle(Reader reader) {
+        if (!complete) {
+            return;
+        }
+        for (int instrument : reader.instruments == null ? listed : reader.instruments) {
+            if (clock.since(updatedNs[instrument]) >= IDLE_NS) {
+                idle.add(instrument, sequences[instrument]);
+            }
+            if (idle.isFull()) {
+                flush(reader);
+            }
+        }
+        if (idle.size() > 0) {
+            flush(reader);
+        }
+    }
+
+    private void flush(Reader reader) {
+        reader.session.client.onFeedHeartbeat(idle);
+        idle.clear();
+    }
+
+    private final class SeedView extends View {
+        private final long streamStart;
+
+        SeedView(long streamStart) {
+            super(Scope.noOrders());
+            this.streamStart = streamStart;
+        }
+
+        @Override
+        void onViewStart(ViewPart part, long position, long historyOffset, ByteReader in) {
+            if (position < streamStart) {
+                retryLater(); // What happened in between would be missing.
+                return;
+            }
+            seed.clear();
+            while (in.hasMore()) {
+                seed.addLong(in.readVarLong());
+            }
+            seedPosition = position;
+        }
+
+        @Override
+        void onFailed(RejectCause cause) {
+            retryLater();
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package halyard.gateway.core;
+
+import halyard.orders.ClientId;
+import halyard.orders.Side;
+
+/** What a trade means to one of its two parties. Mutable and reused. */
+public final class OwnFill {
+    public boolean maker;
+    public int session;
+    public int account;
+    public long orderId;
+    public Side side = Side.BUY;
+    /** The ID of the order's new. */
+    public ClientId orderName = new ClientId();
+    /** What the order had left to fill just after the trade. */
+    public long openQuantity;
+    /** Among the fills of the action that caused it, from 0. */
+    public int index;
+
+    public long reportNumber;
+}

@@ -1,0 +1,207 @@
+package halyard.gateway.core;
+
+import halyard.orders.ByteReader;
+import halyard.orders.RejectCause;
+import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.HistoryPageDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.OrderStateDecoder;
+import halyard.shardprotocol.sbe.QueryFailedDecoder;
+import halyard.shardprotocol.sbe.ViewPageDecoder;
+import halyard.shardprotocol.sbe.ViewStartDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a shard's queries of the replica that it follows, and sees that each ends. */
+final class Queries {
+    private static final int MAX_OPEN_VIEWS = 8;
+    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
+
+    private final AwakeClock clock;
+    private final Replicas replicas;
+    private final List<Query> queries = new ArrayList<>();
+    private final Long2ObjectHashMap<Query> asked = new Long2ObjectHashMap<>();
+    private final ViewPart part = new ViewPart();
+    private final ByteReader in = new ByteReader();
+    private final HistoryPageDecoder historyPage = new HistoryPageDecoder();
+    private final OrderStateDecoder orderState = new OrderStateDecoder();
+    private final ViewStartDecoder viewStart = new ViewStartDecoder();
+    private final ViewPageDecoder viewPage = new ViewPageDecoder();
+    private final QueryFailedDecoder failed = new QueryFailedDecoder();
+    private long lastId;
+    private int openViews;
+    private long nextLookNs;
+
+    Queries(Context context, int shard, Replicas replicas) {
+        this.clock = context.clock();
+        this.replicas = replicas;
+        part.shard = shard;
+    }
+
+    int size() {
+        return queries.size();
+    }
+
+    void start(Query query) {
+        query.owner = this;
+        query.dueNs = clock.nowNs();
+        queries.add(query);
+        // Views wait for their turn in the list.
+        if (!query.isView()) {
+            tryToAsk(query);
+        }
+    }
+
+    long waitNs() {
+        return queries.isEmpty() ? Long.MAX_VALUE : Streams.POLL_NS;
+    }
+
+    void work() {
+        if (queries.isEmpty() || clock.nowNs() < nextLookNs) {
+            return;
+        }
+        nextLookNs = clock.nowNs() + Streams.POLL_NS;
+        for (int i = 0; i < queries.size(); i++) {
+            advance(queries.get(i));
+        }
+        queries.removeIf(query -> query.state == Query.State.DONE);
+    }
+
+    void onAnswer(MessageHeaderDecoder header, DirectBuffer frame) {
+        switch (header.templateId()) {
+            case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
+            case OrderStateDecoder.TEMPLATE_ID -> onOrderState(orderState.wrapAndApplyHeader(frame, 0, header));
+            case ViewStartDecoder.TEMPLATE_ID -> onViewStart(viewStart.wrapAndApplyHeader(frame, 0, header));
+            case ViewPageDecoder.TEMPLATE_ID -> onViewPage(viewPage.wrapAndApplyHeader(frame, 0, header));
+            case QueryFailedDecoder.TEMPLATE_ID -> {
+                Query query =
+                        waiting(failed.wrapAndApplyHeader(frame, 0, header).request());
+                if (query != null) {
+                    query.onFailed(RejectCause.OVERLOAD);
+                }
+            }
+            default -> {} // A later version may say more.
+        }
+    }
+
+    /** Takes a query off its replica, for good or for now. */
+    void settle(Query query, Query.State state) {
+        if (asked.remove(query.id) != null && query.isView()) {
+            openViews--;
+        }
+        query.state = state;
+        query.dueNs = clock.nowNs() + clock.timeoutNs() / 4;
+    }
+
+    private void advance(Query query) {
+        ReplicaLink replica = query.replica;
+        if (query.state == Query.State.DONE) {
+            return;
+        }
+        if (query.isAbandoned()) {
+            endView(query);
+            query.finish();
+        } else if (query.state == Query.State.QUEUED || replica == null) {
+            if (!tryToAsk(query) && !query.isPatient() && clock.since(query.dueNs) > ANSWER_LIMIT_NS) {
+                query.onFailed(RejectCause.OVERLOAD);
+            }
+        } else if (replica.generation != query.replicaGeneration || !replica.isServing()) {
+            endView(query);
+            query.onFailed(RejectCause.UNREACHABLE);
+        } else if (query.state == Query.State.PAUSED) {
+            askForMore(query);
+        } else if (clock.nowNs() > query.dueNs) {
+            endView(query);
+            query.onFailed(RejectCause.OVERLOAD);
+        }
+    }
+
+    /** Returns false if the query is still queued. */
+    private boolean tryToAsk(Query query) {
+        ReplicaLink source = replicas.source();
+        if (source == null && !query.isPatient()) {
+            query.onFailed(RejectCause.UNREACHABLE);
+            return true;
+        }
+        if (source == null
+                || clock.nowNs() < query.dueNs
+                || (query.isView() && openViews == MAX_OPEN_VIEWS)
+                || !query.isReady()) {
+            return false;
+        }
+        openViews += query.isView() ? 1 : 0;
+        query.id = ++lastId;
+        query.replica = source;
+        query.replicaGeneration = source.generation;
+        asked.put(query.id, query);
+        awaitAnswer(query);
+        query.ask(source.requests, query.id);
+        return true;
+    }
+
+    private void askForMore(Query query) {
+        if (query.replica != null && query.isReady()) {
+            awaitAnswer(query);
+            query.replica.requests.nextPage(query.id);
+        }
+    }
+
+    /** A view of a few orders among millions may be long in the making, so a patient query gets longer. */
+    private void awaitAnswer(Query query) {
+        query.state = Query.State.ASKED;
+        query.dueNs = clock.nowNs() + (query.isView() ? 10 : 1) * ANSWER_LIMIT_NS;
+    }
+
+    private void endView(Query query) {
+        if (query.isView() && query.replica != null && asked.containsKey(query.id)) {
+            query.replica.requests.endQuery(query.id);
+        }
+    }
+
+    private @Nullable Query waiting(long id) {
+        Query query = asked.get(id);
+        return query == null || query.isAbandoned() ? null : query;
+    }
+
+    private void onHistoryPage(HistoryPageDecoder page) {
+        Query query = waiting(page.request());
+        int first = page.limit() + HistoryPageDecoder.blocksHeaderLength();
+        if (query != null) {
+            query.onHistoryPage(page.historyOffset(), page.buffer(), first, first + page.blocksLength());
+        }
+    }
+
+    private void onOrderState(OrderStateDecoder state) {
+        Query query = waiting(state.request());
+        in.wrap(state.buffer(), state.limit() + OrderStateDecoder.openOrderHeaderLength(), state.openOrderLength());
+        if (query != null) {
+            query.onOrderState(state, in);
+        }
+    }
+
+    private void onViewStart(ViewStartDecoder start) {
+        Query query = waiting(start.request());
+        in.wrap(start.buffer(), start.limit() + ViewStartDecoder.sequencesHeaderLength(), start.sequencesLength());
+        if (query != null) {
+            query.onViewStart(part, start.position(), start.historyOffset(), in);
+        }
+    }
+
+    private void onViewPage(ViewPageDecoder page) {
+        Query query = waiting(page.request());
+        in.wrap(page.buffer(), page.limit() + ViewPageDecoder.ordersHeaderLength(), page.ordersLength());
+        if (query != null) {
+            boolean last = page.last() == Bool.YES;
+            query.onViewPage(part, last, in);
+            if (last) {
+                query.finish();
+            } else {
+                query.state = Query.State.PAUSED;
+                askForMore(query);
+            }
+        }
+    }
+}

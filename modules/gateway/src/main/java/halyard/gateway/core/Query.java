@@ -1,0 +1,75 @@
+package halyard.gateway.core;
+
+import halyard.orders.ByteReader;
+import halyard.orders.RejectCause;
+import halyard.shardprotocol.sbe.OrderStateDecoder;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A question to a replica. Each kind overrides the answers that it expects. */
+abstract class Query {
+    enum State {
+        /** Waiting for a replica, for its turn, or for its time. */
+        QUEUED,
+        /** Waiting for an answer. */
+        ASKED,
+        /** Waiting for the client to take the last answer. */
+        PAUSED,
+        DONE
+    }
+
+    State state = State.QUEUED;
+    /** When a queued query may be asked, or an asked one has failed. */
+    long dueNs;
+
+    long id;
+
+    @Nullable
+    Queries owner;
+
+    @Nullable
+    ReplicaLink replica;
+
+    int replicaGeneration;
+
+    abstract void ask(ReplicaRequests replica, long id);
+
+    /** Must call {@link #finish} or {@link #retryLater}. */
+    abstract void onFailed(RejectCause cause);
+
+    /** Whether the query would rather wait for a replica than fail. */
+    boolean isPatient() {
+        return true;
+    }
+
+    /** Whether it holds a view open on the replica. */
+    boolean isView() {
+        return false;
+    }
+
+    /** Whether its client, if it has one, can take the next answer. */
+    boolean isReady() {
+        return true;
+    }
+
+    boolean isAbandoned() {
+        return false;
+    }
+
+    void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {}
+
+    void onOrderState(OrderStateDecoder state, ByteReader openOrder) {}
+
+    void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {}
+
+    void onViewPage(ViewPart part, boolean last, ByteReader orders) {}
+
+    final void finish() {
+        Objects.requireNonNull(owner).settle(this, State.DONE);
+    }
+
+    final void retryLater() {
+        Objects.requireNonNull(owner).settle(this, State.QUEUED);
+    }
+}

@@ -1,0 +1,51 @@
+package halyard.gateway.core;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One session's reports from one shard, or its feed from one shard. */
+final class Reader {
+    final Session session;
+    final boolean isFeed;
+    /** The feed's instruments on this shard. Null means all. */
+    final int @Nullable [] instruments;
+
+    /**
+     * Nothing behind this is sent again. It stands still while the reader is in a scan. Null means "from now", until
+     * the stream has a now.
+     */
+    @Nullable
+    Place place;
+
+    long reportNumber;
+    boolean live;
+    boolean ended;
+    /** It must leave its scan at the end of the block. */
+    boolean backedUp;
+
+    private Reader(Session session, boolean isFeed, int @Nullable [] instruments, @Nullable Cursor cursor) {
+        this.session = session;
+        this.isFeed = isFeed;
+        this.instruments = instruments;
+        if (cursor != null) {
+            place = Place.after(cursor.position());
+            reportNumber = cursor.reportNumber();
+        }
+    }
+
+    static Reader ofReports(Session session, @Nullable Cursor cursor) {
+        return new Reader(session, false, null, cursor);
+    }
+
+    static Reader ofFeed(Session session, int @Nullable [] instruments, @Nullable Cursor cursor) {
+        return new Reader(session, true, instruments, cursor);
+    }
+
+    Place place() {
+        return Objects.requireNonNull(place);
+    }
+
+    boolean lacks(long position, long blockOffset) {
+        return position > place().position() && blockOffset >= place().offset();
+    }
+}

@@ -1,0 +1,49 @@
+package halyard.gateway.core;
+
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Gathers the events of one action, so that a client gets a repeat whole or not at all. */
+final class RepeatedGroup {
+    private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
+    private final GroupReader group = new GroupReader();
+    private final EventReader event = group.event;
+    private long position;
+    private int length;
+
+    void begin(long position, int epoch, long timeMicros) {
+        this.position = position;
+        event.epoch = epoch;
+        event.timeMicros = timeMicros;
+        length = 0;
+    }
+
+    /** Adds whole events. Returns whether the group is now complete. */
+    boolean append(DirectBuffer events, int offset, int count) {
+        bytes.putBytes(length, events, offset, count);
+        event.wrapEvents(bytes, length, count, position);
+        length += count;
+        while (event.next()) {
+            if (event.endsGroup) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void sendTo(Session session) {
+        if (!session.takesAnswers()) {
+            return;
+        }
+        event.wrapEvents(bytes, 0, length, position);
+        while (group.next()) {
+            if (event.kind == EventKind.ACTION) {
+                session.client.onAck(event, true);
+            } else {
+                session.client.onFill(event, group.taker(), true);
+            }
+        }
+    }
+}

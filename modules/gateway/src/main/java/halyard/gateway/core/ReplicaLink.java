@@ -1,0 +1,179 @@
+package halyard.gateway.core;
+
+import halyard.orders.ByteReader;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.RefusalDecoder;
+import halyard.shardprotocol.sbe.RejectDecoder;
+import halyard.shardprotocol.sbe.RepeatDecoder;
+import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a link to one replica, remembers its last status, and decodes what it sends. */
+final class ReplicaLink implements LinkHandler {
+    // The sequences of a million instruments come in one frame.
+    private static final int MAX_FRAME_LENGTH = 16 << 20;
+    private static final RejectCause[] CAUSES = RejectCause.values();
+
+    final Site site;
+    final ReplicaRequests requests = new ReplicaRequests();
+
+    Phase phase = Phase.RECOVERING;
+    int epoch;
+    long position;
+    long historyOffset;
+    long statusNs;
+    /** It has turned an attempt away since it last said that it leads. */
+    boolean refusing;
+    /** Counts the links that have ended. What was asked on one is never answered on the next. */
+    int generation;
+
+    private final Context context;
+    private final AwakeClock clock;
+    private final Shard shard;
+    private final Address address;
+    private final RepeatedGroup repeated = new RepeatedGroup();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
+    private final EventsDecoder events = new EventsDecoder();
+    private final RejectDecoder reject = new RejectDecoder();
+    private final RepeatDecoder repeat = new RepeatDecoder();
+    private @Nullable Link link;
+    private long connectAtNs;
+    private long heardNs;
+    private long pingedNs;
+    private long repeatedAttempt = -1;
+    private String lastTrouble = "";
+
+    ReplicaLink(Context context, Shard shard, Site site) {
+        this.context = context;
+        this.clock = context.clock();
+        this.shard = shard;
+        this.site = site;
+        address = context.venue().route(context.site(), context.venue().replicaAddress(shard.index, site));
+    }
+
+    /** A status comes every third of a timeout, so this leaves room for a pause of a whole one. */
+    boolean isHeard() {
+        return requests.isOpen() && clock.since(heardNs) <= clock.timeoutNs() * 3 / 2;
+    }
+
+    boolean isServing() {
+        return isHeard() && answersClients();
+    }
+
+    boolean answersClients() {
+        return phase == Phase.PRIMARY || phase == Phase.BACKUP || phase == Phase.SEEKING;
+    }
+
+    void work() {
+        if (link == null) {
+            if (clock.nowNs() >= connectAtNs) {
+                heardNs = clock.nowNs();
+                link = context.loop().connect(address, MAX_FRAME_LENGTH, this);
+            }
+        } else if (clock.since(heardNs) > 5 * clock.timeoutNs()) {
+            drop("it is silent");
+        } else if (requests.isOpen() && clock.since(pingedNs) > 500_000_000) {
+            pingedNs = clock.nowNs();
+            requests.ping();
+        }
+    }
+
+    /** Gives the link up. Another is tried soon. */
+    void drop(String trouble) {
+        if (!trouble.equals(lastTrouble) && requests.isOpen()) {
+            lastTrouble = trouble;
+            shard.log("dropped the link to the replica in " + site + ": " + trouble);
+        }
+        if (link != null) {
+            link.close();
+        }
+        link = null;
+        requests.use(null);
+        generation++;
+        phase = Phase.RECOVERING;
+        repeatedAttempt = -1;
+        connectAtNs = clock.nowNs() + clock.timeoutNs() / 2;
+        shard.onReplicaChanged(this);
+    }
+
+    @Override
+    public void onOpen(Link opened) {
+        if (opened.equals(link)) {
+            heardNs = clock.nowNs();
+            requests.use(opened);
+            requests.hello(context.venue(), shard.index);
+        }
+    }
+
+    @Override
+    public void onClosed(Link closed) {
+        if (closed.equals(link)) {
+            drop("it closed");
+        }
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer frame, int length) {
+        if (!from.equals(link)) {
+            return;
+        }
+        heardNs = clock.nowNs();
+        if (length < MessageHeaderDecoder.ENCODED_LENGTH
+                || header.wrap(frame, 0).schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+            drop("it does not speak the shard protocol");
+            return;
+        }
+        switch (header.templateId()) {
+            case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame);
+            case EventsDecoder.TEMPLATE_ID -> onEvents(frame);
+            case RejectDecoder.TEMPLATE_ID -> {
+                reject.wrapAndApplyHeader(frame, 0, header);
+                shard.router.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
+            }
+            case RepeatDecoder.TEMPLATE_ID -> onRepeat(frame);
+            case RefusalDecoder.TEMPLATE_ID ->
+                drop(new RefusalDecoder().wrapAndApplyHeader(frame, 0, header).reason());
+            default -> shard.queries.onAnswer(header, frame);
+        }
+    }
+
+    private void onStatus(DirectBuffer frame) {
+        status.wrapAndApplyHeader(frame, 0, header);
+        phase = status.phase();
+        epoch = status.epoch();
+        position = status.position();
+        historyOffset = status.historyOffset();
+        statusNs = clock.nowNs();
+        refusing = false;
+        shard.onReplicaChanged(this);
+    }
+
+    private void onEvents(DirectBuffer frame) {
+        events.wrapAndApplyHeader(frame, 0, header);
+        int start = events.limit() + EventsDecoder.blocksHeaderLength();
+        if (answersClients()) {
+            shard.onEvents(this, events.historyOffset(), frame, start, start + events.blocksLength());
+        }
+    }
+
+    private void onRepeat(DirectBuffer frame) {
+        repeat.wrapAndApplyHeader(frame, 0, header);
+        if (repeat.attempt() != repeatedAttempt) {
+            repeatedAttempt = repeat.attempt();
+            repeated.begin(repeat.position(), repeat.epoch(), repeat.timeMicros());
+        }
+        if (repeated.append(frame, repeat.limit() + RepeatDecoder.eventsHeaderLength(), repeat.eventsLength())) {
+            shard.router.onRepeat(repeatedAttempt, repeated);
+            repeatedAttempt = -1;
+        }
+    }
+}

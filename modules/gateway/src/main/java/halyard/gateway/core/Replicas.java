@@ -1,0 +1,180 @@
+package halyard.gateway.core;
+
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which of a shard's replicas is the primary, and which to take events from. */
+final class Replicas {
+    private final AwakeClock clock;
+    private final Shard shard;
+    /** The local one first, then by distance. */
+    private final ReplicaLink[] links = new ReplicaLink[Site.COUNT];
+
+    private final Pace[] paces = new Pace[Site.COUNT];
+    private @Nullable ReplicaLink primary;
+    private @Nullable ReplicaLink source;
+    private int streamEpoch;
+    private int latestEpoch;
+    private long hadPrimaryNs;
+
+    Replicas(Context context, Shard shard) {
+        this.clock = context.clock();
+        this.shard = shard;
+        var sites = EnumSet.allOf(Site.class);
+        sites.removeAll(List.of(context.site(), context.site().nearest()));
+        List<Site> byDistance = List.of(
+                context.site(), context.site().nearest(), sites.iterator().next());
+        Arrays.setAll(links, i -> new ReplicaLink(context, shard, byDistance.get(i)));
+        Arrays.setAll(paces, i -> new Pace(clock));
+    }
+
+    /** Where attempts go. */
+    @Nullable
+    ReplicaLink primary() {
+        return primary;
+    }
+
+    /** Where events come from, and where queries go. */
+    @Nullable
+    ReplicaLink source() {
+        return source;
+    }
+
+    void work() {
+        for (ReplicaLink link : links) {
+            link.work();
+        }
+        choose();
+    }
+
+    /** Returns whether the stream has just reached a later epoch. */
+    boolean onStreamEpoch(int epoch) {
+        if (epoch <= streamEpoch) {
+            return false;
+        }
+        streamEpoch = epoch;
+        choosePrimary();
+        return true;
+    }
+
+    void choose() {
+        choosePrimary();
+        chooseSource();
+    }
+
+    /** Why there is no primary to send to. */
+    RejectCause absenceCause() {
+        boolean isolated = !links[1].isHeard() && !links[2].isHeard();
+        return isolated || trySite() != null ? RejectCause.UNREACHABLE : RejectCause.NO_PRIMARY;
+    }
+
+    /** Another site that reaches a primary that this gateway can't. */
+    @Nullable
+    Site trySite() {
+        Site owner = Site.owning(latestEpoch);
+        for (ReplicaLink link : links) {
+            if (link.site == owner && link.isHeard()) {
+                return null;
+            }
+        }
+        for (int i = 1; i < links.length; i++) {
+            if (stillHearsPrimary(links[i])) {
+                return links[i].site;
+            }
+        }
+        return stillHearsPrimary(links[0]) ? owner : null;
+    }
+
+    /** A backup takes a timeout to notice that its primary died. Until then its word would send clients astray. */
+    private boolean stillHearsPrimary(ReplicaLink link) {
+        return link.isHeard()
+                && link.phase == Phase.BACKUP
+                && link.epoch == latestEpoch
+                && link.statusNs - hadPrimaryNs > 3 * clock.timeoutNs();
+    }
+
+    private void choosePrimary() {
+        latestEpoch = streamEpoch;
+        for (ReplicaLink link : links) {
+            if (link.answersClients()) {
+                latestEpoch = Math.max(latestEpoch, link.epoch);
+            }
+        }
+        ReplicaLink best = null;
+        for (ReplicaLink link : links) {
+            if (link.phase == Phase.PRIMARY && link.epoch == latestEpoch && link.isHeard() && !link.refusing) {
+                best = link;
+                hadPrimaryNs = clock.nowNs();
+            }
+        }
+        if (!Objects.equals(best, primary)) {
+            shard.log(best == null ? "no primary in reach" : "sending to " + best.site + " in epoch " + best.epoch);
+        }
+        primary = best;
+    }
+
+    private void chooseSource() {
+        long front = 0;
+        for (ReplicaLink link : links) {
+            front = link.isServing() ? Math.max(front, link.position) : front;
+        }
+        ReplicaLink best = null;
+        for (int i = links.length - 1; i >= 0; i--) {
+            if (!links[i].isServing()) {
+                paces[i].forget(front);
+            } else if (paces[i].keepsUp(links[i].position, front)) {
+                best = links[i];
+            }
+        }
+        if (!Objects.equals(best, source)) {
+            shard.log(best == null ? "no replica to follow" : "following " + best.site);
+            if (source != null) {
+                source.requests.unfollow();
+            }
+            source = best;
+            if (best != null) {
+                best.requests.follow(shard.streams.offset());
+            }
+        }
+    }
+
+    /** Judges a replica by how long it takes to reach a position that another has reported. */
+    private static final class Pace {
+        private final AwakeClock clock;
+        private long target;
+        private long targetNs;
+        private boolean lagging = true;
+
+        Pace(AwakeClock clock) {
+            this.clock = clock;
+        }
+
+        void forget(long front) {
+            lagging = true;
+            aimAt(front);
+        }
+
+        boolean keepsUp(long position, long front) {
+            long tookNs = clock.since(targetNs);
+            if (position >= target) {
+                // The two thresholds differ, so that a replica on the edge doesn't flap.
+                lagging &= tookNs > clock.timeoutNs();
+                aimAt(front);
+            } else if (tookNs > 2 * clock.timeoutNs()) {
+                lagging = true;
+            }
+            return !lagging || position >= front;
+        }
+
+        private void aimAt(long front) {
+            target = front;
+            targetNs = clock.nowNs();
+        }
+    }
+}

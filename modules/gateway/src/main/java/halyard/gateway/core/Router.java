@@ -1,0 +1,208 @@
+package halyard.gateway.core;
+
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongArrayQueue;
+
+/** Sends a shard's attempts and gives each exactly one answer. It says "not sequenced" only when that is certain. */
+final class Router {
+    // Clients are promised an explicit answer within two seconds.
+    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
+    private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
+    // Eighths of the table that each kind of attempt must leave free.
+    private static final int NEW_ORDERS_LEAVE = 2;
+    private static final int LOOKUPS_LEAVE = 1;
+
+    private final Context context;
+    private final int shard;
+    private final Replicas replicas;
+    private final Int2ObjectHashMap<Session> sessions;
+    private final AttemptTable table;
+    /** The numbers of held cancels. Those that have been answered since are skipped. */
+    private final LongArrayQueue held = new LongArrayQueue();
+    /** The numbers of attempts that get a copy of the group now being read. */
+    private final LongArrayList awaitingCopy = new LongArrayList();
+
+    private final RepeatedGroup copy = new RepeatedGroup();
+
+    Router(Context context, int shard, Replicas replicas, Int2ObjectHashMap<Session> sessions) {
+        this.context = context;
+        this.shard = shard;
+        this.replicas = replicas;
+        this.sessions = sessions;
+        table = new AttemptTable(
+                shard,
+                context.settings().pendingAttempts(),
+                context.loop().random().nextLong());
+    }
+
+    void submit(Session session, long request, Action action, boolean resubmission) {
+        boolean urgent = action.kind.isUrgent();
+        boolean admitted = table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE);
+        if (!(admitted || (resubmission && table.admits(session, LOOKUPS_LEAVE)))
+                || table.isCrowded(action, MAX_ATTEMPTS_AT_ONE_ACTION)) {
+            session.reject(request, RejectCause.OVERLOAD, null);
+            return;
+        }
+        Attempt attempt = table.add(session, action);
+        attempt.request = request;
+        attempt.resubmission = resubmission;
+        attempt.arrivedNs = context.clock().nowNs();
+        ReplicaLink primary = replicas.primary();
+        ReplicaLink source = replicas.source();
+        if (admitted && primary != null && hasRoom(primary, urgent) && (urgent || held.isEmpty())) {
+            send(attempt, primary, primary.epoch);
+        } else if (resubmission && source != null && hasRoom(source, true)) {
+            send(attempt, source, Attempt.LOOKUP);
+        } else {
+            holdOrReject(attempt, ownCause());
+        }
+    }
+
+    void onReject(ReplicaLink from, long number, RejectCause cause) {
+        Attempt attempt = table.find(number);
+        if (attempt == null) {
+            return;
+        }
+        if (attempt.epoch == Attempt.LOOKUP) {
+            holdOrReject(attempt, ownCause());
+        } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
+            if (attempt.epoch == from.epoch) {
+                from.refusing = true;
+                replicas.choose();
+            }
+            holdOrReject(attempt, cause);
+        } else {
+            reject(attempt, cause);
+        }
+        releaseHeld();
+    }
+
+    void onRepeat(long number, RepeatedGroup group) {
+        Attempt attempt = table.find(number);
+        if (attempt != null) {
+            group.sendTo(attempt.owner());
+            table.remove(attempt);
+        }
+    }
+
+    /** Hears each action and fill of the live stream, which lies in the buffer from {@code start}. */
+    void onEvent(EventReader event, DirectBuffer buffer, int start, Streams streams) {
+        if (event.kind == EventKind.ACTION) {
+            Session session = sessions.get(event.action.session);
+            if (session != null) {
+                settle(session, event, streams);
+            }
+        }
+        if (!awaitingCopy.isEmpty() && copy.append(buffer, start, event.offset() - start)) {
+            for (int i = 0; i < awaitingCopy.size(); i++) {
+                onRepeat(awaitingCopy.getLong(i), copy);
+            }
+            awaitingCopy.clear();
+        }
+    }
+
+    /** The stream, read without a gap, has left earlier epochs behind. What it didn't show of them is dead. */
+    void onEpochStart(int epoch) {
+        for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
+            next = attempt.newer;
+            if (attempt.epoch > Attempt.LOOKUP && attempt.epoch < epoch) {
+                if (attempt.owner().isOpen()) {
+                    holdOrReject(attempt, RejectCause.EPOCH_ENDED);
+                } else {
+                    table.remove(attempt);
+                }
+            }
+        }
+        releaseHeld();
+    }
+
+    void releaseHeld() {
+        ReplicaLink primary = replicas.primary();
+        while (!held.isEmpty()) {
+            Attempt attempt = table.find(held.peekLong());
+            if (attempt != null) {
+                if (primary == null || !hasRoom(primary, true)) {
+                    return;
+                }
+                send(attempt, primary, primary.epoch);
+            }
+            held.pollLong();
+        }
+    }
+
+    void work() {
+        for (Attempt attempt = table.oldest();
+                attempt != null && context.clock().since(attempt.arrivedNs) > ANSWER_LIMIT_NS;
+                attempt = table.oldest()) {
+            if (attempt.epoch <= Attempt.LOOKUP) {
+                reject(attempt, ownCause());
+            } else {
+                if (attempt.owner().isOpen()) {
+                    attempt.owner().client.onUnknown(attempt.request);
+                }
+                table.remove(attempt);
+            }
+        }
+        releaseHeld();
+    }
+
+    /** The session's own report answers one attempt, if it is coming soon. Any others get a copy. */
+    private void settle(Session session, EventReader event, Streams streams) {
+        boolean reportIsAnswer = streams.willSoonReport(session.reports(shard), event);
+        for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
+            next = attempt.nextInBucket;
+            if (!attempt.isFor(event.action)) {
+                continue;
+            }
+            if (!attempt.owner().isOpen()) {
+                table.remove(attempt);
+            } else if (reportIsAnswer) {
+                reportIsAnswer = false;
+                table.remove(attempt);
+            } else {
+                awaitingCopy.addLong(attempt.number);
+                copy.begin(event.position, event.epoch, event.timeMicros);
+            }
+        }
+    }
+
+    private void send(Attempt attempt, ReplicaLink to, int epoch) {
+        table.renumber(attempt);
+        attempt.epoch = epoch;
+        to.requests.submit(attempt, context.loop().nanoTime());
+    }
+
+    /** A cancel names its order, so it may be late or early. A held reduce could swap places with a replace. */
+    private void holdOrReject(Attempt attempt, RejectCause cause) {
+        if (attempt.action.kind != ActionKind.CANCEL) {
+            reject(attempt, cause);
+        } else if (held.size() >= context.settings().pendingAttempts() / 2) {
+            reject(attempt, RejectCause.OVERLOAD);
+        } else {
+            table.renumber(attempt);
+            attempt.epoch = Attempt.HELD;
+            held.addLong(attempt.number);
+        }
+    }
+
+    private void reject(Attempt attempt, RejectCause cause) {
+        attempt.owner().reject(attempt.request, cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
+        table.remove(attempt);
+    }
+
+    /** Why this gateway itself did not send an attempt to be sequenced. */
+    private RejectCause ownCause() {
+        return replicas.primary() == null ? replicas.absenceCause() : RejectCause.OVERLOAD;
+    }
+
+    private boolean hasRoom(ReplicaLink link, boolean urgent) {
+        return link.requests.backlog() < (urgent ? 2L : 1L) * context.settings().replicaBacklogBytes();
+    }
+}

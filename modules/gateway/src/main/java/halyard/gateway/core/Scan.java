@@ -1,0 +1,167 @@
+package halyard.gateway.core;
+
+import halyard.events.EventBlock;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks blocks of history in order, and sends each reader in its audience what it lacks. The live stream and every
+ * catch-up go through this same code.
+ */
+final class Scan {
+    /** Hears each action and fill, which lies in the buffer from {@code start}, before any reader does. */
+    interface Observer {
+        void onEvent(EventReader event, DirectBuffer buffer, int start);
+    }
+
+    private final Audience audience = new Audience();
+    private final GroupReader group = new GroupReader();
+    private final EventReader event = group.event;
+    private final FeedUpdate update;
+    private final @Nullable Observer observer;
+    private final Consumer<Reader> onBackedUp;
+    private final List<Reader> backedUp = new ArrayList<>();
+    private long position = Session.NO_POSITION;
+    private long offset = Place.NO_OFFSET;
+    private boolean insideGroup;
+    private @Nullable Place place;
+
+    /** {@code onBackedUp} gets the readers that had to leave, with their places brought up to date. */
+    Scan(FeedUpdate update, @Nullable Observer observer, Consumer<Reader> onBackedUp) {
+        this.update = update;
+        this.observer = observer;
+        this.onBackedUp = onBackedUp;
+    }
+
+    /** The last position whose group has been read to its end. */
+    long position() {
+        return position;
+    }
+
+    /** Of the block being read, or else of the next. */
+    long offset() {
+        return offset;
+    }
+
+    boolean isInsideGroup() {
+        return insideGroup;
+    }
+
+    /** Where the scan stands between blocks. */
+    Place place() {
+        if (place == null) {
+            place = new Place(position, offset, insideGroup ? group.save() : null);
+        }
+        return place;
+    }
+
+    void seek(Place start) {
+        place = start;
+        position = start.position();
+        offset = start.offset();
+        insideGroup = start.group() != null;
+        if (start.group() != null) {
+            group.restore(start.group());
+        }
+    }
+
+    void join(Reader reader) {
+        reader.backedUp = false;
+        audience.add(reader);
+    }
+
+    void leave(Reader reader) {
+        audience.remove(reader);
+        reader.place = reader.place().advancedTo(place());
+    }
+
+    void read(DirectBuffer buffer, int block) {
+        event.wrapBlock(buffer, block);
+        for (int start = event.offset(); group.next(); start = event.offset()) {
+            if (event.kind != EventKind.EPOCH_START) {
+                if (observer != null) {
+                    observer.onEvent(event, buffer, start);
+                }
+                report();
+                feed(event.offset() == block + EventBlock.length(buffer, block));
+            }
+        }
+        position = EventBlock.lastCompletePosition(buffer, block);
+        offset += EventBlock.length(buffer, block);
+        insideGroup = !event.endsGroup;
+        place = null;
+        for (int i = 0; i < backedUp.size(); i++) {
+            leave(backedUp.get(i));
+            onBackedUp.accept(backedUp.get(i));
+        }
+        backedUp.clear();
+    }
+
+    private void report() {
+        if (event.kind == EventKind.ACTION) {
+            Reader reader = audience.reportsOf(event.action.session);
+            if (reader != null && takes(reader, event.reportNumber)) {
+                reader.session.client.onAck(event, false);
+                checkBacklog(reader);
+            }
+        } else {
+            // When both orders are one session's, its reports must still go in the order of their numbers.
+            boolean takerFirst = event.reportNumber < event.makerReportNumber;
+            reportFill(takerFirst ? group.taker() : group.maker());
+            reportFill(takerFirst ? group.maker() : group.taker());
+        }
+    }
+
+    private void reportFill(OwnFill own) {
+        Reader reader = audience.reportsOf(own.session);
+        if (reader != null && takes(reader, own.reportNumber)) {
+            reader.session.client.onFill(event, own, false);
+            checkBacklog(reader);
+        }
+    }
+
+    private boolean takes(Reader reader, long reportNumber) {
+        if (reportNumber <= reader.reportNumber || !reader.lacks(event.position, offset)) {
+            return false;
+        }
+        reader.reportNumber = reportNumber;
+        return true;
+    }
+
+    /** An update ends with its block, so that a reader can stop there. */
+    private void feed(boolean endsBlock) {
+        List<Reader> filtered = audience.feedsOf(event.action.instrument);
+        if (filtered.isEmpty() && audience.wholeFeeds().isEmpty()) {
+            return;
+        }
+        update.add(event);
+        if (event.endsGroup || endsBlock) {
+            update.seal(event);
+            publish(audience.wholeFeeds());
+            publish(filtered);
+            update.eventCount = 0;
+        }
+    }
+
+    private void publish(List<Reader> readers) {
+        for (int i = 0; i < readers.size(); i++) {
+            Reader reader = readers.get(i);
+            if (reader.lacks(event.position, offset)) {
+                reader.session.client.onFeedUpdate(update);
+                checkBacklog(reader);
+            }
+        }
+    }
+
+    private void checkBacklog(Reader reader) {
+        if (!reader.backedUp && reader.session.isBackedUp()) {
+            reader.backedUp = true;
+            backedUp.add(reader);
+        }
+    }
+}

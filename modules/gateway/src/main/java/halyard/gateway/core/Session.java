@@ -1,0 +1,241 @@
+package halyard.gateway.core;
+
+import halyard.gateway.GatewaySettings;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.orders.Site;
+import halyard.venue.Firm;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One logged-on client, as a protocol adapter sees it. Every request is answered through its {@link Client}. */
+public final class Session {
+    /** In place of a position that is not known. */
+    public static final long NO_POSITION = -1;
+
+    private static final long STALL_LIMIT_NS = 5_000_000_000L;
+    private static final String NOT_OWNED = "the account is not the firm's";
+    private static final String NOT_LISTED = "there is no such instrument";
+
+    final Client client;
+    final int key;
+    /** By shard. */
+    final int[] pendingAttempts;
+
+    int pendingQueries;
+    long nextTickNs;
+
+    private final GatewayCore core;
+    private final GatewaySettings settings;
+    private final Firm firm;
+    private final Reader[] reports;
+    private @Nullable Subscription subscription;
+    private boolean open = true;
+    private boolean overrun;
+    private long hadRoomNs;
+    private int countedBacklog;
+
+    Session(GatewayCore core, Firm firm, int key, List<Cursor> cursors, Client client) {
+        this.core = core;
+        this.settings = core.context.settings();
+        this.firm = firm;
+        this.key = key;
+        this.client = client;
+        hadRoomNs = core.awakeNs();
+        pendingAttempts = new int[core.shards.length];
+        reports = new Reader[core.shards.length];
+        for (int shard = 0; shard < reports.length; shard++) {
+            reports[shard] = Reader.ofReports(this, isNamed() ? Cursor.find(cursors, shard) : null);
+            if (isNamed()) {
+                core.shards[shard].streams.add(reports[shard]);
+            }
+        }
+    }
+
+    /** Makes one attempt at an action, whose session is set here. */
+    public void submit(long request, Action action, boolean resubmission) {
+        String problem = isNamed() ? action.problem() : "session 0 can't send actions";
+        if (problem == null) {
+            problem = scopeProblem(action.account, action.instrument);
+        }
+        if (problem != null) {
+            client.onInvalid(request, problem);
+            return;
+        }
+        action.session = key;
+        action.reservation = false;
+        core.shardOf(action.instrument).router.submit(this, request, action, resubmission);
+    }
+
+    public void queryOrder(long request, int account, int instrument, ClientId id) {
+        String problem = id.isEmpty()
+                ? "the client ID must be 1 to 36 printable ASCII characters"
+                : scopeProblem(account, instrument);
+        if (problem != null) {
+            client.onInvalid(request, problem);
+        } else if (admitQuery(request, core.shardOf(instrument))) {
+            core.shardOf(instrument).queries.start(new StatusQuery(this, request, account, instrument, id.copy()));
+        }
+    }
+
+    /** Account 0 means all of the firm's, and instrument 0 all instruments. */
+    public void queryOpenOrders(long request, int account, int instrument) {
+        if (account != 0 && !firm.owns(account)) {
+            client.onInvalid(request, NOT_OWNED);
+            return;
+        }
+        if (instrument != 0 && !core.isListed(instrument)) {
+            client.onInvalid(request, NOT_LISTED);
+            return;
+        }
+        List<Shard> shards = instrument == 0 ? List.of(core.shards) : List.of(core.shardOf(instrument));
+        var scope = new View.Scope(
+                account == 0 ? firm.firstAccount() : account,
+                account == 0 ? firm.lastAccount() : account,
+                instrument == 0 ? new int[0] : new int[] {instrument});
+        if (admitQuery(request, shards.get(0))) {
+            new OpenOrdersQuery(this, request, scope, shards).start();
+        }
+    }
+
+    /**
+     * Starts the public feed, in place of any earlier subscription.
+     *
+     * @param instruments none means all
+     * @param snapshot whether shards without a cursor start with a snapshot, or just from now
+     */
+    public void subscribe(long request, int[] instruments, List<Cursor> cursors, boolean snapshot) {
+        String problem = Arrays.stream(instruments).allMatch(core::isListed)
+                ? Cursor.problem(cursors, core.shards.length)
+                : NOT_LISTED;
+        if (problem != null) {
+            client.onInvalid(request, problem);
+            return;
+        }
+        unsubscribe();
+        client.onSubscribed(request);
+        subscription = new Subscription(this, core.shards, instruments, cursors, snapshot);
+    }
+
+    public void unsubscribe() {
+        if (subscription != null) {
+            subscription.end();
+            subscription = null;
+        }
+    }
+
+    /** All of the shard's reports up to here have been sent. {@link #NO_POSITION} until the shard has been heard. */
+    public long reportPosition(int shard) {
+        Streams streams = core.shards[shard].streams;
+        return isNamed() ? streams.positionOf(reports[shard]) : streams.position();
+    }
+
+    /** The number of the last report that was sent or named in the cursor, or 0. */
+    public long reportNumber(int shard) {
+        return reports[shard].reportNumber;
+    }
+
+    /** All of the shard's feed updates up to here have been sent, or {@link #NO_POSITION}. */
+    public long feedPosition(int shard) {
+        return subscription == null ? NO_POSITION : subscription.position(shard);
+    }
+
+    /** Ends the session from the adapter's side. Its attempts go on, unanswered. */
+    public void close() {
+        if (open) {
+            open = false;
+            unsubscribe();
+            for (int shard = 0; shard < reports.length; shard++) {
+                core.shards[shard].streams.remove(reports[shard]);
+            }
+            core.addBacklog(-countedBacklog);
+            core.onClosed(this);
+        }
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    Reader reports(int shard) {
+        return reports[shard];
+    }
+
+    /** Whether streams must stop for now. */
+    boolean isBackedUp() {
+        return client.backlog() > settings.streamBacklogBytes();
+    }
+
+    /** Whether streams may go on again. */
+    boolean hasRoom() {
+        boolean room = client.backlog() <= settings.streamBacklogBytes() / 2;
+        if (room) {
+            hadRoomNs = core.awakeNs();
+        }
+        return room;
+    }
+
+    /** Whether an answer that can't be paced may be sent. If not, the session ends at its next tick. */
+    boolean takesAnswers() {
+        overrun |= client.backlog() > settings.clientBacklogBytes();
+        return open && !overrun;
+    }
+
+    void reject(long request, RejectCause cause, @Nullable Site trySite) {
+        int retryAfterMs = switch (cause) {
+            case EPOCH_ENDED -> 1;
+            case OVERLOAD -> 10;
+            case NO_PRIMARY, UNREACHABLE -> 20;
+            case DISK_FULL -> 1000;
+        };
+        if (open) {
+            client.onReject(request, cause, retryAfterMs, trySite);
+        }
+    }
+
+    void tick() {
+        int backlog = client.backlog();
+        if (backlog < countedBacklog) {
+            hadRoomNs = core.awakeNs();
+        }
+        core.addBacklog(backlog - countedBacklog);
+        countedBacklog = backlog;
+        boolean stuck = !hasRoom() && (core.awakeNs() - hadRoomNs > STALL_LIMIT_NS || core.isShortOfMemory());
+        if (stuck || !takesAnswers()) {
+            end(EndCause.TOO_SLOW, "the client is not reading; resume from its cursors");
+            return;
+        }
+        if (subscription != null) {
+            subscription.tick();
+        }
+        client.onTick();
+    }
+
+    void end(EndCause cause, String reason) {
+        close();
+        client.onEnded(cause, reason);
+    }
+
+    private boolean isNamed() {
+        return SessionKey.number(key) != 0;
+    }
+
+    private @Nullable String scopeProblem(int account, int instrument) {
+        if (!firm.owns(account)) {
+            return NOT_OWNED;
+        }
+        return core.isListed(instrument) ? null : NOT_LISTED;
+    }
+
+    private boolean admitQuery(long request, Shard shard) {
+        if (pendingQueries >= settings.queries() / 16 || shard.queries.size() >= settings.queries()) {
+            reject(request, RejectCause.OVERLOAD, null);
+            return false;
+        }
+        pendingQueries++;
+        return true;
+    }
+}

@@ -1,0 +1,74 @@
+package halyard.gateway.core;
+
+import halyard.orders.ByteReader;
+import halyard.orders.RejectCause;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a subscriber one shard's books, and then starts its feed from that very position. */
+final class SnapshotView extends View {
+    private final Shard shard;
+    private final Reader reader;
+    private Place place = Place.after(0);
+
+    SnapshotView(Shard shard, Reader reader) {
+        super(scopeOf(reader.instruments));
+        this.shard = shard;
+        this.reader = reader;
+    }
+
+    private static Scope scopeOf(int @Nullable [] instruments) {
+        if (instruments != null && instruments.length == 0) {
+            return Scope.noOrders();
+        }
+        return new Scope(1, Integer.MAX_VALUE, instruments == null ? new int[0] : instruments);
+    }
+
+    @Override
+    boolean isAbandoned() {
+        return reader.ended;
+    }
+
+    @Override
+    boolean isReady() {
+        return reader.session.hasRoom();
+    }
+
+    @Override
+    void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {
+        place = new Place(position, historyOffset, null);
+        boolean wantsNone = reader.instruments != null && reader.instruments.length == 0;
+        boolean first = true;
+        do {
+            part.readSequences(sequences);
+            if (wantsNone) {
+                part.clear();
+            }
+            send(part, first, false);
+            first = false;
+        } while (!wantsNone && sequences.hasMore());
+    }
+
+    @Override
+    void onViewPage(ViewPart part, boolean last, ByteReader orders) {
+        do {
+            part.readOrders(orders);
+            send(part, false, last && !orders.hasMore());
+        } while (orders.hasMore());
+        if (last) {
+            reader.place = place;
+            shard.streams.add(reader);
+        }
+    }
+
+    @Override
+    void onFailed(RejectCause cause) {
+        retryLater();
+    }
+
+    private void send(ViewPart part, boolean first, boolean last) {
+        part.position = place.position();
+        part.first = first;
+        part.last = last;
+        reader.session.client.onSnapshot(part);
+    }
+}

@@ -1,0 +1,63 @@
+package halyard.gateway.core;
+
+import halyard.orders.ByteReader;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.shardprotocol.sbe.OrderStateDecoder;
+
+/** Asks what has become of one order. */
+final class StatusQuery extends Query {
+    private static final OrderStatus[] STATUSES = OrderStatus.values();
+
+    private final Session session;
+    private final long request;
+    private final int account;
+    private final int instrument;
+    private final ClientId clientId;
+
+    StatusQuery(Session session, long request, int account, int instrument, ClientId clientId) {
+        this.session = session;
+        this.request = request;
+        this.account = account;
+        this.instrument = instrument;
+        this.clientId = clientId;
+    }
+
+    @Override
+    boolean isPatient() {
+        return false;
+    }
+
+    @Override
+    boolean isAbandoned() {
+        return !session.isOpen();
+    }
+
+    @Override
+    void ask(ReplicaRequests replica, long id) {
+        replica.queryOrder(id, account, instrument, clientId);
+    }
+
+    @Override
+    void onOrderState(OrderStateDecoder state, ByteReader openOrder) {
+        finish();
+        session.pendingQueries--;
+        var order = new OpenOrder();
+        if (openOrder.hasMore()) {
+            order.read(openOrder);
+        } else {
+            order.orderId = state.orderId();
+            order.filledQuantity = state.filledQuantity();
+        }
+        session.client.onOrderStatus(request, state.position(), ByteReader.constant(STATUSES, state.state()), order);
+    }
+
+    @Override
+    void onFailed(RejectCause cause) {
+        finish();
+        session.pendingQueries--;
+        session.reject(request, cause, null);
+    }
+}

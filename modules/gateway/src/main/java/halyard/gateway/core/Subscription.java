@@ -1,0 +1,54 @@
+package halyard.gateway.core;
+
+import halyard.orders.Sharding;
+import java.util.Arrays;
+import java.util.List;
+
+/** A session's public feed: a reader on each shard, perhaps after a snapshot. */
+final class Subscription {
+    private static final int TICKS_PER_HEARTBEAT = 10;
+
+    private final Shard[] shards;
+    private final Reader[] readers;
+    private int ticks;
+
+    Subscription(Session session, Shard[] shards, int[] instruments, List<Cursor> cursors, boolean snapshot) {
+        this.shards = shards;
+        readers = new Reader[shards.length];
+        for (Shard shard : shards) {
+            int[] chosen = Arrays.stream(instruments)
+                    .filter(instrument -> Sharding.shardOf(instrument, shards.length) == shard.index)
+                    .distinct()
+                    .toArray();
+            Cursor cursor = Cursor.find(cursors, shard.index);
+            Reader reader = Reader.ofFeed(session, instruments.length == 0 ? null : chosen, cursor);
+            readers[shard.index] = reader;
+            if (snapshot && cursor == null) {
+
+                shard.queries.start(new SnapshotView(shard, reader));
+            } else {
+                shard.streams.add(reader);
+            }
+        }
+    }
+
+    long position(int shard) {
+        return shards[shard].streams.positionOf(readers[shard]);
+    }
+
+    void tick() {
+        if (++ticks % TICKS_PER_HEARTBEAT == 0) {
+            for (Shard shard : shards) {
+                if (shard.streams.isLevel(readers[shard.index])) {
+                    shard.sequences.sendIdle(readers[shard.index]);
+                }
+            }
+        }
+    }
+
+    void end() {
+        for (Shard shard : shards) {
+            shard.streams.remove(readers[shard.index]);
+        }
+    }
+}

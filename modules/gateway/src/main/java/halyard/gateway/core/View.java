@@ -1,0 +1,37 @@
+package halyard.gateway.core;
+
+/** A query for open orders and sequence numbers at one position. It is read a page at a time. */
+abstract class View extends Query {
+    /** Which orders a view shows. No instruments means all. */
+    static final class Scope {
+        final int firstAccount;
+        final int lastAccount;
+        final int[] instruments;
+
+        Scope(int firstAccount, int lastAccount, int[] instruments) {
+            this.firstAccount = firstAccount;
+            this.lastAccount = lastAccount;
+            this.instruments = instruments;
+        }
+
+        static Scope noOrders() {
+            return new Scope(1, 0, new int[0]);
+        }
+    }
+
+    private final Scope scope;
+
+    View(Scope scope) {
+        this.scope = scope;
+    }
+
+    @Override
+    final void ask(ReplicaRequests replica, long id) {
+        replica.queryOrders(id, scope);
+    }
+
+    @Override
+    final boolean isView() {
+        return true;
+    }
+}

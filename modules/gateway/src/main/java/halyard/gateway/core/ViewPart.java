@@ -1,0 +1,48 @@
+package halyard.gateway.core;
+
+import halyard.orders.ByteReader;
+import halyard.orders.OpenOrder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Part of a shard's open orders and sequence numbers at one position. Mutable and reused. */
+public final class ViewPart {
+    private static final int CAPACITY = 512;
+
+    public final Sequences sequences = new Sequences();
+    public int shard;
+    public long position;
+    public boolean first;
+    public boolean last;
+    public int orderCount;
+
+    private final List<OpenOrder> orders = new ArrayList<>();
+
+    public OpenOrder order(int index) {
+        return orders.get(index);
+    }
+
+    /** Replaces the contents with as many of the encoded sequences as fit. */
+    void readSequences(ByteReader in) {
+        clear();
+        while (in.hasMore() && !sequences.isFull()) {
+            sequences.add(in.readVarInt(), in.readVarLong());
+        }
+    }
+
+    /** Replaces the contents with as many of the encoded orders as fit. */
+    void readOrders(ByteReader in) {
+        clear();
+        while (in.hasMore() && orderCount < CAPACITY) {
+            if (orderCount == orders.size()) {
+                orders.add(new OpenOrder());
+            }
+            orders.get(orderCount++).read(in);
+        }
+    }
+
+    void clear() {
+        sequences.clear();
+        orderCount = 0;
+    }
+}
