@@ -1,0 +1,71 @@
+package halyard.relay;
+
+import halyard.orders.Site;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** Answers {@link RelayControl}. A request and its reply are each one frame of ASCII words. */
+final class ControlServer implements LinkHandler {
+    static final int MAX_FRAME_LENGTH = 1024;
+    static final String OK = "ok ";
+
+    private static final int MAX_BACKLOG = 64 * 1024;
+
+    private final RelaySettings settings;
+    private final Consumer<LinkConditions> onChange;
+    private LinkConditions conditions;
+
+    ControlServer(RelaySettings settings, LinkConditions conditions, Consumer<LinkConditions> onChange) {
+        this.settings = settings;
+        this.conditions = conditions;
+        this.onChange = onChange;
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer frame, int length) {
+        String reply;
+        try {
+            LinkConditions next =
+                    after(frame.getStringWithoutLengthAscii(0, length).split(" ", -1));
+            if (!next.equals(conditions)) {
+                conditions = next;
+                onChange.accept(next);
+            }
+            reply = OK + next.toWords();
+        } catch (IllegalArgumentException | DateTimeParseException refusal) {
+            reply = String.valueOf(refusal.getMessage());
+        }
+        link.commit(link.claim(reply.length()).putStringWithoutLengthAscii(0, reply));
+        if (link.backlog() > MAX_BACKLOG) {
+            link.close();
+        }
+    }
+
+    @Override
+    public void onClosed(Link link) {}
+
+    private LinkConditions after(String[] words) {
+        return switch (words[0] + "/" + (words.length - 1)) {
+            case "conditions/0" -> conditions;
+            case "block/0" -> conditions.alsoBlocking(settings.first(), settings.second());
+            case "block/1" -> conditions.alsoBlocking(endNamed(words[1]));
+            case "heal/0" -> new LinkConditions(conditions.roundTrip(), conditions.jitter(), Set.of());
+            case "delay/2" ->
+                new LinkConditions(Duration.parse(words[1]), Duration.parse(words[2]), conditions.blockedFrom());
+            default ->
+                throw new IllegalArgumentException(
+                        "the commands are conditions, block [SITE], heal and delay ROUND-TRIP JITTER");
+        };
+    }
+
+    private Site endNamed(String name) {
+        Site site = Site.named(name);
+        settings.requireEnd(site);
+        return site;
+    }
+}

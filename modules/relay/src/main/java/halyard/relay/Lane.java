@@ -1,0 +1,97 @@
+package halyard.relay;
+
+import halyard.orders.Site;
+import halyard.runtime.Duty;
+import halyard.runtime.NettyLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One thread of a relay, with its share of the routes. */
+final class Lane implements Duty {
+    static final long NEVER = Long.MAX_VALUE;
+
+    /** A sleep ends late by about this much, so the lane wakes early and polls for the rest. */
+    private static final long WAKE_EARLY_NS = 30_000;
+
+    private final NettyLoop loop;
+    private final RelaySettings settings;
+    private final SplittableRandom random = new SplittableRandom();
+
+    /** The connections that hold something or wait for something. The others cost nothing. */
+    private final List<Connection> busy = new ArrayList<>();
+
+    private final long[] healedNs = new long[Site.COUNT];
+    private LinkConditions conditions;
+
+    Lane(NettyLoop loop, RelaySettings settings, LinkConditions conditions) {
+        this.loop = loop;
+        this.settings = settings;
+        this.conditions = conditions;
+    }
+
+    void start(List<Route> routes) {
+        loop.start(started -> {
+            for (Route route : routes) {
+                loop.sockets().listen(route.entrance(), socket -> new Connection(this, route).accept(socket));
+            }
+            return this;
+        });
+    }
+
+    @Override
+    public long work(long nowNs) {
+        long nextNs = NEVER;
+        for (int i = busy.size() - 1; i >= 0; i--) {
+            Connection connection = busy.get(i);
+            nextNs = Math.min(nextNs, connection.advance(loop.nanoTime()));
+            if (connection.leaveIfIdle()) {
+                busy.set(i, busy.get(busy.size() - 1));
+                busy.remove(busy.size() - 1);
+            }
+        }
+        return nextNs - WAKE_EARLY_NS;
+    }
+
+    void impose(LinkConditions next) {
+        LinkConditions previous = conditions;
+        conditions = next;
+        for (Site site : previous.blockedFrom()) {
+            if (!isBlocked(site)) {
+                healedNs[site.ordinal()] = loop.nanoTime();
+                busy.forEach(connection -> connection.onHealed(site));
+            }
+        }
+    }
+
+    void onBusy(Connection connection) {
+        busy.add(connection);
+    }
+
+    /** When something that {@code from} sent to arrive at {@code dueNs} does arrive. After a heal it crosses afresh. */
+    long arrivalNs(Site from, long dueNs) {
+        long healNs = healedNs[from.ordinal()];
+        return isBlocked(from) ? NEVER : Math.max(dueNs, healNs == 0 ? 0 : healNs + oneWayNs());
+    }
+
+    boolean isBlocked(Site from) {
+        return conditions.blockedFrom().contains(from);
+    }
+
+    long oneWayNs() {
+        return (conditions.roundTrip().toNanos() + 1) / 2;
+    }
+
+    /** The time of one crossing, with its jitter. */
+    long drawCrossingNs() {
+        return oneWayNs() + random.nextLong(conditions.jitter().toNanos() / 2 + 1);
+    }
+
+    NettyLoop loop() {
+        return loop;
+    }
+
+    RelaySettings settings() {
+        return settings;
+    }
+}

@@ -1,0 +1,219 @@
+package halyard.relay;
+
+import halyard.orders.Site;
+import halyard.runtime.Sockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/** One direction of a connection. It holds what it reads from its source until that is due at the other end. */
+@SuppressWarnings("FutureReturnValueIgnored") // A channel's failures also reach its pipeline.
+final class Pipe extends ChannelInboundHandlerAdapter {
+    /** Small, so that bulk on one connection doesn't delay the next. */
+    private static final int READ_SIZE = 32 * 1024;
+
+    private static final int READS_PER_TURN = 2;
+
+    /** Left to grow, the kernel's buffer would hide megabytes of back-pressure from the sender. */
+    private static final int RECEIVE_BUFFER_SIZE = 256 * 1024;
+
+    private final Lane lane;
+    private final Site from;
+    private final Site to;
+    private final Runnable onBusy;
+    private final Window window;
+    private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>();
+    private final LongArrayQueue dueTimesNs = new LongArrayQueue();
+    private @Nullable SocketChannel source;
+    private boolean connected;
+    private long holdUntilNs;
+    private long endDueNs = Lane.NEVER;
+    private boolean endsInReset;
+    private boolean finished;
+
+    Pipe(Lane lane, Site from, Runnable onBusy) {
+        this.lane = lane;
+        this.from = from;
+        this.to = lane.settings().opposite(from);
+        this.onBusy = onBusy;
+        window = new Window(lane.settings().inFlightBytes());
+    }
+
+    void readFrom(SocketChannel socket) {
+        source = socket;
+        socket.config().setReceiveBufferSize(RECEIVE_BUFFER_SIZE).setRecvByteBufAllocator(new ReadsWithinWindow());
+        socket.pipeline().addLast(this);
+    }
+
+    void holdDataUntil(long timeNs) {
+        holdUntilNs = timeNs;
+    }
+
+    /** Delivers what is due to the source of the reverse pipe. Returns when something next will be due. */
+    long advance(long nowNs, Pipe reverse) {
+        if (finished || !(reverse.connected || reverse.hasEnded())) {
+            return Lane.NEVER;
+        }
+        long nextNs = deliver(nowNs, reverse.source);
+        if (chunks.isEmpty()) {
+            nextNs = lane.arrivalNs(from, endDueNs);
+            if (nowNs >= nextNs) {
+                abandon();
+                reverse.closeSource(endsInReset);
+                return Lane.NEVER;
+            }
+        }
+        return Math.min(nextNs, takeAcks(nowNs));
+    }
+
+    /** A sender that is gone retransmits nothing, and its host answers the peer with a reset. */
+    void onHealed() {
+        if (hasEnded()) {
+            dropChunks();
+            endsInReset = true;
+        }
+    }
+
+    void onEnd() {
+        if (!hasEnded()) {
+            endDueNs = lane.loop().nanoTime() + lane.drawCrossingNs();
+            onBusy.run();
+        }
+    }
+
+    boolean hasEnded() {
+        return endDueNs != Lane.NEVER;
+    }
+
+    boolean isBusy() {
+        return !finished && (!chunks.isEmpty() || hasEnded() || window.room() <= 0);
+    }
+
+    void abandon() {
+        finished = true;
+        dropChunks();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        connected = true;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        long nowNs = lane.loop().nanoTime();
+        ByteBuf chunk = (ByteBuf) message;
+        if (finished) {
+            chunk.release();
+            return;
+        }
+        window.onSent(chunk.readableBytes());
+        chunks.add(trimmed(chunk));
+        dueTimesNs.addLong(nowNs + lane.drawCrossingNs());
+        takeAcks(nowNs);
+        onBusy.run();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        onEnd();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            lane.loop().fail(cause);
+        }
+        context.close();
+    }
+
+    private long deliver(long nowNs, @Nullable SocketChannel sink) {
+        SocketChannel live = sink != null && sink.isActive() ? sink : null;
+        long bytes = 0;
+        while (nowNs >= nextDueNs() && (live == null || live.isWritable())) {
+            dueTimesNs.pollLong();
+            ByteBuf chunk = chunks.remove();
+            bytes += chunk.readableBytes();
+            if (live == null) {
+                chunk.release();
+            } else {
+                live.write(chunk, live.voidPromise());
+            }
+        }
+        if (bytes > 0) {
+            window.onDelivered(bytes, nowNs + lane.oneWayNs());
+            if (live != null) {
+                live.flush();
+            }
+        }
+        // A full sink gives the lane a turn when it drains.
+        return live == null || live.isWritable() || !live.isActive() ? nextDueNs() : Lane.NEVER;
+    }
+
+    private long nextDueNs() {
+        return chunks.isEmpty() ? Lane.NEVER : lane.arrivalNs(from, Math.max(holdUntilNs, dueTimesNs.peekLong()));
+    }
+
+    /** Reads only while the window has room. Returns when a full one will open. */
+    private long takeAcks(long nowNs) {
+        while (nowNs >= lane.arrivalNs(to, window.nextAckNs())) {
+            window.takeAck();
+        }
+        if (source != null && source.config().isAutoRead() != (window.room() > 0)) {
+            source.config().setAutoRead(window.room() > 0);
+        }
+        return window.room() > 0 ? Lane.NEVER : lane.arrivalNs(to, window.nextAckNs());
+    }
+
+    private void closeSource(boolean withReset) {
+        abandon();
+        if (source == null || !source.isOpen()) {
+            return;
+        }
+        if (withReset) {
+            source.config().setSoLinger(0);
+            source.close();
+        } else {
+            Sockets.closeGently(source);
+        }
+    }
+
+    private void dropChunks() {
+        chunks.forEach(ByteBuf::release);
+        chunks.clear();
+        dueTimesNs.clear();
+    }
+
+    /** Otherwise each heartbeat in flight would keep a whole read buffer. */
+    private static ByteBuf trimmed(ByteBuf chunk) {
+        if (chunk.readableBytes() >= chunk.capacity() / 2) {
+            return chunk;
+        }
+        ByteBuf copy = chunk.alloc().directBuffer(chunk.readableBytes()).writeBytes(chunk);
+        chunk.release();
+        return copy;
+    }
+
+    private final class ReadsWithinWindow extends DefaultMaxMessagesRecvByteBufAllocator {
+        ReadsWithinWindow() {
+            super(READS_PER_TURN);
+        }
+
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public int guess() {
+                    // Netty reads a closed peer's last bytes even when we have paused.
+                    return finished || window.room() <= 0 ? READ_SIZE : (int) Math.min(READ_SIZE, window.room());
+                }
+            };
+        }
+    }
+}
