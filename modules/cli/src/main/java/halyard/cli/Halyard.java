@@ -15,6 +15,13 @@ import picocli.CommandLine.TypeConversionException;
         description = "A matching backend that acks an order once it is safe in two sites.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            StatusCommand.class,
+            FaultCommand.class,
+            NodeCommand.class,
+            HandoverCommand.class,
+            ResumeCommand.class,
             HelpCommand.class,
         })
 public final class Halyard {

@@ -9,24 +9,20 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 
 /** The folder that holds a local cluster's configuration, keys, data and logs. */
 public final class ClusterFolder {
-    private static final String VENUE_FILE = "venue.toml";
-    private static final String KEYS_FILE = "keys.properties";
-
-    private final Path path;
+    private final ClusterPaths paths;
     private final Venue venue;
 
     /** Opens a cluster that exists, or throws {@link ClusterException}. */
     public ClusterFolder(Path path) {
-        if (!exists(path)) {
-            throw new ClusterException("there is no cluster in " + path + "; 'halyard up' makes one");
-        }
-        this.path = path.toAbsolutePath().normalize();
-        this.venue = VenueFile.read(venueFile());
+        paths = new ClusterPaths(path);
+        paths.requireCluster();
+        venue = VenueFile.read(paths.venueFile());
     }
 
     /** The default of {@code --dir}. */
@@ -39,49 +35,83 @@ public final class ClusterFolder {
         return Path.of(System.getProperty("halyard.root", ""), "run");
     }
 
-    public static boolean exists(Path path) {
-        return Files.exists(path.resolve(VENUE_FILE));
-    }
-
-    /** The venue file is written last, because it is what makes the folder a cluster. */
-    static ClusterFolder create(Path path, Venue venue, Map<String, String> keysByFirm) throws IOException {
-        Path keysFile = path.resolve(KEYS_FILE);
-        Files.deleteIfExists(keysFile);
-        Files.createFile(keysFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.write(
-                keysFile,
-                keysByFirm.entrySet().stream()
-                        .map(key -> key.getKey() + "=" + key.getValue())
-                        .toList());
-        VenueFile.write(venue, path.resolve(VENUE_FILE));
-        return new ClusterFolder(path);
+    /** Opens the cluster in a folder, first making it to the plan if there is none. */
+    public static ClusterFolder openOrCreate(Path path, ClusterPlan plan) {
+        ClusterPaths paths = new ClusterPaths(path);
+        if (!paths.holdsCluster()) {
+            create(paths, plan);
+        }
+        ClusterFolder folder = new ClusterFolder(path);
+        plan.requireFits(folder);
+        return folder;
     }
 
     public Path path() {
-        return path;
+        return paths.root();
     }
 
     public Venue venue() {
         return venue;
     }
 
-    public Path venueFile() {
-        return path.resolve(VENUE_FILE);
-    }
-
     /** The secret that logs on as this firm. */
     public String keyOf(Firm firm) {
-        Path file = path.resolve(KEYS_FILE);
         Properties keys = new Properties();
-        try (Reader reader = Files.newBufferedReader(file)) {
+        try (Reader reader = Files.newBufferedReader(paths.keysFile())) {
             keys.load(reader);
         } catch (IOException e) {
             throw new UncheckedIOException("can't read the firms' keys", e);
         }
         String key = keys.getProperty(firm.name());
         if (key == null) {
-            throw new ClusterException(file + " has no key for " + firm.name());
+            throw new ClusterException(paths.keysFile() + " has no key for " + firm.name());
         }
         return key;
+    }
+
+    ClusterPaths paths() {
+        return paths;
+    }
+
+    List<SiteLink> links() {
+        return paths.readLinks();
+    }
+
+    private static void create(ClusterPaths paths, ClusterPlan plan) {
+        Machine machine = Machine.here();
+        Ports ports = plan.ports(machine);
+        List<SiteLink> links = plan.links(ports);
+        DefaultVenue made = DefaultVenue.create(ports, machine);
+        // Checked before anything is written, so that the same folder can be tried with other ports.
+        Node.all(made.venue(), links).forEach(node -> node.requireFreePorts("choose another --base-port"));
+        try {
+            Files.createDirectories(paths.root());
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't make the cluster's folder", e);
+        }
+        paths.locked(() -> {
+            if (!paths.holdsCluster()) {
+                writeKeys(paths.keysFile(), made.keysByFirm());
+                Json.write(paths.linksFile(), links);
+                // Last, because it is what makes the folder a cluster.
+                VenueFile.write(made.venue(), paths.venueFile());
+            }
+        });
+    }
+
+    private static void writeKeys(Path file, Map<String, String> keysByFirm) {
+        if (Files.exists(file)) {
+            throw new ClusterException(file + " is there without its venue file; restore that, or use another --dir");
+        }
+        try {
+            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            Files.write(
+                    file,
+                    keysByFirm.entrySet().stream()
+                            .map(key -> key.getKey() + "=" + key.getValue())
+                            .toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

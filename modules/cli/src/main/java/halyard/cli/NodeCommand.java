@@ -1,0 +1,87 @@
+package halyard.cli;
+
+import halyard.gateway.GatewayProcess;
+import halyard.relay.RelayProcess;
+import halyard.testbed.ClusterPaths;
+import halyard.testbed.Machine;
+import halyard.testbed.NodeJvm;
+import halyard.testbed.NodeKind;
+import halyard.testbed.OwnerWatch;
+import halyard.testbed.SiteLink;
+import halyard.venue.EngineNode;
+import halyard.venue.GatewayNode;
+import halyard.venue.Venue;
+import halyard.venue.VenueFile;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "node", description = "Runs one engine, gateway or link relay until it is stopped.")
+final class NodeCommand implements Runnable {
+    @Option(names = "--venue", paramLabel = "F", required = true, description = "The venue file.")
+    Path venueFile = Path.of("");
+
+    @Option(names = "--name", paramLabel = "N", required = true, description = "The node's name in it.")
+    String name = "";
+
+    @Option(names = "--data", paramLabel = "D", description = "An engine's data folder. Default: data/N beside F.")
+    @Nullable
+    Path data;
+
+    @Option(names = "--print-jvm-flags", description = "Prints the JVM flags that suit the node here, and exits.")
+    boolean printJvmFlags;
+
+    @Option(names = "--exit-with", paramLabel = "PID", hidden = true)
+    @Nullable
+    Long owner;
+
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    private record Runner(NodeKind kind, Runnable process) {}
+
+    @Override
+    public void run() {
+        Map<String, Runner> runners = runnersByName();
+        Runner runner = runners.get(name);
+        if (runner == null) {
+            throw new IllegalArgumentException(
+                    venueFile + " has no node named '" + name + "'; it has " + String.join(", ", runners.keySet()));
+        }
+        if (data != null && runner.kind != NodeKind.ENGINE) {
+            throw new IllegalArgumentException(name + " is a " + runner.kind + " and keeps no data; leave --data out");
+        }
+        if (printJvmFlags) {
+            spec.commandLine().getOut().println(String.join(" ", NodeJvm.flags(runner.kind, Machine.here())));
+            return;
+        }
+        if (owner != null) {
+            OwnerWatch.exitAfter(owner);
+        }
+        runner.process.run();
+    }
+
+    private Map<String, Runner> runnersByName() {
+        Venue venue = VenueFile.read(venueFile);
+        ClusterPaths paths = ClusterPaths.beside(venueFile);
+        Map<String, Runner> runners = new LinkedHashMap<>();
+        Path folder = data == null ? paths.data(name) : data;
+        for (EngineNode engine : venue.engines()) {
+            runners.put(engine.name(), new Runner(NodeKind.ENGINE, () -> {
+                throw new UnsupportedOperationException("the engine is not in this build, so " + folder + " is unused");
+            }));
+        }
+        for (GatewayNode gateway : venue.gateways()) {
+            runners.put(gateway.name(), new Runner(NodeKind.GATEWAY, () -> GatewayProcess.run(venue, gateway)));
+        }
+        for (SiteLink link : paths.readLinks()) {
+            runners.put(link.name(), new Runner(NodeKind.LINK, () -> RelayProcess.run(venue, link.relaySettings())));
+        }
+        return runners;
+    }
+}

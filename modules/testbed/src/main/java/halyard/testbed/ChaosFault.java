@@ -1,0 +1,26 @@
+package halyard.testbed;
+
+import java.util.Locale;
+
+/** The kinds of fault in a campaign. */
+public enum ChaosFault {
+    KILL_SITE,
+    KILL_ALL_SITES,
+    ROLLING_RESTART,
+    KILL_ENGINE,
+    KILL_GATEWAYS,
+    PAUSE,
+    ISOLATE,
+    CUT,
+    ONE_WAY_CUT,
+    HANDOVER,
+    EMPTY_DISK,
+    OLD_DISK,
+    FLIPPED_BIT,
+    OLD_DISK_ALONE;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

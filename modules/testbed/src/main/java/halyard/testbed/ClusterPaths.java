@@ -1,0 +1,80 @@
+package halyard.testbed;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+
+/** Where things are in a cluster's folder. */
+public record ClusterPaths(Path root) {
+    public ClusterPaths {
+        root = root.toAbsolutePath().normalize();
+    }
+
+    /** A node that is started by hand finds its data and its link's settings beside its venue file. */
+    public static ClusterPaths beside(Path venueFile) {
+        return new ClusterPaths(
+                Objects.requireNonNull(venueFile.toAbsolutePath().getParent()));
+    }
+
+    public Path data(String node) {
+        return root.resolve("data").resolve(node);
+    }
+
+    /** Empty where real networks join the sites. */
+    public List<SiteLink> readLinks() {
+        return Files.exists(linksFile()) ? List.of(Json.read(linksFile(), SiteLink[].class)) : List.of();
+    }
+
+    boolean holdsCluster() {
+        return Files.exists(venueFile());
+    }
+
+    void requireCluster() {
+        if (!holdsCluster()) {
+            throw new ClusterException("there is no cluster in " + root + "; 'halyard up' makes one");
+        }
+    }
+
+    Path venueFile() {
+        return root.resolve("venue.toml");
+    }
+
+    Path keysFile() {
+        return root.resolve("keys.properties");
+    }
+
+    Path linksFile() {
+        return root.resolve("links.json");
+    }
+
+    Path faultsFile() {
+        return root.resolve("faults.json");
+    }
+
+    Path pids() {
+        return root.resolve("pids");
+    }
+
+    Path log(String node) {
+        return root.resolve("logs").resolve(node + ".log");
+    }
+
+    /** Runs a change while no other command is changing this cluster. */
+    void locked(Runnable change) {
+        // A file lock belongs to the whole process, so its threads must take turns first.
+        synchronized (ClusterPaths.class) {
+            try (FileChannel file =
+                    FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                file.lock();
+                change.run();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

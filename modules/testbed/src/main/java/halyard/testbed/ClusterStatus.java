@@ -1,0 +1,62 @@
+package halyard.testbed;
+
+import halyard.orders.Site;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster at one moment. As JSON, it is the output of {@code halyard status --json}. */
+public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, NetworkFaults faults) {
+    /** The pid is null while the node is stopped, and only an engine has a data folder. */
+    public record NodeState(
+            String name,
+            @Nullable Site site,
+            NodeKind kind,
+            @Nullable Long pid,
+            boolean paused,
+            String address,
+            @Nullable String dataDir) {}
+
+    public List<String> lines() {
+        List<String> lines = new ArrayList<>();
+        String nodeRow = "%-18s %-8s %-6s %-8s %-8s %s";
+        lines.add(row(nodeRow, "node", "kind", "site", "state", "pid", "address"));
+        for (NodeState node : nodes) {
+            String state = node.pid == null ? "stopped" : node.paused ? "paused" : "running";
+            lines.add(row(nodeRow, node.name, node.kind, orDash(node.site), state, orDash(node.pid), node.address));
+        }
+        String replicaRow = "%-6s %-6s %-12s %6s %12s %10s %12s  %s";
+        lines.add("");
+        lines.add(row(replicaRow, "shard", "site", "phase", "epoch", "position", "lag bytes", "open orders", "note"));
+        for (ShardState shard : shards) {
+            for (ReplicaState replica : shard.replicas()) {
+                lines.add(row(
+                        replicaRow,
+                        shard.id(),
+                        replica.site(),
+                        replica.phase(),
+                        replica.epoch(),
+                        replica.position(),
+                        replica.lagBytes(),
+                        replica.openOrders(),
+                        replica.note()));
+            }
+        }
+        if (!faults.describe().isEmpty()) {
+            lines.add("");
+            lines.add("faults: " + String.join("; ", faults.describe()));
+        }
+        return lines;
+    }
+
+    private static Object orDash(@Nullable Object value) {
+        return Objects.requireNonNullElse(value, "-");
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private static String row(String layout, Object... cells) {
+        return String.format(Locale.ROOT, layout, cells).stripTrailing();
+    }
+}

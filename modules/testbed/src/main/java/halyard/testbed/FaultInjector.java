@@ -1,0 +1,197 @@
+package halyard.testbed;
+
+import halyard.orders.Site;
+import halyard.testbed.ReplicaState.Standing;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** Does one fault at a time to a cluster under load, mends it, and requires that service returns. */
+final class FaultInjector {
+    /** Far above the promised two seconds, which the simulator checks: a loaded machine adds stalls of its own. */
+    private static final Duration SERVICE_LIMIT = Duration.ofSeconds(15);
+
+    private static final Duration MUST_WAIT = Duration.ofSeconds(4);
+
+    private final LocalCluster cluster;
+    private final Consumer<String> narrator;
+    private final SplittableRandom random;
+    private final Map<ChaosFault, Deck<Site>> sites = new EnumMap<>(ChaosFault.class);
+
+    FaultInjector(LocalCluster cluster, SplittableRandom random, Consumer<String> narrator) {
+        this.cluster = cluster;
+        this.random = random;
+        this.narrator = narrator;
+    }
+
+    void inject(ChaosFault fault) {
+        Site site = sites.computeIfAbsent(fault, kind -> new Deck<>(List.of(Site.values()), random))
+                .deal();
+        Site other = Site.at((site.ordinal() + 1 + random.nextInt(Site.COUNT - 1)) % Site.COUNT);
+        Duration span = Duration.ofMillis(random.nextInt(50, 2500));
+        switch (fault) {
+            case KILL_SITE -> outlast("kill " + site, () -> cluster.kill(site.toString()), span, site);
+            case KILL_ENGINE -> outlast("kill " + engine(site), () -> cluster.kill(engine(site)), span, site);
+            case ISOLATE -> outlast("isolate " + site, () -> cluster.isolate(site), span, site);
+            case CUT -> outlast("cut " + site + " from " + other, () -> cluster.cut(site, other, false), span, site);
+            case ONE_WAY_CUT ->
+                outlast("drop what " + site + " sends to " + other, () -> cluster.cut(site, other, true), span, site);
+            case KILL_ALL_SITES -> killAllSites();
+            case ROLLING_RESTART -> restartInTurn(site);
+            case KILL_GATEWAYS -> killGateways(random.nextBoolean() ? List.of(site) : List.of(Site.values()));
+            case PAUSE -> pause(random.nextBoolean() ? site.toString() : engine(site), span);
+            case HANDOVER -> handOver(random.nextInt(cluster.venue().shardCount()), site);
+            case EMPTY_DISK -> emptyDisk(site);
+            case OLD_DISK -> restoreOldDisk(site, span);
+            case FLIPPED_BIT -> flipBit(site, random.split());
+            case OLD_DISK_ALONE -> leaveOldDiskAlone(span);
+        }
+        mend();
+    }
+
+    private void mend() {
+        cluster.heal();
+        cluster.startMissing(LocalCluster.DEFAULT_PATIENCE);
+        cluster.awaitWhole(LocalCluster.DEFAULT_PATIENCE);
+        requireTrading("once the fault was mended", List.of(Site.values()));
+    }
+
+    /** The two other sites must trade on while the fault lasts. */
+    private void outlast(String story, Runnable fault, Duration span, Site victim) {
+        narrator.accept(story + " for " + span.toMillis() + " ms or more");
+        fault.run();
+        Wait.sleep(span);
+        requireTrading("during the fault", othersThan(victim));
+    }
+
+    private void killAllSites() {
+        narrator.accept("kill all three sites");
+        cluster.killAllSites();
+    }
+
+    private void restartInTurn(Site first) {
+        narrator.accept("restart each site in turn with SIGTERM, from " + first);
+        for (int i = 0; i < Site.COUNT; i++) {
+            cluster.stop(Site.at((first.ordinal() + i) % Site.COUNT).toString());
+            mend();
+        }
+    }
+
+    private void killGateways(List<Site> where) {
+        narrator.accept("kill every gateway in " + where);
+        cluster.venue().gateways().stream()
+                .filter(gateway -> where.contains(gateway.site()))
+                .forEach(gateway -> cluster.kill(gateway.name()));
+    }
+
+    private void pause(String target, Duration span) {
+        narrator.accept("pause " + target + " for " + span.toMillis() + " ms");
+        cluster.pause(target);
+        Wait.sleep(span);
+        cluster.resume(target);
+    }
+
+    private void handOver(int shard, Site to) {
+        narrator.accept("hand shard " + shard + " over to " + to);
+        try {
+            new ShardOperator(cluster.venue(), shard).handOver(to);
+        } catch (ClusterException e) {
+            // A shard may rightly refuse, such as while it is on its way home. Service must return all the same.
+            narrator.accept(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void emptyDisk(Site site) {
+        narrator.accept("restart " + engine(site) + " with an empty disk");
+        cluster.kill(engine(site));
+        Folders.delete(data(site));
+    }
+
+    private void restoreOldDisk(Site site, Duration span) {
+        narrator.accept(
+                "restart " + engine(site) + " with a copy of its disk from " + span.toMillis() + " ms or more before");
+        Path copy = copyDiskAndTradeOn(site, span, List.of(Site.values()));
+        cluster.kill(engine(site));
+        Folders.replace(data(site), copy);
+    }
+
+    private void flipBit(Site site, RandomGenerator choice) {
+        cluster.kill(engine(site));
+        narrator.accept("restart " + engine(site) + " with a bit flipped in " + DiskDamage.flipBit(data(site), choice));
+    }
+
+    /** North alone holds the latest acks, while South and West look like a healthy majority. */
+    private void leaveOldDiskAlone(Duration span) {
+        narrator.accept("cut west off, roll south's disk back, then cut north off and heal west: the shards must wait");
+        cluster.isolate(Site.WEST);
+        Path copy = copyDiskAndTradeOn(Site.SOUTH, span, othersThan(Site.WEST));
+        cluster.kill(engine(Site.SOUTH));
+        Folders.replace(data(Site.SOUTH), copy);
+        cluster.isolateOnly(Site.NORTH);
+        cluster.startMissing(LocalCluster.DEFAULT_PATIENCE);
+        requireShards("south did not start", shard -> shard.replica(Site.SOUTH).phase() != Standing.UNREACHABLE);
+        Predicate<ShardState> answers = shard ->
+                shard.replica(Site.SOUTH).serves() || shard.replica(Site.WEST).phase() == Standing.PRIMARY;
+        Wait.poll(MUST_WAIT, cluster::shards, shards -> shards.stream().anyMatch(answers)).stream()
+                .filter(answers)
+                .findFirst()
+                .ifPresent(shard -> {
+                    throw new ClusterException("a shard went on from an old disk instead of waiting; " + shard);
+                });
+    }
+
+    private Path copyDiskAndTradeOn(Site site, Duration span, List<Site> trading) {
+        Path copy = data(site).resolveSibling(engine(site) + ".old");
+        cluster.pause(engine(site));
+        Folders.copy(data(site), copy);
+        cluster.resume(engine(site));
+        Wait.sleep(span);
+        requireTrading("after the disk was copied", trading);
+        return copy;
+    }
+
+    /** A takeover adds an entry by itself, so each replica must move on within one epoch. */
+    private void requireTrading(String when, List<Site> where) {
+        Map<Integer, ShardState> marks = new HashMap<>();
+        requireShards("service did not return " + when, shard -> {
+            ShardState mark =
+                    marks.compute(shard.id(), (id, old) -> old == null || old.epoch() != shard.epoch() ? shard : old);
+            return shard.primary() != null
+                    && where.stream().anyMatch(site -> shard.replica(site).position() > mark.position() + 1);
+        });
+    }
+
+    private void requireShards(String failure, Predicate<ShardState> goal) {
+        List<ShardState> failing = Wait.poll(
+                SERVICE_LIMIT,
+                () -> cluster.shards().stream().filter(goal.negate()).toList(),
+                List::isEmpty);
+        if (!failing.isEmpty()) {
+            throw new ClusterException(failure + " within " + SERVICE_LIMIT.toSeconds() + " s; " + failing.get(0));
+        }
+    }
+
+    private static List<Site> othersThan(Site site) {
+        return Arrays.stream(Site.values()).filter(other -> other != site).toList();
+    }
+
+    private String engine(Site site) {
+        return cluster.venue().engines().stream()
+                .filter(engine -> engine.site() == site)
+                .findFirst()
+                .orElseThrow()
+                .name();
+    }
+
+    private Path data(Site site) {
+        return cluster.folder().paths().data(engine(site));
+    }
+}

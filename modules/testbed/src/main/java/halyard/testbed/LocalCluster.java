@@ -1,0 +1,245 @@
+package halyard.testbed;
+
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.testbed.ClusterStatus.NodeState;
+import halyard.venue.Venue;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Three sites on this machine, and what can be done to them. Failures are {@link ClusterException}s. */
+public final class LocalCluster {
+    public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
+
+    private final ClusterFolder folder;
+    private final ClusterPaths paths;
+    private final List<SiteLink> links;
+    private final List<Node> nodes;
+    private final NodeProcesses processes;
+    private final List<String> nodeArguments;
+
+    /** The nodes that this starts outlive the caller. */
+    public LocalCluster(ClusterFolder folder) {
+        this(folder, List.of());
+    }
+
+    private LocalCluster(ClusterFolder folder, List<String> nodeArguments) {
+        this.folder = folder;
+        this.nodeArguments = nodeArguments;
+        paths = folder.paths();
+        links = folder.links();
+        nodes = Node.all(folder.venue(), links);
+        processes = new NodeProcesses(paths);
+    }
+
+    /** The nodes that this starts exit soon after this process, even if it is killed outright. */
+    static LocalCluster tiedToThisProcess(ClusterFolder folder) {
+        return new LocalCluster(
+                folder,
+                List.of("--exit-with", Long.toString(ProcessHandle.current().pid())));
+    }
+
+    /** Stops a cluster, even one whose venue file no longer reads. Returns how many nodes were running. */
+    public static int down(Path path) {
+        ClusterPaths paths = new ClusterPaths(path);
+        NodeProcesses processes = new NodeProcesses(paths);
+        if (processes.recordedNames().isEmpty()) {
+            paths.requireCluster();
+        }
+        List<String> running = processes.recordedNames().stream()
+                .filter(name -> processes.running(name).isPresent())
+                .toList();
+        paths.locked(() -> processes.stop(processes.recordedNames()));
+        return running.size();
+    }
+
+    public ClusterFolder folder() {
+        return folder;
+    }
+
+    public Venue venue() {
+        return folder.venue();
+    }
+
+    /** Starts whatever isn't running, and returns those nodes once every shard serves. */
+    public List<Node> up(Duration patience) {
+        List<Node> started = startMissing(patience);
+        new Readiness(this, processes, started).await(patience);
+        return started;
+    }
+
+    /** Starts whatever isn't running, without waiting for it to serve. */
+    List<Node> startMissing(Duration patience) {
+        List<Node> missing = new ArrayList<>();
+        paths.locked(() -> {
+            nodes.stream().filter(node -> !isRunning(node)).forEach(missing::add);
+            missing.forEach(node -> node.requireFreePorts("stop what holds it"));
+            // Links come first, so that no node slips through a cut before its relay knows of it.
+            List<Node> relays = missing.stream()
+                    .filter(node -> node.kind() == NodeKind.LINK)
+                    .toList();
+            relays.forEach(this::start);
+            new Readiness(this, processes, relays).awaitListening(patience);
+            apply(faults().withPowerBack());
+            missing.stream().filter(node -> node.kind() != NodeKind.LINK).forEach(this::start);
+        });
+        return missing;
+    }
+
+    /** Waits until every node runs and every replica serves. */
+    List<ShardState> awaitWhole(Duration patience) {
+        return new Readiness(this, processes, nodes).await(patience);
+    }
+
+    public ClusterStatus status() {
+        return new ClusterStatus(nodes.stream().map(this::stateOf).toList(), shards(), faults());
+    }
+
+    public List<ShardState> shards() {
+        Set<Address> paused = nodes.stream()
+                .filter(this::isPaused)
+                .flatMap(node -> node.addresses().stream())
+                .collect(Collectors.toSet());
+        List<CompletableFuture<ShardState>> answers = IntStream.range(0, venue().shardCount())
+                .mapToObj(shard -> ShardState.probe(venue(), shard, paused))
+                .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    public void isolate(Site site) {
+        change(faults -> faults.withIsolated(site));
+    }
+
+    public void cut(Site from, Site to, boolean oneWay) {
+        if (from == to) {
+            throw new ClusterException("a cut is between two different sites");
+        }
+        change(faults ->
+                oneWay ? faults.withCut(from, to) : faults.withCut(from, to).withCut(to, from));
+    }
+
+    public void heal() {
+        change(faults -> NetworkFaults.NONE);
+    }
+
+    /** A whole site goes silent first, so that its peers see no reset, as in a power cut. */
+    public void kill(String siteOrNode) {
+        List<String> names = namesOf(siteOrNode);
+        paths.locked(() -> {
+            siteNamed(siteOrNode).ifPresent(site -> apply(faults().withDark(site)));
+            processes.kill(names);
+        });
+    }
+
+    public void pause(String siteOrNode) {
+        processes.pause(runningNamesOf(siteOrNode));
+    }
+
+    public void resume(String siteOrNode) {
+        List<String> names = runningNamesOf(siteOrNode);
+        processes.resume(names);
+        if (links.stream().anyMatch(link -> names.contains(link.name()))) {
+            change(UnaryOperator.identity());
+        }
+    }
+
+    /** One power cut everywhere at the same instant. */
+    void killAllSites() {
+        paths.locked(() -> processes.kill(nodes.stream()
+                .filter(node -> node.site() != null)
+                .map(Node::name)
+                .toList()));
+    }
+
+    /** Isolates a site and heals the other link, with no moment at which the site can be reached. */
+    void isolateOnly(Site site) {
+        change(faults -> NetworkFaults.NONE.withIsolated(site));
+    }
+
+    /** Stops nodes as an operator would, with SIGTERM. */
+    void stop(String siteOrNode) {
+        processes.stop(namesOf(siteOrNode));
+    }
+
+    public NetworkFaults faults() {
+        return NetworkFaults.read(paths);
+    }
+
+    private void change(UnaryOperator<NetworkFaults> change) {
+        paths.locked(() -> apply(change.apply(faults())));
+    }
+
+    /** A relay that is stopped or paused passes nothing, and is told when it comes back. */
+    private void apply(NetworkFaults faults) {
+        Json.write(paths.faultsFile(), faults);
+        List<SiteLink> listening = links.stream()
+                .filter(link -> processes
+                        .running(link.name())
+                        .filter(process -> !process.isPaused())
+                        .isPresent())
+                .toList();
+        // All blocks go up before any comes down, so that a partition can move without a gap.
+        listening.forEach(link -> link.impose(faults));
+        listening.forEach(link -> link.relax(faults));
+    }
+
+    private void start(Node node) {
+        processes.start(node, Machine.here(), nodeArguments);
+    }
+
+    private boolean isRunning(Node node) {
+        return processes.running(node.name()).isPresent();
+    }
+
+    private boolean isPaused(Node node) {
+        return processes.running(node.name()).filter(ProcessId::isPaused).isPresent();
+    }
+
+    private NodeState stateOf(Node node) {
+        return new NodeState(
+                node.name(),
+                node.site(),
+                node.kind(),
+                processes.running(node.name()).map(ProcessId::pid).orElse(null),
+                isPaused(node),
+                node.addresses().get(0).toString(),
+                node.kind() == NodeKind.ENGINE ? paths.data(node.name()).toString() : null);
+    }
+
+    private List<String> runningNamesOf(String siteOrNode) {
+        List<String> names = namesOf(siteOrNode);
+        if (names.stream().allMatch(name -> processes.running(name).isEmpty())) {
+            throw new ClusterException(siteOrNode + " is not running");
+        }
+        return names;
+    }
+
+    private List<String> namesOf(String siteOrNode) {
+        Site site = siteNamed(siteOrNode).orElse(null);
+        List<String> names = nodes.stream()
+                .filter(node -> site == null ? node.name().equalsIgnoreCase(siteOrNode) : node.site() == site)
+                .map(Node::name)
+                .toList();
+        if (names.isEmpty()) {
+            throw new ClusterException(
+                    "there is no site or node named '" + siteOrNode + "'; there are north, south, west, "
+                            + nodes.stream().map(Node::name).collect(Collectors.joining(", ")));
+        }
+        return names;
+    }
+
+    private static Optional<Site> siteNamed(String name) {
+        return Arrays.stream(Site.values())
+                .filter(site -> site.name().equalsIgnoreCase(name))
+                .findAny();
+    }
+}

@@ -1,0 +1,34 @@
+package halyard.testbed;
+
+import com.sun.management.OperatingSystemMXBean;
+import halyard.orders.Site;
+import halyard.venue.Tuning;
+import java.lang.management.ManagementFactory;
+
+/** What this process may use, and the sizes of a whole three-site cluster that fit it. */
+public record Machine(int cores, long memoryMb) {
+    public static Machine here() {
+        long bytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return new Machine(Runtime.getRuntime().availableProcessors(), bytes >> 20);
+    }
+
+    /** Twelve processes on so few cores wait for the scheduler for longer than the usual takeover timeout. */
+    boolean isSmall() {
+        return cores < 8;
+    }
+
+    int defaultShards() {
+        return isSmall() ? 2 : 4;
+    }
+
+    Tuning tuning(int shards) {
+        Tuning usual = Tuning.DEFAULT;
+        long idShareMb = memoryMb / 4 / (Site.COUNT * (long) shards);
+        return new Tuning(
+                isSmall() ? 400 : usual.takeoverTimeoutMs(),
+                usual.spinMicros(),
+                (int) Math.max(16, Math.min(usual.idMemoryMb(), idShareMb)),
+                isSmall() ? 8 : usual.journalSegmentMb());
+    }
+}

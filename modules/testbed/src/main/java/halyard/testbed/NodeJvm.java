@@ -1,0 +1,43 @@
+package halyard.testbed;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JVM flags of each kind of node. Memory limits are caps, set so that one machine can hold all three sites. */
+public final class NodeJvm {
+    private NodeJvm() {}
+
+    public static List<String> flags(NodeKind kind, Machine machine) {
+        List<String> flags = new ArrayList<>(List.of(
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-XX:+ExitOnOutOfMemoryError",
+                // The shared counters are a mapped file, so a busy disk can stall a safepoint.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:CICompilerCount=2"));
+        long memoryMb = machine.memoryMb();
+        flags.addAll(
+                switch (kind) {
+                    case ENGINE -> collected(machine, Math.max(512, memoryMb / 5), Math.max(1024, memoryMb / 4));
+                    case GATEWAY ->
+                        collected(machine, share(memoryMb / 32, 256, 2048), share(memoryMb / 16, 512, 8192));
+                    case LINK -> List.of("-XX:+UseSerialGC", "-Xmn8m", "-Xmx256m", "-XX:MaxDirectMemorySize=1g");
+                });
+        return flags;
+    }
+
+    /** G1 never copies a big array, so a table's growth can't cause a pause that looks like a lost primary. */
+    private static List<String> collected(Machine machine, long heapMb, long directMb) {
+        return List.of(
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=10",
+                "-XX:ParallelGCThreads=" + (machine.isSmall() ? 1 : 3),
+                "-XX:ConcGCThreads=1",
+                "-Xms" + heapMb / 8 + "m",
+                "-Xmx" + heapMb + "m",
+                "-XX:MaxDirectMemorySize=" + directMb + "m");
+    }
+
+    private static long share(long value, long min, long max) {
+        return Math.max(min, Math.min(max, value));
+    }
+}

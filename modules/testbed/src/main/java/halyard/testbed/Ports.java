@@ -1,0 +1,91 @@
+package halyard.testbed;
+
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.venue.VenueFile;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Which port each node of a local cluster gets, counted from a base. */
+record Ports(int base, int shards) {
+    static final int DEFAULT_BASE = 17_000;
+    static final int GATEWAYS_PER_SITE = 2;
+
+    private static final String HOST = "127.0.0.1";
+    private static final int FIRST_CONTROL = Site.COUNT * GATEWAYS_PER_SITE;
+    private static final int FIRST_REPLICA = 10;
+    private static final int BLOCK = 100;
+    private static final int FIRST_PICKED = 24_000;
+    /** From here up the kernel gives ports to outgoing connections, which could take a dead node's. */
+    private static final int FIRST_EPHEMERAL = 32_768;
+
+    Ports {
+        if (shards < 1 || shards > VenueFile.MAX_SHARDS) {
+            throw new ClusterException("--shards must be from 1 to " + VenueFile.MAX_SHARDS);
+        }
+        int highestBase = 0x10000 - count(shards);
+        if (base < 1024 || base > highestBase) {
+            throw new ClusterException("--base-port must be from 1024 to " + highestBase);
+        }
+    }
+
+    /** Bases are whole blocks apart, so that a pick can't land in the gap left by another cluster's dead site. */
+    static int freeBase(int shards) {
+        SplittableRandom random = new SplittableRandom();
+        for (int attempt = 0; attempt < 100; attempt++) {
+            int base = FIRST_PICKED + BLOCK * random.nextInt((FIRST_EPHEMERAL - FIRST_PICKED - count(shards)) / BLOCK);
+            if (new Ports(base, shards).areFree()) {
+                return base;
+            }
+        }
+        throw new ClusterException("found no " + count(shards) + " free ports in a row");
+    }
+
+    static boolean isFree(Address address) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(address.host(), address.port()));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    static boolean accepts(Address address) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), 1000);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    Address gateway(Site site, int index) {
+        return at(site.ordinal() * GATEWAYS_PER_SITE + index);
+    }
+
+    Address control(Site first, Site second) {
+        return at(FIRST_CONTROL + first.ordinal() + second.ordinal() - 1);
+    }
+
+    /** What one site dials for a replica in another; within a site, that is the replica itself. */
+    Address replica(Site from, Site to, int shard) {
+        return at(FIRST_REPLICA + (from.ordinal() * Site.COUNT + to.ordinal()) * shards + shard);
+    }
+
+    private static int count(int shards) {
+        return FIRST_REPLICA + Site.COUNT * Site.COUNT * shards;
+    }
+
+    private boolean areFree() {
+        return IntStream.range(0, count(shards)).allMatch(offset -> isFree(at(offset)));
+    }
+
+    private Address at(int offset) {
+        return new Address(HOST, base + offset);
+    }
+}

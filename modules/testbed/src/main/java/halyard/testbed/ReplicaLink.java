@@ -1,0 +1,157 @@
+package halyard.testbed;
+
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.CommandResultDecoder;
+import halyard.shardprotocol.sbe.HandoverEncoder;
+import halyard.shardprotocol.sbe.HelloEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.RefusalDecoder;
+import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.ResumeEncoder;
+import halyard.testbed.ReplicaState.Standing;
+import halyard.venue.Venue;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.function.ToIntFunction;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** An operator's short, blocking conversation with one replica. */
+final class ReplicaLink implements AutoCloseable {
+    private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
+    /** Less than the silence after which a replica closes the link, so no ping is needed. */
+    private static final Duration COMMAND_LIMIT = Duration.ofSeconds(4);
+
+    private static final int MAX_FRAME_LENGTH = 1 << 17;
+
+    record Answer(boolean accepted, String message) {}
+
+    private final Socket socket = new Socket();
+    private final UnsafeBuffer out = new UnsafeBuffer(new byte[64]);
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    private ReplicaLink() {}
+
+    static ReplicaState probe(Venue venue, int shard, Site site) {
+        try (ReplicaLink link = new ReplicaLink()) {
+            return link.greet(venue, shard, site);
+        } catch (IOException e) {
+            return ReplicaState.unreachable(site, describe(e));
+        }
+    }
+
+    static Answer handover(Venue venue, int shard, Site primary, Site to) {
+        return command(
+                venue,
+                shard,
+                primary,
+                link -> new HandoverEncoder()
+                        .wrapAndApplyHeader(link.out, Integer.BYTES, link.header)
+                        .site((short) to.ordinal())
+                        .encodedLength());
+    }
+
+    static Answer resume(Venue venue, int shard, Site site, Site missing) {
+        return command(
+                venue,
+                shard,
+                site,
+                link -> new ResumeEncoder()
+                        .wrapAndApplyHeader(link.out, Integer.BYTES, link.header)
+                        .missingSite((short) missing.ordinal())
+                        .encodedLength());
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private static Answer command(Venue venue, int shard, Site site, ToIntFunction<ReplicaLink> encoder) {
+        try (ReplicaLink link = new ReplicaLink()) {
+            link.greet(venue, shard, site);
+            link.send(encoder.applyAsInt(link));
+            DirectBuffer frame = link.receive(CommandResultDecoder.TEMPLATE_ID, COMMAND_LIMIT);
+            CommandResultDecoder result =
+                    new CommandResultDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
+            return new Answer(result.accepted() == Bool.YES, result.message());
+        } catch (IOException e) {
+            return new Answer(false, describe(e));
+        }
+    }
+
+    private ReplicaState greet(Venue venue, int shard, Site site) throws IOException {
+        Address address = venue.replicaAddress(shard, site);
+        socket.setTcpNoDelay(true);
+        socket.connect(new InetSocketAddress(address.host(), address.port()), (int) STATUS_LIMIT.toMillis());
+        send(new HelloEncoder()
+                .wrapAndApplyHeader(out, Integer.BYTES, header)
+                .venueId(venue.id())
+                .shardCount(venue.shardCount())
+                .shard(shard)
+                .encodedLength());
+        DirectBuffer frame = receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT);
+        ReplicaStatusDecoder status =
+                new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
+        return new ReplicaState(
+                site,
+                Standing.valueOf(status.phase().name()),
+                status.epoch(),
+                status.position(),
+                status.lagBytes(),
+                status.openOrders(),
+                status.note());
+    }
+
+    private void send(int bodyLength) throws IOException {
+        int length = MessageHeaderEncoder.ENCODED_LENGTH + bodyLength;
+        out.putInt(0, length, ByteOrder.LITTLE_ENDIAN);
+        socket.getOutputStream().write(out.byteArray(), 0, Integer.BYTES + length);
+    }
+
+    /** Skips other messages, such as the statuses that keep coming. */
+    private DirectBuffer receive(int templateId, Duration limit) throws IOException {
+        long deadlineNs = System.nanoTime() + limit.toNanos();
+        socket.setSoTimeout((int) limit.toMillis());
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        do {
+            int length = Integer.reverseBytes(in.readInt());
+            if (length < MessageHeaderDecoder.ENCODED_LENGTH || length > MAX_FRAME_LENGTH) {
+                throw new IOException("what listens there is not a replica");
+            }
+            UnsafeBuffer frame = new UnsafeBuffer(new byte[length]);
+            in.readFully(frame.byteArray());
+            MessageHeaderDecoder received = new MessageHeaderDecoder().wrap(frame, 0);
+            if (received.templateId() == templateId) {
+                return frame;
+            }
+            if (received.templateId() == RefusalDecoder.TEMPLATE_ID) {
+                throw new IOException("refused: "
+                        + new RefusalDecoder()
+                                .wrapAndApplyHeader(frame, 0, received)
+                                .reason());
+            }
+        } while (System.nanoTime() < deadlineNs);
+        throw new SocketTimeoutException();
+    }
+
+    private static String describe(IOException failure) {
+        if (failure instanceof ConnectException) {
+            return "not listening";
+        }
+        if (failure instanceof SocketTimeoutException) {
+            return "no answer";
+        }
+        return failure instanceof EOFException ? "closed the connection" : String.valueOf(failure.getMessage());
+    }
+}

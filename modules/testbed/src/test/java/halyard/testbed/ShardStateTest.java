@@ -1,0 +1,27 @@
+package halyard.testbed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Site;
+import halyard.testbed.ReplicaState.Standing;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ShardStateTest {
+    @Test
+    void aDeposedPrimaryThatDoesNotKnowItYetIsNotReported() {
+        ReplicaState deposed = replica(Site.NORTH, Standing.PRIMARY, 3);
+        ReplicaState west = replica(Site.WEST, Standing.BACKUP, 4);
+
+        assertThat(ShardState.of(0, List.of(deposed, replica(Site.SOUTH, Standing.PRIMARY, 4), west))
+                        .primary())
+                .isEqualTo(Site.SOUTH);
+        assertThat(ShardState.of(0, List.of(deposed, ReplicaState.unreachable(Site.SOUTH, "paused"), west))
+                        .primary())
+                .isNull();
+    }
+
+    private static ReplicaState replica(Site site, Standing phase, int epoch) {
+        return new ReplicaState(site, phase, epoch, 1, 0, 0, "");
+    }
+}
