@@ -73,6 +73,8 @@ public final class Books {
     }
 
     private int find(int account, int instrument, ClientId id) {
-        return resting.existingBook(instrument) == null ? Slab.NONE : resting.find(account, instrument, id);
+        return resting.existingBook(instrument) == null
+                ? Slab.NONE
+                : resting.index().find(account, instrument, id);
     }
 }

@@ -10,6 +10,7 @@ public final class BooksLoader {
     private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
 
     private final RestingOrders resting;
+    private int count;
     private boolean finished;
 
     public BooksLoader(long hashSeed) {
@@ -39,13 +40,20 @@ public final class BooksLoader {
                 order.priority,
                 order.openQuantity,
                 order.filledQuantity);
+        count++;
     }
 
     /** Ends the loader's use. */
     public Books finish() {
         requireUnfinished();
         finished = true;
-        for (int order : ordersByPriority()) {
+        int[] orders = ordersByPriority();
+        // Indexing last, at full size and in a loop of its own, spares the splits and overlaps the cache misses.
+        resting.index().makeRoomFor(count);
+        for (int order : orders) {
+            resting.index().add(order);
+        }
+        for (int order : orders) {
             resting.enqueue(resting.ladderOf(order), order);
         }
         return new Books(resting);
@@ -54,7 +62,6 @@ public final class BooksLoader {
     /** A radix sort, since the JDK can't sort one primitive array by another. */
     private int[] ordersByPriority() {
         OrderTable table = resting.table();
-        int count = resting.count();
         var from = new Column(new long[count], new int[count]);
         var to = new Column(new long[count], new int[count]);
         long usedBits = 0;

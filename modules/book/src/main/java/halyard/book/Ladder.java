@@ -9,12 +9,14 @@ import org.agrona.BitUtil;
  * The price levels of one side of a book, as a radix tree over their ranks. The best price has the lowest rank.
  *
  * <p>A fork has up to 16 children and exists only where ranks differ, so the tree is at most 13 forks deep however
- * prices are spread, and is never rebalanced. Every node knows the open quantity under it.
+ * prices are spread, and is never rebalanced. Every level knows its open quantity. In a ladder of many
+ * levels the forks know theirs too, which in a small one would cost more than it saves.
  */
 final class Ladder {
     /** Worse than every price. */
     static final long WORST_RANK = 1L << 50;
 
+    private static final int MANY_LEVELS = 512;
     private static final int DIGIT_BITS = 4;
     private static final int FAN_OUT = 1 << DIGIT_BITS;
 
@@ -37,6 +39,9 @@ final class Ladder {
     private final long rankMask;
     private int root;
     private int best;
+    private long bestRank = Long.MAX_VALUE;
+    private int levelCount;
+    private boolean forksKeepTotals;
 
     Ladder(Slab nodes, Side side) {
         this.nodes = nodes;
@@ -57,6 +62,10 @@ final class Ladder {
 
     int best() {
         return best;
+    }
+
+    boolean hasLevelThrough(long rank) {
+        return bestRank <= rank;
     }
 
     /** The next worse level, if any. */
@@ -90,6 +99,10 @@ final class Ladder {
     void remove(int level) {
         if (level == best) {
             best = after(level);
+            bestRank = best == NONE ? Long.MAX_VALUE : rank(best);
+        }
+        if (--levelCount < MANY_LEVELS / 2) {
+            forksKeepTotals = false;
         }
         int fork = parent(level);
         if (fork == NONE) {
@@ -109,7 +122,7 @@ final class Ladder {
 
     /** Totals wrap around rather than overflow: see {@link #quantityThrough}. */
     void addQuantity(int level, long change) {
-        for (int node = level; node != NONE; node = parent(node)) {
+        for (int node = level; node != NONE; node = forksKeepTotals ? parent(node) : NONE) {
             nodes.set(node, QUANTITY, quantity(node) + change);
         }
     }
@@ -120,12 +133,10 @@ final class Ladder {
         int node = root;
         while (node != NONE && span(node) > 0 && covers(node, rank)) {
             int digit = digit(node, rank);
-            for (int better = digits(node) & ((1 << digit) - 1); better != 0; better &= better - 1) {
-                total += quantity(child(node, Integer.numberOfTrailingZeros(better)));
-            }
+            total += totalOfChildren(node, digits(node) & ((1 << digit) - 1));
             node = child(node, digit);
         }
-        return node != NONE && rank(node) <= rank ? total + quantity(node) : total;
+        return node != NONE && rank(node) <= rank ? total + total(node) : total;
     }
 
     int head(int level) {
@@ -147,10 +158,31 @@ final class Ladder {
     private int addLevel(long rank, int fork) {
         int level = newNode(LEVEL_WORDS, rank, 0);
         attach(level, fork);
-        if (best == NONE || rank < rank(best)) {
+        if (rank < bestRank) {
             best = level;
+            bestRank = rank;
+        }
+        if (++levelCount == MANY_LEVELS) {
+            total(root);
+            forksKeepTotals = true;
         }
         return level;
+    }
+
+    /** The open quantity under a node. It brings the totals of the forks there up to date. */
+    private long total(int node) {
+        if (!forksKeepTotals && span(node) > 0) {
+            nodes.set(node, QUANTITY, totalOfChildren(node, digits(node)));
+        }
+        return quantity(node);
+    }
+
+    private long totalOfChildren(int fork, int digits) {
+        long total = 0;
+        for (int left = digits; left != 0; left &= left - 1) {
+            total += total(child(fork, Integer.numberOfTrailingZeros(left)));
+        }
+        return total;
     }
 
     /** Puts a fork in the node's place, at the highest digit where the rank differs from it. */

@@ -51,7 +51,7 @@ final class Matcher {
         long limit = market ? Ladder.WORST_RANK : makers.rankOf(action.price);
         TimeInForce timeInForce = action.timeInForce;
         long open = action.quantity;
-        if (crosses(makers, limit)) {
+        if (makers.hasLevelThrough(limit)) {
             if (timeInForce == TimeInForce.POST) {
                 return Outcome.REFUSED_WOULD_CROSS;
             }
@@ -59,7 +59,7 @@ final class Matcher {
                 return Outcome.CANCELLED_UNFILLED;
             }
             open = trade(book, makers, limit, action.account, open, result, fills);
-            if (open == 0 || crosses(makers, limit)) {
+            if (open == 0 || makers.hasLevelThrough(limit)) {
                 return endOfTrading(open);
             }
         }
@@ -71,7 +71,7 @@ final class Matcher {
     }
 
     private Outcome amend(Book book, Action action, Result result, FillListener fills) {
-        int order = resting.find(action.account, action.instrument, action.refId);
+        int order = resting.index().find(action.account, action.instrument, action.refId);
         if (order == NONE) {
             result.orderId = 0;
             result.side = Side.BUY;
@@ -112,13 +112,13 @@ final class Matcher {
         Ladder ladder = book.ladder(result.side);
         Ladder makers = book.ladder(result.side.opposite());
         long limit = makers.rankOf(action.price);
-        if (orders.isPostOnly(order) && crosses(makers, limit)) {
+        if (orders.isPostOnly(order) && makers.hasLevelThrough(limit)) {
             result.openQuantity = orders.openQuantity(order);
             return Outcome.REFUSED_WOULD_CROSS;
         }
         resting.withdraw(ladder, order);
         long open = trade(book, makers, limit, action.account, quantity, result, fills);
-        if (open == 0 || crosses(makers, limit)) {
+        if (open == 0 || makers.hasLevelThrough(limit)) {
             resting.discard(book, order);
             result.change = BookChange.REMOVED;
             return endOfTrading(open);
@@ -131,7 +131,7 @@ final class Matcher {
     private long trade(
             Book book, Ladder makers, long limit, int account, long quantity, Result result, FillListener fills) {
         long left = quantity;
-        while (left > 0 && crosses(makers, limit)) {
+        while (left > 0 && makers.hasLevelThrough(limit)) {
             int maker = makers.head(makers.best());
             if (orders.account(maker) == account) {
                 break;
@@ -188,7 +188,9 @@ final class Matcher {
         terms.orderId = book.sequence;
         terms.side = action.side;
         terms.postOnly = action.timeInForce == TimeInForce.POST;
-        return resting.create(book, terms);
+        int order = resting.create(book, terms);
+        resting.index().add(order);
+        return order;
     }
 
     private Outcome rest(Ladder ladder, int order, long price, long open, Result result) {
@@ -196,10 +198,6 @@ final class Matcher {
         resting.enqueue(ladder, order);
         result.openQuantity = open;
         return Outcome.RESTED;
-    }
-
-    private static boolean crosses(Ladder makers, long limit) {
-        return makers.best() != NONE && makers.rank(makers.best()) <= limit;
     }
 
     /** An order that still crosses with quantity left can only have met one of its own account. */

@@ -39,10 +39,18 @@ final class OrderIndex {
         return order;
     }
 
-    void add(int order, int account, int instrument, ClientId id) {
-        push(order, hash(account, instrument, id));
-        size++;
-        while (bucketCount < size * BUCKETS_PER_ORDER) {
+    /** Notes the hash of an order's name, ready for {@link #add}. */
+    void label(int order, int account, int instrument, ClientId id) {
+        orders.setIndexEntry(order, NONE, hash(account, instrument, id));
+    }
+
+    void add(int order) {
+        push(order);
+        makeRoomFor(++size);
+    }
+
+    void makeRoomFor(int orderCount) {
+        while (bucketCount < orderCount * BUCKETS_PER_ORDER) {
             splitOneBucket();
         }
     }
@@ -73,12 +81,13 @@ final class OrderIndex {
         }
         while (order != NONE) {
             int next = orders.chain(order);
-            push(order, orders.hash(order));
+            push(order);
             order = next;
         }
     }
 
-    private void push(int order, int hash) {
+    private void push(int order) {
+        int hash = orders.hash(order);
         int bucket = bucketOf(hash);
         orders.setIndexEntry(order, head(bucket), hash);
         setHead(bucket, order);

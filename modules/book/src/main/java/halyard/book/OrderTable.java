@@ -36,6 +36,8 @@ final class OrderTable {
     private static final int LAST_INLINE = INLINE_ID_WORDS - 1;
     private static final int TAIL_WORDS = ClientId.WORDS - LAST_INLINE;
 
+    private static final Side[] SIDES = Side.values();
+
     private final Slab records = new Slab();
     private final Slab idTails = new Slab();
 
@@ -113,7 +115,7 @@ final class OrderTable {
     }
 
     Side side(int order) {
-        return has(order, SELL) ? Side.SELL : Side.BUY;
+        return SIDES[(int) records.get(order, OWNER) & SELL];
     }
 
     boolean isPostOnly(int order) {

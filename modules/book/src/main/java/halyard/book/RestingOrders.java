@@ -2,7 +2,6 @@ package halyard.book;
 
 import static halyard.book.Slab.NONE;
 
-import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import java.util.Arrays;
 import org.agrona.BitUtil;
@@ -30,6 +29,10 @@ final class RestingOrders {
 
     OpenViews views() {
         return views;
+    }
+
+    OrderIndex index() {
+        return index;
     }
 
     int count() {
@@ -64,10 +67,6 @@ final class RestingOrders {
         stateHash += steps * book.sequenceWeight;
     }
 
-    int find(int account, int instrument, ClientId id) {
-        return index.find(account, instrument, id);
-    }
-
     void read(int order, OpenOrder out) {
         out.instrument = orders.instrument(order);
         out.account = orders.account(order);
@@ -82,11 +81,11 @@ final class RestingOrders {
         out.filledQuantity = orders.filledQuantity(order);
     }
 
-    /** Makes an order that is in no queue yet: {@link #place} and {@link #enqueue} follow. */
+    /** Makes an order. {@link OrderIndex#add}, {@link #place} and {@link #enqueue} must follow. */
     int create(Book book, OpenOrder terms) {
         int order = orders.create(terms);
         views.stamp(order);
-        index.add(order, terms.account, terms.instrument, terms.clientId);
+        index.label(order, terms.account, terms.instrument, terms.clientId);
         book.orderCount++;
         return order;
     }
