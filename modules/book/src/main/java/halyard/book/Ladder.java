@@ -3,9 +3,8 @@ package halyard.book;
 import static halyard.book.Slab.NONE;
 
 import halyard.orders.Side;
-import java.util.Arrays;
 
-/** The price levels of one side of a book, as a sorted array with the best price, the lowest rank, at its end. */
+/** The price levels of one side of a book, as a treap over their ranks. The best price has the lowest rank. */
 final class Ladder {
     /** Worse than every price. */
     static final long WORST_RANK = 1L << 50;
@@ -14,13 +13,15 @@ final class Ladder {
     private static final int QUANTITY = 1;
     private static final int HEAD_HALF = 4;
     private static final int TAIL_HALF = 5;
-    private static final int WORDS = 3;
+    private static final int CHILD_HALVES = 6;
+    private static final int PARENT_HALF = 8;
+    private static final int WEIGHT_HALF = 9;
+    private static final int WORDS = 5;
 
     private final Slab nodes;
     private final long rankMask;
-    private long[] negatedRanks = new long[4];
-    private int[] levels = new int[4];
-    private int count;
+    private int root;
+    private int best;
 
     Ladder(Slab nodes, Side side) {
         this.nodes = nodes;
@@ -28,33 +29,55 @@ final class Ladder {
     }
 
     int best() {
-        return count == 0 ? NONE : levels[count - 1];
+        return best;
     }
 
     int after(int level) {
-        int place = search(rank(level));
-        return place == 0 ? NONE : levels[place - 1];
+        int node = child(level, 1);
+        if (node != NONE) {
+            while (child(node, 0) != NONE) {
+                node = child(node, 0);
+            }
+            return node;
+        }
+        node = level;
+        while (parent(node) != NONE && hand(node) == 1) {
+            node = parent(node);
+        }
+        return parent(node);
     }
 
     int levelAt(long price) {
         long rank = rankOf(price);
-        int found = search(rank);
-        if (found >= 0) {
-            return levels[found];
+        int parent = NONE;
+        int hand = 0;
+        for (int node = root; node != NONE; node = child(node, hand)) {
+            if (rank(node) == rank) {
+                return node;
+            }
+            parent = node;
+            hand = (int) ((rank(node) - rank) >>> 63);
         }
-        if (count == levels.length) {
-            negatedRanks = Arrays.copyOf(negatedRanks, count * 2);
-            levels = Arrays.copyOf(levels, count * 2);
+        int level = newLevel(rank);
+        nodes.setHalf(level, WEIGHT_HALF, (int) Hashing.hash(Hashing.hash(rank)));
+        attach(level, parent, hand);
+        while (parent(level) != NONE && weight(level) > weight(parent(level))) {
+            lift(level);
         }
-        int place = ~found;
-        shift(place, 1);
-        negatedRanks[place] = -rank;
-        levels[place] = newLevel(rank);
-        return levels[place];
+        if (best == NONE || rank < rank(best)) {
+            best = level;
+        }
+        return level;
     }
 
     void remove(int level) {
-        shift(search(rank(level)) + 1, -1);
+        if (level == best) {
+            best = after(level);
+        }
+        while (child(level, 0) != NONE && child(level, 1) != NONE) {
+            lift(child(level, weight(child(level, 0)) > weight(child(level, 1)) ? 0 : 1));
+        }
+        attach(child(level, 0) | child(level, 1), parent(level), hand(level));
         nodes.free(level, WORDS);
     }
 
@@ -111,13 +134,38 @@ final class Ladder {
         return level;
     }
 
-    private int search(long rank) {
-        return Arrays.binarySearch(negatedRanks, 0, count, -rank);
+    private void lift(int node) {
+        int parent = parent(node);
+        int hand = hand(node);
+        attach(node, parent(parent), hand(parent));
+        attach(child(node, 1 - hand), parent, hand);
+        attach(parent, node, 1 - hand);
     }
 
-    private void shift(int from, int by) {
-        System.arraycopy(negatedRanks, from, negatedRanks, from + by, count - from);
-        System.arraycopy(levels, from, levels, from + by, count - from);
-        count += by;
+    private void attach(int node, int parent, int hand) {
+        if (node != NONE) {
+            nodes.setHalf(node, PARENT_HALF, parent);
+        }
+        if (parent == NONE) {
+            root = node;
+        } else {
+            nodes.setHalf(parent, CHILD_HALVES + hand, node);
+        }
+    }
+
+    private int hand(int node) {
+        return parent(node) != NONE && child(parent(node), 1) == node ? 1 : 0;
+    }
+
+    private int child(int node, int hand) {
+        return nodes.getHalf(node, CHILD_HALVES + hand);
+    }
+
+    private int parent(int node) {
+        return nodes.getHalf(node, PARENT_HALF);
+    }
+
+    private int weight(int node) {
+        return nodes.getHalf(node, WEIGHT_HALF);
     }
 }
