@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -31,11 +30,11 @@ public final class FlowFile implements FlowSource {
         Records opened = null;
         try {
             opened = new Records(stream);
-            List<String> names = opened.next();
+            Fields names = opened.next();
             if (names == null) {
                 throw new FlowFileException(name + " is empty; a flow file starts with a header", null);
             }
-            parser = new RowParser(new Header(names), scope);
+            parser = new RowParser(new Header(names.asList()), scope);
             records = opened;
         } catch (Malformed e) {
             throw new FlowFileException(
@@ -67,7 +66,7 @@ public final class FlowFile implements FlowSource {
     public boolean next(FlowRow row) {
         while (true) {
             try {
-                List<String> record = records.next();
+                Fields record = records.next();
                 if (record == null) {
                     return false;
                 }

@@ -36,18 +36,17 @@ final class Header {
     }
 
     boolean has(Column column) {
-        return places[column.ordinal()] >= 0;
+        return place(column) != Fields.ABSENT;
     }
 
-    /** The field as it is written, or an empty one if the file has no such column. */
-    String field(List<String> record, Column column) {
-        return has(column) ? record.get(places[column.ordinal()]) : "";
+    int place(Column column) {
+        return places[column.ordinal()];
     }
 
     /** A short record may have been cut off, and a long one has shifted fields. Empty extra fields do no harm. */
-    void checkWidth(List<String> record) throws Malformed {
-        if (record.size() < width || (record.size() > width && !Records.isBlank(record, width))) {
-            throw new Malformed("the row has " + record.size() + " fields, but the header has " + width);
+    void checkWidth(Fields record) throws Malformed {
+        if (record.count() < width || (record.count() > width && !record.areBlankFrom(width))) {
+            throw new Malformed("the row has " + record.count() + " fields, but the header has " + width);
         }
     }
 

@@ -3,11 +3,11 @@ package halyard.flow;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.Side;
-import org.agrona.BitUtil;
 
 /** The orders that a generated flow will come back to, on a timing wheel that counts rows. Its size is fixed. */
 final class LiveOrders {
-    private static final int ROWS_PER_BUCKET = 8;
+    private static final int BUCKET_BITS = 17;
+    private static final int PREFETCHED_BUCKETS = 16;
     private static final int NONE = 0;
 
     // An order's words. Three hold any ID that Traders makes.
@@ -18,7 +18,9 @@ final class LiveOrders {
     private static final int STRIDE = 6;
 
     private final long[] words;
-    private final int[] buckets;
+    private final int[] buckets = new int[1 << BUCKET_BITS];
+    private final int[] ahead = new int[PREFETCHED_BUCKETS];
+    private final int rowsPerBucketBits;
     private final int capacity;
     private int count;
     private int used;
@@ -28,7 +30,7 @@ final class LiveOrders {
     LiveOrders(int capacity, int longestWaitRows) {
         this.capacity = capacity;
         words = new long[(capacity + 1) * STRIDE];
-        buckets = new int[BitUtil.findNextPositivePowerOfTwo(longestWaitRows / ROWS_PER_BUCKET + 2)];
+        rowsPerBucketBits = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(longestWaitRows) - BUCKET_BITS);
     }
 
     /** Keeps an order's name and its action's terms until a row. Only after a {@link #takeDue}, which makes room. */
@@ -44,7 +46,7 @@ final class LiveOrders {
         }
         words[at + ACCOUNT_AND_INSTRUMENT] = (long) action.account << 32 | action.instrument;
         words[at + TERMS] = action.price << 32 | action.quantity << 1 | (action.side == Side.SELL ? 1 : 0);
-        int bucket = bucket(Math.max(cursor, dueRow / ROWS_PER_BUCKET));
+        int bucket = bucket(Math.max(cursor, dueRow >>> rowsPerBucketBits));
         words[at + NEXT] = buckets[bucket];
         buckets[bucket] = at;
         count++;
@@ -53,10 +55,12 @@ final class LiveOrders {
     /** Moves an order that is due, or the next one when full, into the action's ref ID and terms. */
     boolean takeDue(long row, Action action) {
         while (buckets[bucket(cursor)] == NONE) {
-            if (cursor >= row / ROWS_PER_BUCKET && count < capacity) {
+            if (cursor >= row >>> rowsPerBucketBits && count < capacity) {
                 return false;
             }
-            cursor++;
+            if (++cursor % PREFETCHED_BUCKETS == 0) {
+                prefetch();
+            }
         }
         int at = buckets[bucket(cursor)];
         buckets[bucket(cursor)] = (int) words[at + NEXT];
@@ -73,6 +77,19 @@ final class LiveOrders {
         action.quantity = words[at + TERMS] >>> 1 & Integer.MAX_VALUE;
         action.side = (words[at + TERMS] & 1) == 0 ? Side.BUY : Side.SELL;
         return true;
+    }
+
+    /** Walks the next buckets' lists side by side, so that their cache misses overlap. */
+    private void prefetch() {
+        System.arraycopy(buckets, bucket(cursor), ahead, 0, ahead.length);
+        for (boolean more = true; more; ) {
+            int any = NONE;
+            for (int i = 0; i < ahead.length; i++) {
+                ahead[i] = (int) words[ahead[i] + NEXT];
+                any |= ahead[i];
+            }
+            more = any != NONE;
+        }
     }
 
     private int bucket(long tick) {

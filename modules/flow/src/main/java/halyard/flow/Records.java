@@ -2,7 +2,6 @@ package halyard.flow;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -12,7 +11,6 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +22,7 @@ final class Records implements Closeable {
     private static final int UTF_16_BIG_ENDIAN = 0xFFFE;
 
     private final LineFeed lines;
-    private Iterator<CsvRecord> parser;
+    private Iterator<Fields> parser;
 
     Records(InputStream stream) throws IOException {
         InputStream bytes = buffered(stream);
@@ -37,22 +35,13 @@ final class Records implements Closeable {
         parser = parse(lines);
     }
 
-    static boolean isBlank(List<String> record, int from) {
-        for (int i = from; i < record.size(); i++) {
-            if (!record.get(i).isBlank()) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** The next record that isn't blank, or null at the end. */
     @Nullable
-    List<String> next() throws IOException, Malformed {
+    Fields next() throws IOException, Malformed {
         try {
             for (lines.beginRecord(); parser.hasNext(); lines.beginRecord()) {
-                List<String> record = parser.next().getFields();
-                if (!isBlank(record, 0)) {
+                Fields record = parser.next();
+                if (!record.areBlankFrom(0)) {
                     return record;
                 }
             }
@@ -88,13 +77,13 @@ final class Records implements Closeable {
         return failure instanceof LineFeed.RecordTooLong || failure.getCause() instanceof LineFeed.RecordTooLong;
     }
 
-    private static Iterator<CsvRecord> parse(LineFeed lines) {
+    private static Iterator<Fields> parse(LineFeed lines) {
         return CsvReader.builder()
                 .skipEmptyLines(false)
                 .allowUnclosedQuote(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .ofCsvRecord(lines)
+                .build(new Fields(), lines)
                 .iterator();
     }
 

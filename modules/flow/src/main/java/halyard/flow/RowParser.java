@@ -26,7 +26,7 @@ final class RowParser {
     private final FlowScope scope;
     private final Map<String, Integer> instruments = new HashMap<>();
     private final Map<String, Integer> instrumentsInAnyCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    private List<String> record = List.of();
+    private Fields record = new Fields();
     private long lastTimeMicros;
 
     RowParser(Header header, FlowScope scope) {
@@ -39,7 +39,7 @@ final class RowParser {
         instrumentsInAnyCase.values().removeIf(id -> id == 0);
     }
 
-    void parse(List<String> fields, FlowRow row) throws Malformed {
+    void parse(Fields fields, FlowRow row) throws Malformed {
         header.checkWidth(fields);
         record = fields;
         row.timeMicros = isEmpty(Column.TIME_US) ? lastTimeMicros : number(Column.TIME_US, 0, MAX_TIME_MICROS);
@@ -77,7 +77,7 @@ final class RowParser {
     }
 
     private int instrument() throws Malformed {
-        String symbol = text(Column.INSTRUMENT);
+        String symbol = record.trimmedText(header.place(Column.INSTRUMENT));
         Integer id = instruments.get(symbol);
         if (id == null) {
             id = instrumentsInAnyCase.get(symbol);
@@ -92,28 +92,23 @@ final class RowParser {
     }
 
     private void readId(Column column, ClientId id) throws Malformed {
-        if (!id.setText(header.field(record, column))) {
+        if (!record.readId(header.place(column), id)) {
             throw mustBe(column, "1 to 36 printable ASCII characters");
         }
     }
 
     private long number(Column column, long min, long max) throws Malformed {
-        String digits = text(column);
-        long value = digits.isEmpty() ? -1 : 0;
-        for (int i = 0; i < digits.length() && value >= 0 && value <= max; i++) {
-            int digit = digits.charAt(i) - '0';
-            value = digit < 0 || digit > 9 ? -1 : 10 * value + digit;
-        }
-        if (value < min || value > max) {
+        long value = record.number(header.place(column), max);
+        if (value < min) {
             throw mustBe(column, "a whole number from " + min + " to " + max + ", in plain digits");
         }
         return value;
     }
 
     private <T extends Enum<T>> T keyword(Column column, T[] choices) throws Malformed {
-        String word = text(column);
+
         for (T choice : choices) {
-            if (choice.name().equalsIgnoreCase(word)) {
+            if (record.isWord(header.place(column), choice.name())) {
                 return choice;
             }
         }
@@ -123,18 +118,14 @@ final class RowParser {
     }
 
     private boolean isEmpty(Column column) {
-        return text(column).isEmpty();
-    }
-
-    private String text(Column column) {
-        return header.field(record, column).strip();
+        return record.isBlank(header.place(column));
     }
 
     private Malformed mustBe(Column column, String rule) {
         if (!header.has(column)) {
             return new Malformed("this action needs a " + column + " column, and the header has none");
         }
-        String found = header.field(record, column);
+        String found = record.exactText(header.place(column));
         return new Malformed(
                 column + " must be " + rule + ", not " + (found.isEmpty() ? "empty" : Malformed.quote(found)));
     }

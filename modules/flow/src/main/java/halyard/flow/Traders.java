@@ -2,7 +2,6 @@ package halyard.flow;
 
 import halyard.orders.ClientId;
 import halyard.orders.Site;
-import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import org.agrona.collections.Hashing;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -15,8 +14,9 @@ final class Traders {
 
     private static final int TRAIT_RANGE = 1 << 16;
     private static final int WEST_BELOW = TRAIT_RANGE / 10;
-    private static final String UUID_PATTERN = "xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx";
-    private static final byte[] HEX = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
+    // The packed forms differ in just the bits that are random in a UUID.
+    private static final ClientId LOWEST_UUID = ClientId.of("00000000-0000-4000-8000-000000000000");
+    private static final ClientId HIGHEST_UUID = ClientId.of("ffffffff-ffff-4fff-bfff-ffffffffffff");
 
     private final SplittableRandom random;
     private final int firstAccount;
@@ -24,8 +24,7 @@ final class Traders {
     private final Distribution ranks;
     private final int uuidsBelow;
     private final UnsafeBuffer counterText = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH]);
-    private final byte[] uuid = UUID_PATTERN.getBytes(StandardCharsets.US_ASCII);
-    private final UnsafeBuffer uuidText = new UnsafeBuffer(uuid);
+
     private final int stemLength;
     private long rows;
 
@@ -51,23 +50,16 @@ final class Traders {
         int place = traits & (TRAIT_RANGE - 1);
         row.site = place < WEST_BELOW ? Site.WEST : place % 2 == 0 ? Site.NORTH : Site.SOUTH;
         if (traits >>> 16 < uuidsBelow) {
-            drawUuid();
-            row.action.clientId.setText(uuidText, 0, uuid.length);
+            drawUuid(row.action.clientId);
         } else {
             row.action.clientId.setText(counterText, 0, stemLength + counterText.putNaturalLongAscii(stemLength, rows));
         }
     }
 
-    private void drawUuid() {
-        long bits = 0;
-        for (int i = 0; i < uuid.length; i++, bits >>>= 4) {
-            if (i % 16 == 0) {
-                bits = random.nextLong();
-            }
-            char place = UUID_PATTERN.charAt(i);
-            if (place == 'x' || place == 'y') {
-                uuid[i] = HEX[place == 'x' ? (int) bits & 0xF : 8 | ((int) bits & 3)];
-            }
+    private void drawUuid(ClientId id) {
+        id.clear();
+        for (int i = 0; i < LOWEST_UUID.wordCount(); i++) {
+            id.setWord(i, LOWEST_UUID.word(i) | (random.nextLong() & HIGHEST_UUID.word(i)));
         }
     }
 }

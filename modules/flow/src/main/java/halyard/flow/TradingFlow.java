@@ -15,10 +15,10 @@ final class TradingFlow implements FlowSource {
     private static final double HOT_SHARE = 0.35;
 
     // Shares of the new orders.
-    private static final double IOC_BELOW = 0.050;
-    private static final double FOK_BELOW = 0.056;
-    private static final double MARKET_BELOW = 0.062;
-    private static final double POST_BELOW = 0.075;
+    private static final double IOC_BELOW = 0.042;
+    private static final double FOK_BELOW = 0.047;
+    private static final double MARKET_BELOW = 0.052;
+    private static final double POST_BELOW = 0.065;
 
     // Shares of the returns to an order.
     private static final double REPLACE_BELOW = 0.172;

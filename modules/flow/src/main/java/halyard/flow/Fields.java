@@ -1,0 +1,132 @@
+package halyard.flow;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import halyard.orders.ClientId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The parser's latest record. It is read in place, because a string for each field would double the cost of a row. */
+final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
+    /** The index of a field that is always empty. */
+    static final int ABSENT = -1;
+
+    private final IntArrayList ends = new IntArrayList();
+    private final UnsafeBuffer idText = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH]);
+    private char[] chars = new char[256];
+    // The field that was last trimmed.
+    private int from;
+    private int to;
+
+    int count() {
+        return ends.size();
+    }
+
+    List<String> asList() {
+        return IntStream.range(0, count()).mapToObj(this::exactText).toList();
+    }
+
+    boolean areBlankFrom(int firstIndex) {
+        for (int index = firstIndex; index < count(); index++) {
+            if (!isBlank(index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean isBlank(int index) {
+        trim(index);
+        return from == to;
+    }
+
+    String exactText(int index) {
+        return new String(chars, start(index), end(index) - start(index));
+    }
+
+    String trimmedText(int index) {
+        trim(index);
+        return new String(chars, from, to - from);
+    }
+
+    /** Whether the field is this upper-case word, apart from padding and letter case. */
+    boolean isWord(int index, String word) {
+        trim(index);
+        boolean same = to - from == word.length();
+        for (int i = 0; same && i < word.length(); i++) {
+            same = (chars[from + i] & ~('a' - 'A')) == word.charAt(i);
+        }
+        return same;
+    }
+
+    /** The field as a whole number up to {@code max}, or else -1. */
+    long number(int index, long max) {
+        trim(index);
+        long value = 0;
+        for (int at = from; at < to; at++) {
+            int digit = chars[at] - '0';
+            value = 10 * value + digit;
+            if (digit < 0 || digit > 9 || value > max) {
+                return -1;
+            }
+        }
+        return from == to ? -1 : value;
+    }
+
+    /** Takes the field exactly as it is written. Returns false if it is no ID. */
+    boolean readId(int index, ClientId id) {
+        int start = start(index);
+        int length = end(index) - start;
+        for (int i = 0; i < Math.min(length, ClientId.MAX_TEXT_LENGTH); i++) {
+            idText.putByte(i, (byte) Math.min(chars[start + i], 0xFF));
+        }
+        return id.setText(idText, 0, length);
+    }
+
+    @Override
+    protected void handleBegin(long line) {
+        ends.clear();
+    }
+
+    @Override
+    protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
+        int start = start(index);
+        if (start + length > chars.length) {
+            chars = Arrays.copyOf(chars, 2 * (start + length));
+        }
+        for (int i = 0; i < length; i++) {
+            chars[start + i] = text[offset + i];
+        }
+        ends.addInt(start + length);
+    }
+
+    @Override
+    protected Fields buildRecord() {
+        return this;
+    }
+
+    private void trim(int index) {
+        from = start(index);
+        to = end(index);
+        while (from < to && isPadding(chars[from])) {
+            from++;
+        }
+        while (from < to && isPadding(chars[to - 1])) {
+            to--;
+        }
+    }
+
+    private int start(int index) {
+        return end(index - 1);
+    }
+
+    private int end(int index) {
+        return index < 0 ? 0 : ends.getInt(index);
+    }
+
+    private static boolean isPadding(char character) {
+        return character == ' ' || character == '\t' || character == '\u00A0';
+    }
+}
