@@ -22,6 +22,7 @@ import picocli.CommandLine.TypeConversionException;
             NodeCommand.class,
             HandoverCommand.class,
             ResumeCommand.class,
+            FlowCommand.class,
             HelpCommand.class,
         })
 public final class Halyard {

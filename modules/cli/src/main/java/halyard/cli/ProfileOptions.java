@@ -1,0 +1,43 @@
+package halyard.cli;
+
+import halyard.flow.Profile;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that adjust a built-in load profile. Use it as a picocli mixin. */
+final class ProfileOptions {
+    @Option(names = "--rate", paramLabel = "N", description = "Actions a second at the profile's peak.")
+    @Nullable
+    Integer rate;
+
+    @Option(names = "--seconds", paramLabel = "S", description = "How long the peak lasts.")
+    @Nullable
+    Double seconds;
+
+    @Option(names = "--actions", paramLabel = "N", description = "How many actions the peak has, instead of --seconds.")
+    @Nullable
+    Long actions;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Picks the flow and its client IDs. Default: random.")
+    long seed = Profile.freshSeed();
+
+    @Option(
+            names = "--uuid-share",
+            paramLabel = "X",
+            description = "The share of accounts whose IDs are random UUIDs. Default: ${DEFAULT-VALUE}")
+    double uuidShare = Profile.DEFAULT_UUID_SHARE;
+
+    Profile profile(String name) {
+        if (seconds != null && actions != null) {
+            throw new IllegalArgumentException("give --seconds or --actions, not both");
+        }
+        Profile profile = Profile.named(name, seed).withUuidShare(uuidShare);
+        if (rate != null) {
+            profile = profile.withRate(rate);
+        }
+        if (seconds != null) {
+            profile = profile.withSeconds(seconds);
+        }
+        return actions == null ? profile : profile.withRows(actions);
+    }
+}
