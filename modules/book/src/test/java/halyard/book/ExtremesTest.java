@@ -81,7 +81,7 @@ class ExtremesTest {
 
         assertThat(Transcripts.of(market.replace(1, "a", 11, 8))).isEqualTo("[RESTED, MOVED, 3, 1, SELL, 2, 6, 0, 0]");
         assertThat(Transcripts.of(market.replace(1, "a", 11, 6)))
-                .isEqualTo("[CANCELLED, REMOVED, 4, 1, SELL, 0, 6, 0]");
+                .isEqualTo("[CANCELLED, REMOVED, 4, 1, SELL, 0, 6, 0, 0]");
     }
 
     @Test
