@@ -1,0 +1,96 @@
+package halyard.history;
+
+import halyard.events.EventBlock;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Finds blocks in the log's files, for one helper thread. Nothing on disk maps positions to offsets: it bisects the
+ * files, walks the right one, and remembers landmarks along the way for the next search.
+ */
+final class BlockFinder {
+    private static final int REMEMBERED_SEGMENTS = 64;
+
+    /** Blocks that don't continue a group, about a chunk apart. */
+    private static final class Landmarks {
+        final LongArrayList offsets = new LongArrayList();
+        final LongArrayList positions = new LongArrayList();
+    }
+
+    private final Segments segments;
+    private final LogReader reader;
+    private final int spacing;
+    private final Map<Integer, Landmarks> remembered = new LinkedHashMap<>(16, 0.75f, true);
+
+    BlockFinder(Segments segments, LogReader reader, int spacing) {
+        this.segments = segments;
+        this.reader = reader;
+        this.spacing = spacing;
+    }
+
+    /** The offset of the last block below {@code limit} that starts a group at or before the position. */
+    long find(long position, long limit) {
+        int low = 0;
+        int high = segments.indexOf(limit - 1);
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (EventBlock.position(reader.buffer(), reader.load(segments.start(middle))) <= position) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        for (int segment = low; segment >= 0; segment--) {
+            long found = walk(segment, position, limit);
+            if (found >= 0) {
+                return found;
+            }
+        }
+        return 0;
+    }
+
+    /** Throws for the first damaged block on the way to this offset. It passes an offset inside a good block. */
+    void verifyThrough(long offset) {
+        walk(segments.indexOf(offset), Long.MAX_VALUE, offset + 1);
+    }
+
+    private long walk(int segment, long position, long limit) {
+        long end = segment + 1 < segments.count() ? Math.min(limit, segments.start(segment + 1)) : limit;
+        Landmarks marks = landmarks(segment);
+        long offset = segments.start(segment);
+        long nextMark = offset;
+        for (int i = 0; i < marks.offsets.size(); i++) {
+            if (marks.positions.getLong(i) <= position && marks.offsets.getLong(i) < end) {
+                offset = marks.offsets.getLong(i);
+            }
+            nextMark = marks.offsets.getLong(i) + spacing;
+        }
+        long found = -1;
+        DirectBuffer blocks = reader.buffer();
+        while (offset < end) {
+            int block = reader.load(offset);
+            if (!EventBlock.continuesGroup(blocks, block) && EventBlock.position(blocks, block) <= position) {
+                found = offset;
+                if (offset >= nextMark) {
+                    marks.offsets.addLong(offset);
+                    marks.positions.addLong(EventBlock.position(blocks, block));
+                    nextMark = offset + spacing;
+                }
+            }
+            if (EventBlock.lastCompletePosition(blocks, block) >= position) {
+                break;
+            }
+            offset += EventBlock.length(blocks, block);
+        }
+        return found;
+    }
+
+    private Landmarks landmarks(int segment) {
+        if (remembered.size() > REMEMBERED_SEGMENTS) {
+            remembered.remove(remembered.keySet().iterator().next());
+        }
+        return remembered.computeIfAbsent(segment, unused -> new Landmarks());
+    }
+}

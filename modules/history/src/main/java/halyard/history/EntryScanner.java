@@ -1,0 +1,75 @@
+package halyard.history;
+
+import halyard.events.EventBlock;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.Outcome;
+import halyard.orders.Result;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns blocks, in order, into index entries. */
+final class EntryScanner {
+    /** No event of under eight bytes makes an entry, and none of under sixteen makes two. */
+    static final int MAX_ENTRIES = EventBlock.MAX_LENGTH / 8;
+
+    /** Hears of each ID that an action has or reserves. */
+    interface IdListener {
+        void onId(int account, ClientId id);
+    }
+
+    final long[] hashes = new long[MAX_ENTRIES];
+    final long[] places = new long[MAX_ENTRIES];
+    int count;
+
+    private final IdHasher hasher;
+    private final @Nullable IdListener listener;
+    private final EventReader events = new EventReader();
+
+    EntryScanner(IdHasher hasher, @Nullable IdListener listener) {
+        this.hasher = hasher;
+        this.listener = listener;
+    }
+
+    /** The instrument of the latest action, or 0. A block that continues its group needs it. */
+    int instrument() {
+        return events.action.instrument;
+    }
+
+    void resume(int instrument) {
+        events.action.instrument = instrument;
+    }
+
+    /** Replaces the entries with those of one block. */
+    void scan(DirectBuffer buffer, int block, long blockOffset) {
+        count = 0;
+        events.wrapBlock(buffer, block);
+        for (int start = events.offset(); events.next(); start = events.offset()) {
+            long place = Place.of(blockOffset, start - block, 0);
+            if (events.kind == EventKind.ACTION) {
+                scanAction(events.action, events.result, place);
+            } else if (events.kind == EventKind.FILL && events.fill.makerOpenQuantity == 0) {
+                add(events.fill.makerAccount, events.fill.makerId, place, Place.ENDING);
+            }
+        }
+    }
+
+    private void scanAction(Action action, Result result, long place) {
+        add(action.account, action.clientId, place, Place.ACTION);
+        if (result.outcome == Outcome.RESERVED) {
+            add(action.account, action.refId, place, Place.RESERVATION);
+        } else if (result.filledQuantity > 0 && result.openQuantity == 0 && action.hasRef()) {
+            add(action.account, action.refId, place, Place.ENDING);
+        }
+    }
+
+    private void add(int account, ClientId id, long place, int kind) {
+        hashes[count] = hasher.hash(account, instrument(), id);
+        places[count++] = place | kind;
+        if (listener != null && kind != Place.ENDING) {
+            listener.onId(account, id);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package halyard.history;
+
+import halyard.events.EventBlock;
+import halyard.orders.ClientId;
+import halyard.runtime.Disk;
+import halyard.runtime.Loop;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * One replica's permanent log of event blocks, addressed by byte offset from 0, and the index of client IDs over it.
+ * All in it is final. Every call is made on the loop's thread, and only the constructor and {@link #close} block.
+ *
+ * <p>An answer that needs the disk is pending at first. Ask again once {@link #progress} has changed; the answer is
+ * then true at that moment. Just after opening, lookups are pending until the end of the log has been indexed.
+ */
+public final class History implements AutoCloseable {
+    private static final long IDLE_TURN_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Storage storage;
+    private final EventLog log;
+    private final IdIndex index;
+
+    /**
+     * Opens or creates the files. Index files that are missing, damaged or ahead of the log are rebuilt from it.
+     *
+     * @param syncedOffset what an earlier {@link #sync} confirmed. Beyond it, only the intact prefix is kept. If the
+     *     files hold less, {@link #end} is lower.
+     * @throws IllegalStateException if a file has another format version
+     */
+    public History(Loop loop, Disk disk, HistorySettings settings, long hashSeed, long syncedOffset) {
+        storage = new Storage(loop, disk, settings);
+        try {
+            log = new EventLog(storage, syncedOffset);
+            index = new IdIndex(storage, log, hashSeed);
+        } catch (RuntimeException e) {
+            storage.closeAll();
+            throw e;
+        }
+    }
+
+    public long end() {
+        return log.tail.end();
+    }
+
+    /** Adds one intact block and indexes it. It is always accepted, even while {@link #isBackedUp}. */
+    public void append(DirectBuffer buffer, int offset, int length) {
+        if (length != EventBlock.length(buffer, offset) || length > EventBlock.MAX_LENGTH) {
+            throw new IllegalArgumentException("history takes one whole block at a time");
+        }
+        long blockOffset = end();
+        log.append(buffer, offset, length);
+        index.add(buffer, offset, blockOffset);
+    }
+
+    /** Whether the disk or the index is so far behind that more blocks would break the memory cap. */
+    public boolean isBackedUp() {
+        return index.isBackedUp();
+    }
+
+    /** Call it every turn. Returns the time by which it wants another. */
+    public long work(long nowNs) {
+        log.work(nowNs);
+        log.tail.dropBefore(Math.min(index.indexedEnd(), end() - storage.settings.batchBytes()));
+        return Math.min(index.work(nowNs), nowNs + IDLE_TURN_NS);
+    }
+
+    /** Runs {@code then} from {@link #work}, once all appended before this call is durable. One at a time. */
+    public void sync(Runnable then) {
+        log.writer.sync(then);
+    }
+
+    /** May also be called early, to start a disk read that will be needed. */
+    public IdState lookUp(int account, int instrument, ClientId id) {
+        Findings findings = index.find(account, instrument, id);
+        return findings == null ? IdState.PENDING : findings.state();
+    }
+
+    /** Changes whenever an answer that was pending may now succeed. */
+    public long progress() {
+        return index.progress() + log.repair.repairs();
+    }
+
+    /** Reads the group of the action with an ID that is {@link IdState#SEQUENCED}. Returns false if that is pending. */
+    public boolean readAction(int account, int instrument, ClientId id, StoredAction out) {
+        return index.readAction(account, instrument, id, out);
+    }
+
+    /** Tells what became of an ID whose order, if it made one, is not open. Returns false if that is pending. */
+    public boolean readEnding(int account, int instrument, ClientId id, OrderEnding out) {
+        Findings findings = index.find(account, instrument, id);
+        if (findings != null) {
+            findings.describeEnding(out);
+        }
+        return findings != null;
+    }
+
+    /**
+     * Copies as many whole blocks as fit from the tail in memory, and returns their length. That is 0 at the end, or if
+     * the first doesn't fit, and -1 if no block in memory starts at the offset. After opening, the tail is empty.
+     */
+    public int readRecent(long offset, MutableDirectBuffer into, int at, int maxLength) {
+        return log.tail.copy(offset, into, at, maxLength);
+    }
+
+    /**
+     * Reads verified blocks from a block's offset, and calls back in a later turn. A page has at least one block, even
+     * if that is longer than {@code maxLength}, and may be short anywhere. The caller bounds how many reads it starts.
+     */
+    public void read(long offset, int maxLength, PageCallback then) {
+        log.pages.read(offset, 0, maxLength, then);
+    }
+
+    /** Like {@link #read}, from the last block that starts with a new group at or before this position. */
+    public void readFrom(long position, int maxLength, PageCallback then) {
+        log.pages.read(0, position, maxLength, then);
+    }
+
+    /** The offset of a block that failed its checksum, or -1. Whatever needs it is pending until {@link #repair}. */
+    public long damagedOffset() {
+        return log.repair.damagedOffset();
+    }
+
+    /**
+     * Mends the log with a peer's blocks, which start at {@code offset}. They are ignored unless they hold an intact copy
+     * of the damaged one. {@link #damagedOffset} changes once the copy is durable.
+     */
+    public void repair(long offset, DirectBuffer blocks, int at, int length) {
+        log.repair.repair(offset, blocks, at, length);
+    }
+
+    /** How often a question about an ID has gone to disk since opening. */
+    public long diskLookups() {
+        return index.diskLookups();
+    }
+
+    /** Waits for disk work that is under way, and closes the files. It doesn't sync, and no callback runs after it. */
+    @Override
+    public void close() {
+        storage.closeAll();
+    }
+}

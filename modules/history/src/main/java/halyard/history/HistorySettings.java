@@ -1,0 +1,79 @@
+package halyard.history;
+
+import halyard.events.EventBlock;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The sizes of a {@link History}.
+ *
+ * @param segmentBytes the size at which a log file is full
+ * @param chunkBytes the unit in which the log's tail is held, and in which files are written and synced
+ * @param batchBytes how much log makes one sorted run, and the least of the tail that stays in memory
+ * @param pageBytes the unit in which a run is read and checked
+ * @param slabBytes the unit in which the filter and the counter marks take memory; a power of two
+ * @param filterBytes the most that the filter may take
+ * @param marksBytes the most that the accounts' counter marks may take
+ * @param mergeWidth how many runs of like size are merged into one
+ * @param maxProbes how many IDs may be waiting for the disk, or have its answer in memory
+ * @param hashBits how much of an ID's hash is used; under 44 only to provoke collisions
+ * @param scrubRestNs the rest between two passes of the scrub
+ */
+public record HistorySettings(
+        int segmentBytes,
+        int chunkBytes,
+        int batchBytes,
+        int pageBytes,
+        int slabBytes,
+        long filterBytes,
+        long marksBytes,
+        int mergeWidth,
+        int maxProbes,
+        int hashBits,
+        long scrubRestNs) {
+    public static final long MIN_MEMORY_BYTES = 16 << 20;
+
+    private static final int KB = 1 << 10;
+    private static final int MB = 1 << 20;
+    private static final int MAX_BATCH_BYTES = 32 * MB;
+
+    public HistorySettings {
+        require(segmentBytes > 0 && chunkBytes >= EventBlock.MAX_LENGTH, "a chunk must hold a block");
+        require(batchBytes >= KB && batchBytes <= MAX_BATCH_BYTES, "a batch must be 1 KB to 32 MB");
+        require(pageBytes >= 64 && pageBytes <= chunkBytes, "a page must be 64 bytes to a chunk");
+        require(slabBytes >= 64 && Integer.bitCount(slabBytes) == 1, "a slab must be a power of two, from 64");
+        require(filterBytes >= 2L * slabBytes && marksBytes >= slabBytes, "the filter or the marks are too small");
+        require(mergeWidth >= 2 && maxProbes >= 2, "a merge takes two runs, and an action has two IDs");
+        require(hashBits >= 1 && hashBits <= IdHasher.BITS, "a hash has 1 to 44 bits");
+    }
+
+    /** Production sizes that together stay under a cap of at least {@link #MIN_MEMORY_BYTES}. */
+    public static HistorySettings forMemory(long capBytes) {
+        require(capBytes >= MIN_MEMORY_BYTES, "history needs at least 16 MB of memory");
+        int batch = (int) Math.min(MAX_BATCH_BYTES, Long.highestOneBit(capBytes / 16));
+        int chunk = Math.min(512 * KB, batch / 16);
+        int slab = chunk / 2;
+        long marks = Math.min(64 * MB, Long.highestOneBit(capBytes / 8));
+        // The tail takes up to 3 batches, its tables 2.5 and the sort 0.75. The rest is probes and file buffers.
+        long filter = capBytes - marks - 7L * batch - 2 * MB;
+        long scrubRestNs = TimeUnit.MINUTES.toNanos(10);
+        return new HistorySettings(
+                64 * MB, chunk, batch, 4 * KB, slab, filter, marks, 8, 4096, IdHasher.BITS, scrubRestNs);
+    }
+
+    /** Sizes at which runs are made and merged within a few hundred actions. */
+    public static HistorySettings tiny() {
+        long scrubRestNs = TimeUnit.SECONDS.toNanos(1);
+        return new HistorySettings(16 * KB, 8 * KB, 2 * KB, 256, 256, 2 * KB, KB, 3, 256, IdHasher.BITS, scrubRestNs);
+    }
+
+    /** The most index entries in a batch: just under half of a table's slots. */
+    int batchEntries() {
+        return batchBytes / 32 * 15 / 16;
+    }
+
+    private static void require(boolean holds, String rule) {
+        if (!holds) {
+            throw new IllegalArgumentException(rule);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package halyard.history;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.BitUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One blocked Bloom filter over all runs, so that a lookup costs one cache line however many runs there are. It is
+ * never stored: it is built from the runs' checked pages.
+ *
+ * <p>It is made of slabs of one size, each for a range of hashes. It grows by splitting one range at a time, until it
+ * reaches its cap; after that it only gets fuller. The indexer's thread sets bits while the loop's reads them. That is
+ * safe because no bit is ever cleared, and none is needed before its run is handed to the loop.
+ */
+final class IdFilter {
+    private static final int BITS_PER_ENTRY = 24;
+    private static final int LINE_BYTES = 64;
+    private static final int LINE_WORDS = LINE_BYTES / Long.BYTES;
+
+    /** The bits for all hashes that share their first {@code depth} bits with {@code firstHash}. */
+    private record Slab(IoBuffer memory, UnsafeBuffer bits, long firstHash, int depth) {
+        long lastHash() {
+            return firstHash + (IdHasher.MAX_HASH >>> depth);
+        }
+    }
+
+    private final Storage storage;
+    private final Runs runs;
+    private final int lineBits;
+    private final int maxSlabs;
+    private final int directoryShift;
+    /** By the first bits of a hash. A range without a slab is not loaded yet, and may hold anything. */
+    private final @Nullable Slab[] directory;
+
+    private @Nullable IoBuffer spare;
+    private @Nullable RunCursor cursor;
+    private int slabCount;
+    private int loadDepth;
+    /** The first hash of the next range to load, or once all are loaded, to split. */
+    private long nextHash;
+
+    IdFilter(Storage storage, Runs runs) {
+        this.storage = storage;
+        this.runs = runs;
+        HistorySettings settings = storage.settings;
+        lineBits = Integer.numberOfTrailingZeros(settings.slabBytes() / LINE_BYTES);
+        maxSlabs = (int) Math.min(1 << 20, settings.filterBytes() / settings.slabBytes() - 1);
+        directory = new Slab[BitUtil.findNextPositivePowerOfTwo(maxSlabs)];
+        directoryShift = IdHasher.BITS - Integer.numberOfTrailingZeros(directory.length);
+    }
+
+    boolean mayHold(long hash) {
+        Slab slab = slabOf(hash);
+        if (slab == null) {
+            return true;
+        }
+        int line = line(slab, hash);
+        long choices = choices(hash);
+        long present = 1;
+        for (int word = 0; word < LINE_WORDS; word++, choices >>>= 6) {
+            present &= slab.bits.getLong(line + word * Long.BYTES) >>> choices;
+        }
+        return present != 0;
+    }
+
+    /** For the indexer's thread. */
+    void add(long hash) {
+        Slab slab = slabOf(hash);
+        if (slab != null) {
+            add(slab, hash);
+        }
+    }
+
+    /** A job that loads or splits one range, or null if none is due. No run may be added while it runs. */
+    @Nullable
+    Job nextJob() {
+        long wanted =
+                Math.min(maxSlabs, runs.entries() * BITS_PER_ENTRY / Byte.SIZE / storage.settings.slabBytes() + 1);
+        if (!runs.isWhole()) {
+            return null;
+        }
+        if (slabCount == 0) {
+            loadDepth = Long.numberOfTrailingZeros(Long.highestOneBit(wanted));
+        }
+        Slab old = slabOf(nextHash);
+        return old == null || slabCount < wanted ? new Build(old) : null;
+    }
+
+    private @Nullable Slab slabOf(long hash) {
+        return directory[(int) (hash >>> directoryShift)];
+    }
+
+    private void add(Slab slab, long hash) {
+        int at = line(slab, hash);
+        long choices = choices(hash);
+        for (int word = 0; word < LINE_WORDS; word++, choices >>>= 6, at += Long.BYTES) {
+            slab.bits.putLong(at, slab.bits.getLong(at) | 1L << choices);
+        }
+    }
+
+    /** Lines follow the order of hashes, so that a sorted run is added in one sweep. */
+    private int line(Slab slab, long hash) {
+        return (int) ((hash - slab.firstHash) >>> (IdHasher.BITS - slab.depth - lineBits)) * LINE_BYTES;
+    }
+
+    /** Six bits for each word of the line, which pick one of its bits. */
+    private static long choices(long hash) {
+        long mixed = hash * 0x9E3779B97F4A7C15L;
+        return ((mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L) >>> 16;
+    }
+
+    private final class Build implements Job {
+        private final @Nullable Slab old;
+        private final List<Run> sources = runs.hold(runs.all());
+        private final List<Slab> made = new ArrayList<>();
+
+        Build(@Nullable Slab old) {
+            this.old = old;
+        }
+
+        @Override
+        public boolean step() {
+            if (old == null) {
+                build(nextHash, loadDepth);
+            } else {
+                build(build(nextHash, old.depth + 1).lastHash() + 1, old.depth + 1);
+            }
+            return true;
+        }
+
+        @Override
+        public void end(boolean complete) {
+            runs.release(sources);
+            if (!complete) {
+                return;
+            }
+            for (Slab slab : made) {
+                int last = (int) (slab.lastHash() >>> directoryShift);
+                Arrays.fill(directory, (int) (slab.firstHash >>> directoryShift), last + 1, slab);
+                nextHash = (slab.lastHash() + 1) & IdHasher.MAX_HASH;
+            }
+            spare = old == null ? null : old.memory;
+            slabCount++;
+        }
+
+        private Slab build(long firstHash, int depth) {
+            IoBuffer memory = spare != null ? spare : storage.allocate(storage.settings.slabBytes());
+            spare = null;
+            memory.zero();
+            if (cursor == null) {
+                cursor = new RunCursor(storage.allocate(storage.settings.chunkBytes()));
+            }
+            var slab = new Slab(memory, memory.view, firstHash, depth);
+            for (Run run : sources) {
+                cursor.seek(run, firstHash, slab.lastHash());
+                while (cursor.next()) {
+                    add(slab, cursor.hash);
+                }
+            }
+            made.add(slab);
+            return slab;
+        }
+    }
+}

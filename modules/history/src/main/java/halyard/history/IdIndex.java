@@ -1,0 +1,120 @@
+package halyard.history;
+
+import halyard.events.EventBlock;
+import halyard.orders.ClientId;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds IDs: in the tail's tables, or else in the runs, unless the filter or the counter marks rule that out. */
+final class IdIndex {
+    private final Tail tail;
+    private final IdHasher hasher;
+    private final EntryScanner scanner;
+    private final PlaceReader tailReader;
+    private final RecentIds recent;
+    private final Runs runs;
+    private final Indexer indexer;
+    private final Merger merger;
+    private final Probes probes;
+    private final IdKey key = new IdKey();
+    private final Findings inMemory = new Findings();
+    private final Findings nothing = new Findings();
+    private boolean awaitsEndOfGroup;
+    private long groupsAwaited;
+
+    IdIndex(Storage storage, EventLog log, long hashSeed) {
+        tail = log.tail;
+        hasher = new IdHasher(hashSeed, storage.settings.hashBits());
+        scanner = new EntryScanner(hasher, null);
+        tailReader = new PlaceReader(tail);
+        recent = new RecentIds(storage, tail);
+        runs = new Runs(storage, hasher, tail.end());
+        indexer = new Indexer(storage, log, hasher, runs, recent);
+        merger = new Merger(storage, hasher, runs);
+        probes = new Probes(storage, log, runs);
+    }
+
+    /** Indexes the block that was just appended to the tail. */
+    void add(DirectBuffer buffer, int block, long blockOffset) {
+        boolean lacksInstrument = scanner.instrument() == 0 && EventBlock.continuesGroup(buffer, block);
+        scanner.scan(buffer, block, blockOffset);
+        if (lacksInstrument) {
+            // The log was opened in the middle of a group. The indexer has seen its start, so leave the rest to it.
+            recent.startAt(tail.end());
+            probes.invalidate();
+        } else {
+            recent.add(scanner);
+            probes.onAppended(scanner);
+        }
+        if (awaitsEndOfGroup) {
+            awaitsEndOfGroup = false;
+            groupsAwaited++;
+        }
+    }
+
+    /** All that history says of an ID, valid until the next call; or null if that is pending. */
+    @Nullable
+    Findings find(int account, int instrument, ClientId id) {
+        long hash = hasher.hash(account, instrument, id);
+        // The filter comes first and takes no branch on what it reads, so the two cache misses overlap.
+        boolean mayBeInRuns = indexer.mayHold(hash);
+        if (!recent.mayHoldUnindexed(hash) && !mayBeInRuns) {
+            return indexer.hasCaughtUp() ? nothing : null;
+        }
+        key.set(account, instrument, id, hash);
+        inMemory.clear();
+        recent.search(key, inMemory);
+        if (!inMemory.lacks(Place.ACTION)) {
+            return inMemory;
+        }
+        if (!indexer.hasCaughtUp()) {
+            return null;
+        }
+        if (!mayBeInRuns || indexer.isAboveMarks(account, id)) {
+            return inMemory;
+        }
+        Probe probe = probes.ask(key, inMemory);
+        return probe == null ? null : probe.findings;
+    }
+
+    boolean readAction(int account, int instrument, ClientId id, StoredAction out) {
+        Findings findings = find(account, instrument, id);
+        if (findings == null) {
+            return false;
+        }
+        if (findings.lacks(Place.ACTION)) {
+            throw new IllegalArgumentException("no action has had the ID " + id);
+        }
+        if (Place.blockOffset(findings.actionPlace()) >= tail.start()) {
+            boolean whole = tailReader.readGroup(findings.actionPlace(), tail.end(), out);
+            awaitsEndOfGroup |= !whole;
+            return whole;
+        }
+        Probe probe = probes.ask(key, inMemory);
+        return probe != null && probes.readGroup(probe, out);
+    }
+
+    /** The tail must keep all from here on. */
+    long indexedEnd() {
+        return runs.end();
+    }
+
+    boolean isBackedUp() {
+        return recent.isBackedUp();
+    }
+
+    long progress() {
+        return probes.progress() + indexer.jobsEnded() + groupsAwaited;
+    }
+
+    long diskLookups() {
+        return probes.started();
+    }
+
+    long work(long nowNs) {
+        recent.release(runs.end());
+        long deadlineNs = Math.min(indexer.work(nowNs), merger.work(nowNs, tail.end()));
+        runs.work();
+        return Math.min(deadlineNs, probes.work(nowNs));
+    }
+}

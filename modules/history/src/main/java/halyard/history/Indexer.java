@@ -1,0 +1,124 @@
+package halyard.history;
+
+import halyard.orders.ClientId;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the runs, the filter and the counter marks up with the log, one job at a time on one helper thread. */
+final class Indexer {
+    /** The rest after each chunk written, while there is no hurry. It leaves the disk to the journals. */
+    private static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final Storage storage;
+    private final Runs runs;
+    private final RecentIds recent;
+    private final LogWriter writer;
+    private final LogRepair repair;
+    private final IdFilter filter;
+    private final CounterMarks marks;
+    private final MarksFile marksFile;
+    private final BatchIndexer batches;
+    private final Lane lane;
+    private @Nullable Job job;
+    private boolean complete;
+    private long resumeNs;
+    private long stalledAtRepairs = -1;
+    private long jobsEnded;
+
+    Indexer(Storage storage, EventLog log, IdHasher hasher, Runs runs, RecentIds recent) {
+        this.storage = storage;
+        this.runs = runs;
+        this.recent = recent;
+        writer = log.writer;
+        repair = log.repair;
+        filter = new IdFilter(storage, runs);
+        marks = new CounterMarks(storage, hasher.seed());
+        marksFile = new MarksFile(storage, marks);
+        marksFile.load(log.tail.end());
+        batches = new BatchIndexer(storage, log.segments, hasher, runs, filter, marks);
+        lane = new Lane(
+                storage, "index", () -> complete = Objects.requireNonNull(job).step(), this::onStep);
+    }
+
+    long jobsEnded() {
+        return jobsEnded;
+    }
+
+    /** Whether the runs reach to where the tail's tables begin. Until then, no miss counts. */
+    boolean hasCaughtUp() {
+        return runs.end() >= recent.start();
+    }
+
+    /** False if the filter rules the hash out of the log up to {@link Runs#end}, holes included. */
+    boolean mayHold(long hash) {
+        return runs.end() > 0 && filter.mayHold(hash);
+    }
+
+    /** True if the marks rule the ID out likewise. */
+    boolean isAboveMarks(int account, ClientId id) {
+        return marks.end() >= runs.end() && marks.isAbove(account, id);
+    }
+
+    long work(long nowNs) {
+        if (lane.isBusy()) {
+            return Long.MAX_VALUE;
+        }
+        if (job == null) {
+            job = nextJob();
+        } else if (nowNs < resumeNs && !isInHurry()) {
+            return resumeNs;
+        }
+        if (job != null) {
+            lane.start();
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private boolean isInHurry() {
+        return recent.isPressing() || !hasCaughtUp() || !runs.isWhole();
+    }
+
+    private @Nullable Job nextJob() {
+        boolean canReadLog = stalledAtRepairs != repair.repairs();
+        Job next = isInHurry() && canReadLog ? nextBatch() : null;
+        if (next == null && hasCaughtUp()) {
+            next = filter.nextJob();
+        }
+        if (next == null) {
+            next = marksFile.nextJob();
+        }
+        if (next == null && canReadLog) {
+            next = nextBatch();
+        }
+        if (next == null && canReadLog && marks.end() < runs.end()) {
+            next = batches.catchUpMarks();
+        }
+        return next;
+    }
+
+    private @Nullable Job nextBatch() {
+        Runs.Hole hole = runs.firstHole(recent.indexTarget());
+        if (hole == null) {
+            return null;
+        }
+        writer.hurry(hole.end());
+        return hole.end() <= writer.durableEnd() ? batches.fill(hole) : null;
+    }
+
+    private void onStep(@Nullable DamageException damage) {
+        if (damage == null && !complete) {
+            resumeNs = storage.loop.nanoTime() + REST_NS;
+            return;
+        }
+        Objects.requireNonNull(job).end(damage == null);
+        job = null;
+        jobsEnded++;
+        if (damage != null && damage.run != null) {
+            runs.dropDamaged(damage.run);
+        } else if (damage != null) {
+            stalledAtRepairs = repair.repairs();
+            repair.report(damage.offset);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package halyard.history;
+
+import halyard.runtime.Worker;
+import org.jspecify.annotations.Nullable;
+
+/** A helper thread that has one task at a time. The thread is made on first use. */
+final class Lane {
+    /** Hears on the loop's thread that a task has ended, and of the damage that cut it short, if any. */
+    interface Done {
+        void onDone(@Nullable DamageException damage);
+    }
+
+    private final Storage storage;
+    private final String name;
+    private final Runnable task;
+    private final Done done;
+    private final Runnable attempt = this::attempt;
+    private final Runnable finish = this::finish;
+    private final Runnable guardedAttempt;
+    private @Nullable Worker worker;
+    private @Nullable DamageException damage;
+    private boolean busy;
+
+    Lane(Storage storage, String name, Runnable task, Done done) {
+        this.storage = storage;
+        this.name = name;
+        this.task = task;
+        this.done = done;
+        this.guardedAttempt = () -> storage.runIfOpen(attempt);
+    }
+
+    boolean isBusy() {
+        return busy;
+    }
+
+    void start() {
+        if (worker == null) {
+            worker = storage.loop.worker("history-" + name);
+        }
+        busy = true;
+        damage = null;
+        worker.run(guardedAttempt, finish);
+    }
+
+    private void attempt() {
+        try {
+            task.run();
+        } catch (DamageException e) {
+            damage = e;
+        }
+    }
+
+    private void finish() {
+        if (!storage.isClosed()) {
+            busy = false;
+            done.onDone(damage);
+        }
+    }
+}

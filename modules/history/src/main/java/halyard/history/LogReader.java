@@ -1,0 +1,109 @@
+package halyard.history;
+
+import halyard.events.EventBlock;
+import halyard.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads verified blocks from the log's files, for one helper thread. It throws {@link DamageException} on a bad one. */
+final class LogReader implements BlockSource {
+    private static final int OPEN_FILES = 16;
+
+    private final Storage storage;
+    private final Segments segments;
+    private final int readAhead;
+    private final @Nullable DiskFile[] files = new DiskFile[OPEN_FILES];
+    private final int[] segmentOfFile = new int[OPEN_FILES];
+    private @Nullable IoBuffer window;
+    private @Nullable EventBlock checker;
+    private long windowStart;
+    private int windowLength;
+
+    LogReader(Storage storage, Segments segments, int readAhead) {
+        this.storage = storage;
+        this.segments = segments;
+        this.readAhead = readAhead;
+    }
+
+    @Override
+    public int load(long offset) {
+        long at = offset - windowStart;
+        if (at >= 0 && at < windowLength && isIntact((int) at)) {
+            return (int) at;
+        }
+        int segment = segments.indexOf(offset);
+        windowStart = offset;
+        windowLength = file(segment).read(segments.positionInFile(segment, offset), window().range(0, readAhead));
+        if (!isIntact(0)) {
+            throw new DamageException(offset);
+        }
+        return 0;
+    }
+
+    @Override
+    public DirectBuffer buffer() {
+        return window().view;
+    }
+
+    /** Checks the blocks that start before {@code limit}, and returns the offset after them. */
+    long verify(long from, long limit) {
+        windowLength = 0;
+        long offset = from;
+        while (offset < limit) {
+            offset += EventBlock.length(buffer(), load(offset));
+        }
+        return offset;
+    }
+
+    /** Durably writes a good copy over a block, if the one in the file is bad. */
+    void mend(long offset, ByteBuffer block) {
+        try {
+            verify(offset, offset + 1);
+        } catch (DamageException e) {
+            int segment = segments.indexOf(offset);
+            file(segment).write(segments.positionInFile(segment, offset), block);
+            file(segment).sync();
+        }
+    }
+
+    void close() {
+        for (int i = 0; i < OPEN_FILES; i++) {
+            close(i);
+        }
+    }
+
+    private void close(int slot) {
+        DiskFile file = files[slot];
+        if (file != null) {
+            storage.close(file);
+            files[slot] = null;
+        }
+    }
+
+    private DiskFile file(int segment) {
+        int slot = segment % OPEN_FILES;
+        DiskFile file = files[slot];
+        if (file == null || segmentOfFile[slot] != segment) {
+            close(slot);
+            file = segments.open(segment);
+            files[slot] = file;
+            segmentOfFile[slot] = segment;
+        }
+        return file;
+    }
+
+    private IoBuffer window() {
+        if (window == null) {
+            window = storage.allocate(readAhead);
+        }
+        return window;
+    }
+
+    private boolean isIntact(int at) {
+        if (checker == null) {
+            checker = new EventBlock();
+        }
+        return checker.isIntact(buffer(), at, windowLength);
+    }
+}

@@ -1,0 +1,118 @@
+package halyard.history;
+
+import halyard.events.EventBlock;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps track of damage in the log, looks for more in a slow scrub, and writes good copies over it. */
+final class LogRepair {
+    private static final long SCRUB_STEP_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Storage storage;
+    private final Tail tail;
+    private final LogWriter writer;
+    private final LogReader reader;
+    private final Lane lane;
+    private long damagedOffset = -1;
+    private long repairs;
+    private byte @Nullable [] goodBlocks;
+    private byte @Nullable [] mending;
+    private long scrubbed;
+    private long scrubLimit;
+    private long scrubDueNs;
+
+    LogRepair(Storage storage, Segments segments, Tail tail, LogWriter writer) {
+        this.storage = storage;
+        this.tail = tail;
+        this.writer = writer;
+        reader = new LogReader(storage, segments, storage.settings.chunkBytes());
+        lane = new Lane(storage, "scrub", this::mendOrScrub, this::onDone);
+    }
+
+    long damagedOffset() {
+        return damagedOffset;
+    }
+
+    /** How many repairs have ended. Whatever met damage tries again when this changes. */
+    long repairs() {
+        return repairs;
+    }
+
+    /** One block is named at a time. Others are found again after its repair. */
+    void report(long offset) {
+        if (damagedOffset < 0) {
+            damagedOffset = offset;
+            storage.loop.log("history: the block at offset " + offset + " is damaged");
+            if (offset >= tail.start()) {
+                int block = tail.load(offset);
+                repair(offset, tail.buffer(), block, EventBlock.length(tail.buffer(), block));
+            }
+        }
+    }
+
+    /** Takes the intact blocks from the damaged one on. Does nothing if that one is not among them. */
+    void repair(long offset, DirectBuffer blocks, int at, int length) {
+        if (damagedOffset < offset || goodBlocks != null) {
+            return;
+        }
+        var checker = new EventBlock();
+        long first = at + damagedOffset - offset;
+        boolean found = false;
+        int end = at;
+        while (checker.isIntact(blocks, end, at + length)
+                && offset + end - at + EventBlock.length(blocks, end) <= writer.durableEnd()) {
+            found |= end == first;
+            end += EventBlock.length(blocks, end);
+        }
+        if (found) {
+            goodBlocks = new byte[end - (int) first];
+            blocks.getBytes((int) first, goodBlocks);
+            storage.loop.wake();
+        }
+    }
+
+    void work(long nowNs) {
+        if (lane.isBusy()) {
+            return;
+        }
+        if (goodBlocks != null) {
+            mending = goodBlocks;
+            lane.start();
+        } else if (damagedOffset < 0 && nowNs >= scrubDueNs) {
+            if (scrubbed < writer.durableEnd()) {
+                scrubLimit = Math.min(writer.durableEnd(), scrubbed + storage.settings.chunkBytes() / 2);
+                scrubDueNs = nowNs + SCRUB_STEP_NS;
+                lane.start();
+            } else {
+                scrubbed = 0;
+                scrubDueNs = nowNs + storage.settings.scrubRestNs();
+            }
+        }
+    }
+
+    private void mendOrScrub() {
+        if (mending == null) {
+            scrubbed = reader.verify(scrubbed, scrubLimit);
+            return;
+        }
+        var blocks = new UnsafeBuffer(mending);
+        for (int at = 0; at < mending.length; at += EventBlock.length(blocks, at)) {
+            reader.mend(damagedOffset + at, ByteBuffer.wrap(mending, at, EventBlock.length(blocks, at)));
+        }
+    }
+
+    private void onDone(@Nullable DamageException damage) {
+        if (damage != null) {
+            report(damage.offset);
+        } else if (mending != null) {
+            storage.loop.log("history: repaired the block at offset " + damagedOffset);
+            mending = null;
+            goodBlocks = null;
+            damagedOffset = -1;
+            repairs++;
+        }
+    }
+}

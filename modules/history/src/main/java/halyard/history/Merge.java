@@ -1,0 +1,120 @@
+package halyard.history;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Merges neighbouring runs into one. */
+final class Merge implements Job {
+    final long span;
+
+    private final Storage storage;
+    private final IdHasher hasher;
+    private final Runs runs;
+    private final List<Run> sources;
+    private final ArrayDeque<IoBuffer> freeBuffers;
+    private final List<IoBuffer> buffers = new ArrayList<>();
+    private final RunCursor[] cursors;
+    /** Each cursor's next hash, above its index. */
+    private final long[] heads;
+
+    private @Nullable RunWriter writer;
+    private @Nullable Run made;
+
+    /** Only the merges' thread uses {@code freeBuffers}. */
+    Merge(Storage storage, IdHasher hasher, Runs runs, List<Run> sources, ArrayDeque<IoBuffer> freeBuffers) {
+        this.storage = storage;
+        this.hasher = hasher;
+        this.runs = runs;
+        this.sources = runs.hold(List.copyOf(sources));
+        this.freeBuffers = freeBuffers;
+        span = sources.get(sources.size() - 1).end - sources.get(0).start;
+        cursors = new RunCursor[sources.size()];
+        heads = new long[sources.size()];
+        sources.forEach(run -> run.merging = true);
+    }
+
+    @Override
+    public boolean step() {
+        try {
+            if (writer == null) {
+                writer = newWriter();
+                openCursors();
+            }
+            if (!copyChunk(writer)) {
+                return false;
+            }
+            made = writer.finish();
+        } catch (DamageException e) {
+            Objects.requireNonNull(writer).abandon();
+            freeBuffers.addAll(buffers);
+            throw e;
+        }
+        freeBuffers.addAll(buffers);
+        return true;
+    }
+
+    @Override
+    public void end(boolean complete) {
+        runs.release(sources);
+        sources.forEach(run -> run.merging = false);
+        if (made == null) {
+            return;
+        }
+        if (runs.all().containsAll(sources)) {
+            runs.replace(sources, made);
+        } else {
+            runs.retire(made); // A lookup found a source damaged, and its stretch may have new runs by now.
+        }
+    }
+
+    private RunWriter newWriter() {
+        Run last = sources.get(sources.size() - 1);
+        long entries = sources.stream().mapToLong(run -> run.entries).sum();
+        return new RunWriter(storage, hasher, takeBuffer(), last.end - span, last.end, entries, last.lastInstrument);
+    }
+
+    private void openCursors() {
+        int pageBytes = storage.settings.pageBytes();
+        int shareBytes = Math.max(1, storage.settings.chunkBytes() / pageBytes / cursors.length) * pageBytes;
+        IoBuffer shared = takeBuffer();
+        for (int i = 0, at = 0; i < cursors.length; i++, at += shareBytes) {
+            if (at + shareBytes > shared.capacity()) {
+                shared = takeBuffer();
+                at = 0;
+            }
+            cursors[i] = new RunCursor(new IoBuffer(shared.range(at, shareBytes).slice(), shareBytes));
+            cursors[i].seek(sources.get(i), 0, IdHasher.MAX_HASH);
+            advance(i);
+        }
+    }
+
+    /** Returns true when no entry is left. */
+    private boolean copyChunk(RunWriter out) {
+        for (boolean wrote = false; !wrote; ) {
+            long least = Long.MAX_VALUE;
+            for (long head : heads) {
+                least = Math.min(least, head);
+            }
+            if (least == Long.MAX_VALUE) {
+                return true;
+            }
+            int source = (int) least & 0xFFFF;
+            wrote = out.add(cursors[source].hash, cursors[source].place);
+            advance(source);
+        }
+        return false;
+    }
+
+    private void advance(int source) {
+        heads[source] = cursors[source].next() ? cursors[source].hash << Short.SIZE | source : Long.MAX_VALUE;
+    }
+
+    private IoBuffer takeBuffer() {
+        IoBuffer buffer = freeBuffers.isEmpty() ? storage.allocate(storage.settings.chunkBytes()) : freeBuffers.pop();
+        buffers.add(buffer);
+        return buffer;
+    }
+}

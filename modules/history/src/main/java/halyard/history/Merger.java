@@ -1,0 +1,98 @@
+package halyard.history;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the runs few by merging those of like size. Merges write at the pace at which the log grows, so that they never
+ * come as a burst, and the smallest goes first, so that a huge one doesn't let small runs pile up.
+ */
+final class Merger {
+    private static final int MAX_MERGES = 4;
+    /** Merges go on at this pace when the log stands still. */
+    private static final long IDLE_STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Storage storage;
+    private final IdHasher hasher;
+    private final Runs runs;
+    private final List<Merge> merges = new ArrayList<>();
+    private final ArrayDeque<IoBuffer> freeBuffers = new ArrayDeque<>();
+    private final Lane lane;
+    private List<Run> considered = List.of();
+    private boolean complete;
+    private long dueNs;
+    private long dueLogEnd;
+
+    Merger(Storage storage, IdHasher hasher, Runs runs) {
+        this.storage = storage;
+        this.hasher = hasher;
+        this.runs = runs;
+        lane = new Lane(storage, "merge", () -> complete = merges.get(0).step(), this::onStep);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The list of runs is replaced on every change.
+    long work(long nowNs, long logEnd) {
+        if (lane.isBusy()) {
+            return Long.MAX_VALUE;
+        }
+        if (considered != runs.all()) {
+            considered = runs.all();
+            plan(considered);
+        }
+        if (merges.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs < dueNs && logEnd < dueLogEnd) {
+            return dueNs;
+        }
+        dueNs = nowNs + IDLE_STEP_NS;
+        dueLogEnd = logEnd + storage.settings.chunkBytes() / (1 + merges.size());
+        lane.start();
+        return Long.MAX_VALUE;
+    }
+
+    private void plan(List<Run> all) {
+        for (int first = 0; first < all.size() && merges.size() < MAX_MERGES; first++) {
+            int count = mergeableFrom(all, first);
+            if (count > 0) {
+                merges.add(new Merge(storage, hasher, runs, all.subList(first, first + count), freeBuffers));
+            }
+        }
+        merges.sort(Comparator.comparingLong(merge -> merge.span));
+    }
+
+    /** A merge must make even its largest run several times larger, which bounds how often an entry is rewritten. */
+    private int mergeableFrom(List<Run> all, int first) {
+        int width = storage.settings.mergeWidth();
+        long total = 0;
+        long largest = 0;
+        for (int count = 1; count <= 2 * width && first + count <= all.size(); count++) {
+            Run run = all.get(first + count - 1);
+            boolean adjoins = count == 1 || all.get(first + count - 2).end == run.start;
+            if (run.merging || !adjoins || run.end - all.get(first).start > Run.MAX_SPAN) {
+                return 0;
+            }
+            long size = Math.max(run.end - run.start, storage.settings.batchBytes());
+            total += size;
+            largest = Math.max(largest, size);
+            if (count >= width && total * 4 >= largest * width * 3) {
+                return count;
+            }
+        }
+        return 0;
+    }
+
+    private void onStep(@Nullable DamageException damage) {
+        if (damage != null || complete) {
+            merges.remove(0).end(damage == null);
+        }
+        if (damage != null) {
+            runs.dropDamaged(Objects.requireNonNull(damage.run));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package halyard.history;
+
+import halyard.events.EventBlock;
+import halyard.events.EventReader;
+import org.agrona.DirectBuffer;
+
+/** Reads the events that index entries point to. */
+final class PlaceReader {
+    private final BlockSource source;
+    private final EventReader events = new EventReader();
+
+    PlaceReader(BlockSource source) {
+        this.source = source;
+    }
+
+    /** The event at a place, valid until the next call. Its position is not known. */
+    EventReader event(long place) {
+        int block = source.load(Place.blockOffset(place));
+        int start = Place.startInBlock(place);
+        int length = EventBlock.length(source.buffer(), block) - start;
+        events.wrapEvents(source.buffer(), block + start, length, 0).next();
+        return events;
+    }
+
+    /** Checks an entry whose hash matches against the whole ID. */
+    void confirm(IdKey key, long place, Findings findings) {
+        if (findings.lacks(Place.kind(place))) {
+            findings.examine(key, place, event(place));
+        }
+    }
+
+    /** Copies the group of the action at a place. Returns false if the group runs on past {@code limit}. */
+    boolean readGroup(long place, long limit, StoredAction out) {
+        long offset = Place.blockOffset(place);
+        int block = source.load(offset);
+        int start = block + Place.startInBlock(place);
+        events.wrapBlock(source.buffer(), block);
+        while (events.offset() <= start && events.next()) {
+            out.position = events.position;
+        }
+        out.epoch = events.epoch;
+        out.timeMicros = events.timeMicros;
+        out.length = 0;
+        while (!copyToEndOfGroup(block, start, out)) {
+            offset += EventBlock.length(source.buffer(), block);
+            if (offset >= limit) {
+                return false;
+            }
+            block = source.load(offset);
+            start = block + EventBlock.HEADER_LENGTH;
+            events.wrapBlock(source.buffer(), block);
+        }
+        return true;
+    }
+
+    private boolean copyToEndOfGroup(int block, int start, StoredAction out) {
+        DirectBuffer buffer = source.buffer();
+        boolean endsHere = EventBlock.lastCompletePosition(buffer, block) >= out.position;
+        int end = block + EventBlock.length(buffer, block);
+        if (endsHere) {
+            do {
+                end = events.offset();
+            } while (!events.endsGroup && events.next());
+        }
+        out.add(buffer, start, end - start);
+        return endsHere;
+    }
+}

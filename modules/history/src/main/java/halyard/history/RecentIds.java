@@ -1,0 +1,180 @@
+package halyard.history;
+
+import halyard.orders.Action;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The index of the tail: a row of tables, of which the last is being filled. */
+final class RecentIds {
+    /** The first table is this much smaller than the others, so that a quiet replica stays small. */
+    private static final int SMALL_TABLE_DIVISOR = 16;
+
+    private final Storage storage;
+    private final HistorySettings settings;
+    private final Tail tail;
+    private final PlaceReader reader;
+    private final List<RecentTable> tables = new ArrayList<>();
+    private final ArrayDeque<RecentTable> used = new ArrayDeque<>();
+    private final Spare<RecentTable> spare;
+    private final IdKey reservedKey = new IdKey();
+    private final Findings reservation = new Findings();
+    private @Nullable RecentTable toClear;
+    private RecentTable active;
+    private long start;
+    /** The index of the first table that the runs don't cover. */
+    private int firstUnindexed;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads that warm the cache.
+    private long touched;
+
+    RecentIds(Storage storage, Tail tail) {
+        this.storage = storage;
+        this.settings = storage.settings;
+        this.tail = tail;
+        reader = new PlaceReader(tail);
+        spare = new Spare<>(storage, "tables", this::makeFullTable);
+        active = smallTable(1);
+        tables.add(active);
+        startAt(tail.end());
+    }
+
+    /** Where the tables' knowledge begins. All before it must come from the runs. */
+    long start() {
+        return start;
+    }
+
+    /** Only before the first {@link #add}. */
+    void startAt(long offset) {
+        start = offset;
+        active.start = offset;
+        active.end = offset;
+    }
+
+    /** Adds the entries of the block that was just appended to the tail. */
+    void add(EntryScanner entries) {
+        if (active.count + entries.count > active.capacity || tail.end() - active.start > settings.batchBytes()) {
+            startTable(entries.count);
+        }
+        RecentTable table = active;
+        long sum = 0;
+        for (int i = 0; i < entries.count; i++) {
+            sum += table.touch(entries.hashes[i]);
+        }
+        touched = sum;
+        for (int i = 0; i < entries.count; i++) {
+            if (!repeatsReservation(entries.hashes[i], entries.places[i])) {
+                table.add(entries.hashes[i], entries.places[i]);
+            }
+        }
+        table.end = tail.end();
+        if (table.count > table.capacity / 4 || table.end - table.start > settings.batchBytes() / 4) {
+            prepareSpare();
+        }
+    }
+
+    /** Whether this hash may be in the part of the tail that the runs don't cover. */
+    boolean mayHoldUnindexed(long hash) {
+        boolean found = active.first(hash) >= 0;
+        for (int i = tables.size() - 2; i >= firstUnindexed; i--) {
+            found |= tables.get(i).first(hash) >= 0;
+        }
+        return found;
+    }
+
+    void search(IdKey key, Findings findings) {
+        for (int i = tables.size() - 1; i >= 0 && findings.lacks(Place.ACTION); i--) {
+            search(tables.get(i), key, findings);
+        }
+    }
+
+    /**
+     * How far the runs should reach by now. A full table waits a little, so that counters which arrive out of order
+     * don't fall below their marks.
+     */
+    long indexTarget() {
+        int full = unindexedTables() - 1;
+        if (full == 0) {
+            return start;
+        }
+        long end = tables.get(firstUnindexed).end;
+        return full > 1 || tail.end() - end >= settings.batchBytes() / 8 ? end : start;
+    }
+
+    /** Whether indexing has no time to lose. */
+    boolean isPressing() {
+        return unindexedTables() > 2;
+    }
+
+    boolean isBackedUp() {
+        int count = unindexedTables();
+        boolean halfFull = active.count > active.capacity / 2 || active.end - active.start > settings.batchBytes() / 2;
+        return count > 3 || (count == 3 && halfFull);
+    }
+
+    /** Lets go of the tables that the runs cover and whose blocks have left the tail. */
+    void release(long indexedEnd) {
+        while (unindexedTables() > 1 && tables.get(firstUnindexed).end <= indexedEnd) {
+            firstUnindexed++;
+        }
+        while (firstUnindexed > 0 && (tables.get(0).end <= tail.start() || tables.size() > 3)) {
+            RecentTable table = tables.remove(0);
+            firstUnindexed--;
+            if (table.capacity == settings.batchEntries() && used.size() < 3) {
+                used.push(table);
+            }
+        }
+    }
+
+    private int unindexedTables() {
+        return tables.size() - firstUnindexed;
+    }
+
+    private void search(RecentTable table, IdKey key, Findings findings) {
+        for (int slot = table.first(key.hash); slot >= 0; slot = table.next(slot, key.hash)) {
+            long place = table.place(slot);
+            if (Place.blockOffset(place) >= tail.start()) {
+                reader.confirm(key, place, findings);
+            }
+        }
+    }
+
+    /** Any number of cancels may reserve one ID. An entry for each would make one long, slow cluster of slots. */
+    private boolean repeatsReservation(long hash, long place) {
+        if (Place.kind(place) != Place.RESERVATION || active.first(hash) < 0) {
+            return false;
+        }
+        Action cancel = reader.event(place).action;
+        reservedKey.set(cancel.account, cancel.instrument, cancel.refId, hash);
+        reservation.clear();
+        search(active, reservedKey, reservation);
+        return !reservation.lacks(Place.RESERVATION);
+    }
+
+    private void startTable(int room) {
+        long from = active.end;
+        if (from == active.start) {
+            tables.remove(tables.size() - 1); // Too small for even one block.
+        }
+        RecentTable next = room <= settings.batchEntries() ? spare.take() : null;
+        active = next != null ? next : smallTable(room);
+        active.start = from;
+        tables.add(active);
+    }
+
+    private RecentTable smallTable(int room) {
+        return new RecentTable(storage, Math.max(room, Math.max(32, settings.batchEntries() / SMALL_TABLE_DIVISOR)));
+    }
+
+    private void prepareSpare() {
+        if (spare.isMissing()) {
+            toClear = used.poll();
+            spare.prepare();
+        }
+    }
+
+    private RecentTable makeFullTable() {
+        return toClear != null ? toClear.cleared() : new RecentTable(storage, settings.batchEntries());
+    }
+}

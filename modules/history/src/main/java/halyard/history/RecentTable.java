@@ -1,0 +1,83 @@
+package halyard.history;
+
+import org.agrona.BitUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The index entries of one stretch of the tail: a hash table that is filled once, and never grows or deletes. */
+final class RecentTable {
+    // A slot holds the low 23 bits of the hash, and the place relative to the table's start. Zero is an empty slot.
+    private static final int PLACE_BITS = 41;
+    private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
+
+    final int capacity;
+    long start;
+    long end;
+    int count;
+
+    private final IoBuffer memory;
+    private final UnsafeBuffer slots;
+    private final int mask;
+    private final int shift;
+
+    RecentTable(Storage storage, int capacity) {
+        this.capacity = capacity;
+        int slotCount = BitUtil.findNextPositivePowerOfTwo(2 * capacity);
+        memory = storage.allocate(slotCount * Long.BYTES);
+        slots = memory.view;
+        mask = slotCount - 1;
+        shift = IdHasher.BITS - Integer.numberOfTrailingZeros(slotCount);
+    }
+
+    RecentTable cleared() {
+        memory.zero();
+        count = 0;
+        return this;
+    }
+
+    /** What is in a hash's first slot. Reading it for many hashes in a row lets their cache misses overlap. */
+    long touch(long hash) {
+        return entry(home(hash));
+    }
+
+    void add(long hash, long place) {
+        int slot = home(hash);
+        while (entry(slot) != 0) {
+            slot = (slot + 1) & mask;
+        }
+        slots.putLong(slot * Long.BYTES, hash << PLACE_BITS | (place - Place.base(start)));
+        count++;
+    }
+
+    /** The first slot that may hold this hash, or -1. */
+    int first(long hash) {
+        return scan(home(hash), hash);
+    }
+
+    int next(int slot, long hash) {
+        return scan((slot + 1) & mask, hash);
+    }
+
+    long place(int slot) {
+        return Place.base(start) + (entry(slot) & PLACE_MASK);
+    }
+
+    private int scan(int from, long hash) {
+        for (int slot = from; ; slot = (slot + 1) & mask) {
+            long entry = entry(slot);
+            if (entry == 0) {
+                return -1;
+            }
+            if ((entry & ~PLACE_MASK) == hash << PLACE_BITS) {
+                return slot;
+            }
+        }
+    }
+
+    private int home(long hash) {
+        return (int) (hash >>> shift);
+    }
+
+    private long entry(int slot) {
+        return slots.getLong(slot * Long.BYTES);
+    }
+}

@@ -1,0 +1,116 @@
+package halyard.history;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Walks the entries of a run that lie in a range of hashes. It throws {@link DamageException} on a bad page. */
+final class RunCursor {
+    long hash;
+    long place;
+
+    private final IoBuffer buffer;
+    private @Nullable Run run;
+    private long base;
+    private long lastHash;
+    private long lastHomePage;
+    private long firstBuffered;
+    private int buffered;
+    private long page;
+    private int pageAt;
+    private int count;
+    private boolean full;
+    private int index;
+
+    /** The buffer holds at least a page, and limits how far the cursor reads ahead. */
+    RunCursor(IoBuffer buffer) {
+        this.buffer = buffer;
+    }
+
+    /** Goes to just before the first entry in a range, both of whose ends count. */
+    void seek(Run run, long firstHash, long lastHash) {
+        this.run = run;
+        this.lastHash = lastHash;
+        base = Place.base(run.start);
+        lastHomePage = run.homePage(lastHash);
+        buffered = 0;
+        // Nearly always the home page is the one. Many entries with one hash can push it far on, so gallop and bisect.
+        long low = run.homePage(firstHash);
+        long high = low;
+        for (long step = 1; isSpilledPast(high, firstHash); step *= 2) {
+            low = high + 1;
+            high += step;
+        }
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (isSpilledPast(middle, firstHash)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        load(low);
+        for (int above = count; index < above; ) {
+            int middle = (index + above) >>> 1;
+            if (hashAt(middle) < firstHash) {
+                index = middle + 1;
+            } else {
+                above = middle;
+            }
+        }
+    }
+
+    boolean next() {
+        while (index == count) {
+            if (!full && page >= Math.min(lastHomePage, Objects.requireNonNull(run).pages)) {
+                return false;
+            }
+            load(page + 1);
+        }
+        int at = pageAt + Run.ENTRIES_OFFSET + index++ * Run.ENTRY_BYTES;
+        long word = buffer.view.getLong(at);
+        hash = word >>> Run.HASH_SHIFT;
+        long high = word & ((1L << Run.HASH_SHIFT) - 1);
+        place = base + (high << Integer.SIZE | Integer.toUnsignedLong(buffer.view.getInt(at + Long.BYTES)));
+        return hash <= lastHash;
+    }
+
+    private boolean isSpilledPast(long number, long wanted) {
+        load(number);
+        return full && hashAt(count - 1) < wanted;
+    }
+
+    private long hashAt(int entry) {
+        return buffer.view.getLong(pageAt + Run.ENTRIES_OFFSET + entry * Run.ENTRY_BYTES) >>> Run.HASH_SHIFT;
+    }
+
+    /** Pages past the file's end count as empty. */
+    private void load(long number) {
+        Run source = Objects.requireNonNull(run);
+        page = number;
+        index = 0;
+        count = 0;
+        if (number < source.pages) {
+            if (number < firstBuffered || number >= firstBuffered + buffered) {
+                fill(source, number);
+            }
+            pageAt = (int) (number - firstBuffered) * source.pageBytes;
+            count = buffer.view.getInt(pageAt + Run.COUNT_OFFSET);
+        }
+        full = count == source.entriesPerPage();
+    }
+
+    private void fill(Run source, long number) {
+        long wanted = Math.max(1, Math.min(lastHomePage + 1, source.pages) - number);
+        firstBuffered = number;
+        buffered = (int) Math.min(wanted, buffer.capacity() / source.pageBytes);
+        int length = buffered * source.pageBytes;
+        boolean intact = source.file.read(source.positionOf(number), buffer.range(0, length)) == length;
+        for (int i = 0; intact && i < buffered; i++) {
+            int at = i * source.pageBytes;
+            intact = buffer.view.getInt(at) == source.checksum(buffer, at, number + i);
+        }
+        if (!intact) {
+            throw new DamageException(source);
+        }
+    }
+}

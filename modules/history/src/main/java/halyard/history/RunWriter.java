@@ -1,0 +1,79 @@
+package halyard.history;
+
+import halyard.runtime.DiskFile;
+
+/** Writes a run from entries in the order of their hashes, syncing each chunk. For one helper thread. */
+final class RunWriter {
+    static final String UNFINISHED = ".part";
+
+    private final Storage storage;
+    private final IdHasher hasher;
+    private final IoBuffer buffer;
+    private final Run run;
+    private final int entriesPerPage;
+    private long page;
+    private int pageAt;
+    private int count;
+    private long pagesWritten;
+
+    /** The buffer holds at least a page. {@code entries} must be exact. */
+    RunWriter(
+            Storage storage, IdHasher hasher, IoBuffer buffer, long start, long end, long entries, int lastInstrument) {
+        this.storage = storage;
+        this.hasher = hasher;
+        this.buffer = buffer;
+        String name = storage.freshName(Run.PREFIX + FileHeader.inName(start) + "-" + FileHeader.inName(end));
+        DiskFile file = storage.open(name + UNFINISHED);
+        run = new Run(name, file, start, end, entries, lastInstrument, storage.settings.pageBytes());
+        entriesPerPage = run.entriesPerPage();
+        buffer.zero();
+    }
+
+    /** Returns true if a chunk went to disk meanwhile. */
+    boolean add(long hash, long place) {
+        long before = pagesWritten;
+        for (long home = run.homePage(hash); page < home || count == entriesPerPage; ) {
+            endPage();
+        }
+        long relative = place - Place.base(run.start);
+        int at = pageAt + Run.ENTRIES_OFFSET + count++ * Run.ENTRY_BYTES;
+        buffer.view.putLong(at, hash << Run.HASH_SHIFT | relative >>> Integer.SIZE);
+        buffer.view.putInt(at + Long.BYTES, (int) relative);
+        return pagesWritten != before;
+    }
+
+    /** Gives the file its name once all of it is durable. */
+    Run finish() {
+        endPage();
+        run.pages = page;
+        run.writeHeader(hasher);
+        writeChunk();
+        storage.disk.rename(run.name + UNFINISHED, run.name);
+        storage.disk.syncFolder();
+        return run;
+    }
+
+    void abandon() {
+        storage.close(run.file);
+        storage.disk.delete(run.name + UNFINISHED);
+    }
+
+    private void endPage() {
+        buffer.view.putInt(pageAt + Run.COUNT_OFFSET, count);
+        buffer.view.putInt(pageAt, run.checksum(buffer, pageAt, page));
+        page++;
+        count = 0;
+        pageAt += run.pageBytes;
+        if (pageAt + run.pageBytes > buffer.capacity()) {
+            writeChunk();
+        }
+    }
+
+    private void writeChunk() {
+        run.file.write(run.positionOf(pagesWritten), buffer.range(0, pageAt));
+        run.file.sync();
+        buffer.zero();
+        pagesWritten = page;
+        pageAt = 0;
+    }
+}

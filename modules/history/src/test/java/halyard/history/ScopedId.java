@@ -1,0 +1,5 @@
+package halyard.history;
+
+import halyard.orders.ClientId;
+
+record ScopedId(int account, int instrument, ClientId id) {}
