@@ -80,6 +80,9 @@ public record Profile(boolean restsOnly, List<Phase> phases, long seed, double u
 
     /** Sets the number of rows in the peak phase, and the others' in proportion. */
     public Profile withRows(long rows) {
+        if (rows < 1) {
+            throw new IllegalArgumentException("the number of actions is at least 1, not " + rows);
+        }
         return withSeconds(new Phase(peak().rate(), rows).seconds());
     }
 
