@@ -28,6 +28,7 @@
     <module>modules/check</module>
     <module>modules/load</module>
     <module>modules/relay</module>
+    <module>modules/floor</module>
     <module>modules/testbed</module>
     <module>modules/simulator</module>
     <module>modules/cli</module>

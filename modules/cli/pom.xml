@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>halyard</groupId>
+      <artifactId>halyard-floor</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
       <artifactId>halyard-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>
