@@ -2,20 +2,17 @@ package halyard.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import halyard.floor.Floor;
 import halyard.floor.FloorReport;
 import halyard.floor.FloorSettings;
 import halyard.floor.SyncMode;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "floor",
@@ -52,7 +49,8 @@ final class FloorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        var settings = new FloorSettings(rate, seconds, warmUpSeconds, journals, spinMicros, sync, writesInFlight, folder);
+        var settings =
+                new FloorSettings(rate, seconds, warmUpSeconds, journals, spinMicros, sync, writesInFlight, folder);
         FloorReport report = Floor.run(settings);
         if (json) {
             System.out.println(new ObjectMapper()
@@ -63,8 +61,15 @@ final class FloorCommand implements Callable<Integer> {
         } else {
             System.out.printf(Locale.ROOT, "%,d of %,d records acked%n", report.acked(), report.offered());
             System.out.printf("%-6s %8s %8s %8s %8s%n", "ms", "p50", "p99", "p99.9", "max");
-            report.latencyMs().forEach((site, ms) -> System.out.printf(
-                    Locale.ROOT, "%-6s %8.2f %8.2f %8.2f %8.2f%n", site, ms.p50(), ms.p99(), ms.p999(), ms.max()));
+            report.latencyMs()
+                    .forEach((site, ms) -> System.out.printf(
+                            Locale.ROOT,
+                            "%-6s %8.2f %8.2f %8.2f %8.2f%n",
+                            site,
+                            ms.p50(),
+                            ms.p99(),
+                            ms.p999(),
+                            ms.max()));
         }
         return report.acked() == report.offered() ? 0 : 1;
     }

@@ -23,6 +23,7 @@ import picocli.CommandLine.TypeConversionException;
             HandoverCommand.class,
             ResumeCommand.class,
             FlowCommand.class,
+            FloorCommand.class,
             HelpCommand.class,
         })
 public final class Halyard {
