@@ -14,9 +14,9 @@ final class ProfileOptions {
     @Nullable
     Double seconds;
 
-    @Option(names = "--actions", paramLabel = "N", description = "How many actions the peak has, instead of --seconds.")
+    @Option(names = "--rows", paramLabel = "N", description = "How many actions the peak has, instead of --seconds.")
     @Nullable
-    Long actions;
+    Long rows;
 
     @Option(names = "--seed", paramLabel = "N", description = "Picks the flow and its client IDs. Default: random.")
     long seed = Profile.freshSeed();
@@ -28,8 +28,8 @@ final class ProfileOptions {
     double uuidShare = Profile.DEFAULT_UUID_SHARE;
 
     Profile profile(String name) {
-        if (seconds != null && actions != null) {
-            throw new IllegalArgumentException("give --seconds or --actions, not both");
+        if (seconds != null && rows != null) {
+            throw new IllegalArgumentException("give --seconds or --rows, not both");
         }
         Profile profile = Profile.named(name, seed).withUuidShare(uuidShare);
         if (rate != null) {
@@ -38,6 +38,6 @@ final class ProfileOptions {
         if (seconds != null) {
             profile = profile.withSeconds(seconds);
         }
-        return actions == null ? profile : profile.withRows(actions);
+        return rows == null ? profile : profile.withRows(rows);
     }
 }
