@@ -37,6 +37,20 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-book</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-flow</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

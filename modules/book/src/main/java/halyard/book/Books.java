@@ -23,7 +23,8 @@ public final class Books {
 
     /**
      * Gives the action its instrument's next sequence number and matches it. The action must be well formed, its client
-     * ID new, and its {@link Action#reservation} decided. The result is complete only after the last fill.
+     * ID new, and its {@link Action#reservation} decided. The result has its sequence number before the first fill,
+     * and the rest after the last.
      */
     public void apply(Action action, Result result, FillListener fills) {
         matcher.apply(action, result, fills);

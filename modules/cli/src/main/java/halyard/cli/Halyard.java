@@ -19,6 +19,7 @@ import picocli.CommandLine.TypeConversionException;
             DownCommand.class,
             StatusCommand.class,
             FaultCommand.class,
+            MatchCommand.class,
             NodeCommand.class,
             HandoverCommand.class,
             ResumeCommand.class,
