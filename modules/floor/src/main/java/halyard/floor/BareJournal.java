@@ -73,9 +73,8 @@ final class BareJournal {
         }
     }
 
-    /** The page cache sizes its pieces by the first write, and later syncs them whole, so that mode writes small. */
     private void preWrite(Disk disk) {
-        ByteBuffer zeros = disk.allocateAligned(sync == SyncMode.WRITE_THROUGH ? MAX_WRITE_LENGTH : Disk.BLOCK_SIZE);
+        ByteBuffer zeros = disk.allocateAligned(MAX_WRITE_LENGTH);
         for (long position = 0; position < FILE_LENGTH; position += zeros.capacity()) {
             file.write(position, zeros.clear());
         }

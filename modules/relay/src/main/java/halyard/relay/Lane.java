@@ -11,11 +11,9 @@ import java.util.SplittableRandom;
 final class Lane implements Duty {
     static final long NEVER = Long.MAX_VALUE;
 
-    /** A sleep ends late by about this much, so the lane wakes early and polls for the rest. */
-    private static final long WAKE_EARLY_NS = 30_000;
-
     private final NettyLoop loop;
     private final RelaySettings settings;
+    private final Pacer pacer = new Pacer(Runtime.getRuntime().availableProcessors());
     private final SplittableRandom random = new SplittableRandom();
 
     /** The connections that hold something or wait for something. The others cost nothing. */
@@ -50,7 +48,7 @@ final class Lane implements Duty {
                 busy.remove(busy.size() - 1);
             }
         }
-        return nextNs - WAKE_EARLY_NS;
+        return pacer.nextTurnNs(loop.nanoTime(), nextNs);
     }
 
     void impose(LinkConditions next) {
@@ -85,6 +83,10 @@ final class Lane implements Duty {
     /** The time of one crossing, with its jitter. */
     long drawCrossingNs() {
         return oneWayNs() + random.nextLong(conditions.jitter().toNanos() / 2 + 1);
+    }
+
+    Pacer pacer() {
+        return pacer;
     }
 
     NettyLoop loop() {

@@ -28,6 +28,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     private final Site to;
     private final Runnable onBusy;
     private final Window window;
+    private final Pacer.Meter traffic;
     private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>();
     private final LongArrayQueue dueTimesNs = new LongArrayQueue();
     private @Nullable SocketChannel source;
@@ -43,6 +44,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
         this.to = lane.settings().opposite(from);
         this.onBusy = onBusy;
         window = new Window(lane.settings().inFlightBytes());
+        traffic = lane.pacer().new Meter();
     }
 
     void readFrom(SocketChannel socket) {
@@ -113,6 +115,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
             chunk.release();
             return;
         }
+        traffic.onRead(nowNs);
         window.onSent(chunk.readableBytes());
         chunks.add(trimmed(chunk));
         dueTimesNs.addLong(nowNs + lane.drawCrossingNs());

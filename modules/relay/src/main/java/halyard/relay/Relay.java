@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /** Carries TCP connections between two sites with the delay, the window and the faults of a real link. */
 public final class Relay implements AutoCloseable {
     private static final int CORES_PER_LANE = 8;
-    private static final int MAX_LANES = 4;
+    private static final int MAX_LANES = 2;
 
     private final RelaySettings settings;
     private final Consumer<Throwable> onFailure;
