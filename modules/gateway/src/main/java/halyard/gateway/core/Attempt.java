@@ -21,6 +21,9 @@ final class Attempt {
     long request;
     long arrivedNs;
     int epoch;
+    /** The last earlier epoch that this cancel went to, while the stream may still show it there. Otherwise 0. */
+    int doubtfulEpoch;
+
     boolean resubmission;
 
     int bucket;

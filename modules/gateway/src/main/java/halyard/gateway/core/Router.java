@@ -30,6 +30,7 @@ final class Router {
     private final LongArrayList awaitingCopy = new LongArrayList();
 
     private final RepeatedGroup copy = new RepeatedGroup();
+    private int newestEpoch;
 
     Router(Context context, int shard, Replicas replicas, Int2ObjectHashMap<Session> sessions) {
         this.context = context;
@@ -53,6 +54,7 @@ final class Router {
         Attempt attempt = table.add(session, action);
         attempt.request = request;
         attempt.resubmission = resubmission;
+        attempt.doubtfulEpoch = 0;
         attempt.arrivedNs = context.clock().nowNs();
         ReplicaLink primary = replicas.primary();
         ReplicaLink source = replicas.source();
@@ -70,7 +72,11 @@ final class Router {
         if (attempt == null) {
             return;
         }
-        if (attempt.epoch == Attempt.LOOKUP) {
+        if (attempt.doubtfulEpoch != 0) {
+            // Only the second sending is known to be dead.
+            attempt.epoch = attempt.doubtfulEpoch;
+            attempt.doubtfulEpoch = 0;
+        } else if (attempt.epoch == Attempt.LOOKUP) {
             holdOrReject(attempt, ownCause());
         } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
             if (attempt.epoch == from.epoch) {
@@ -112,6 +118,7 @@ final class Router {
     void onEpochStart(int epoch) {
         for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
             next = attempt.newer;
+            attempt.doubtfulEpoch = attempt.doubtfulEpoch < epoch ? 0 : attempt.doubtfulEpoch;
             if (attempt.epoch > Attempt.LOOKUP && attempt.epoch < epoch) {
                 if (attempt.owner().isOpen()) {
                     holdOrReject(attempt, RejectCause.EPOCH_ENDED);
@@ -123,8 +130,13 @@ final class Router {
         releaseHeld();
     }
 
+    /** Sends the cancels that are waiting for a primary, if there is one. */
     void releaseHeld() {
         ReplicaLink primary = replicas.primary();
+        if (primary != null && primary.epoch > newestEpoch) {
+            newestEpoch = primary.epoch;
+            resendDoubtfulCancels(primary);
+        }
         while (!held.isEmpty()) {
             Attempt attempt = table.find(held.peekLong());
             if (attempt != null) {
@@ -153,9 +165,25 @@ final class Router {
         releaseHeld();
     }
 
+    /**
+     * A new primary takes orders before its start is final, so cancels that waited to be proved dead would come
+     * behind those. Sending one twice is safe, because its ID is sequenced only once.
+     */
+    private void resendDoubtfulCancels(ReplicaLink primary) {
+        for (Attempt attempt = table.oldest(); attempt != null && hasRoom(primary, true); attempt = attempt.newer) {
+            if (attempt.action.kind == ActionKind.CANCEL
+                    && attempt.epoch > Attempt.LOOKUP
+                    && attempt.epoch < primary.epoch
+                    && attempt.owner().isOpen()) {
+                attempt.doubtfulEpoch = attempt.epoch;
+                send(attempt, primary, primary.epoch);
+            }
+        }
+    }
+
     /** The session's own report answers one attempt, if it is coming soon. Any others get a copy. */
     private void settle(Session session, EventReader event, Streams streams) {
-        boolean reportIsAnswer = streams.willSoonReport(session.reports(shard), event);
+        boolean reportIsAnswer = streams.reportsPromptly(session.reports(shard), event);
         for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
             next = attempt.nextInBucket;
             if (!attempt.isFor(event.action)) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * catch-up go through this same code.
  */
 final class Scan {
-    /** Hears each action and fill, which lies in the buffer from {@code start}, before any reader does. */
+    /** Hears each action and fill, which lies in the buffer from {@code start}, after its reports have gone. */
     interface Observer {
         void onEvent(EventReader event, DirectBuffer buffer, int start);
     }
@@ -29,6 +29,7 @@ final class Scan {
     private long position = Session.NO_POSITION;
     private long offset = Place.NO_OFFSET;
     private boolean insideGroup;
+    private boolean sentAck;
     private @Nullable Place place;
 
     /** {@code onBackedUp} gets the readers that had to leave, with their places brought up to date. */
@@ -50,6 +51,11 @@ final class Scan {
 
     boolean isInsideGroup() {
         return insideGroup;
+    }
+
+    /** Whether the ack of the latest action went to its session. */
+    boolean sentAck() {
+        return sentAck;
     }
 
     /** Where the scan stands between blocks. */
@@ -84,10 +90,10 @@ final class Scan {
         event.wrapBlock(buffer, block);
         for (int start = event.offset(); group.next(); start = event.offset()) {
             if (event.kind != EventKind.EPOCH_START) {
+                report();
                 if (observer != null) {
                     observer.onEvent(event, buffer, start);
                 }
-                report();
                 feed(event.offset() == block + EventBlock.length(buffer, block));
             }
         }
@@ -105,7 +111,8 @@ final class Scan {
     private void report() {
         if (event.kind == EventKind.ACTION) {
             Reader reader = audience.reportsOf(event.action.session);
-            if (reader != null && takes(reader, event.reportNumber)) {
+            sentAck = reader != null && takes(reader, event.reportNumber);
+            if (reader != null && sentAck) {
                 reader.session.client.onAck(event, false);
                 checkBacklog(reader);
             }

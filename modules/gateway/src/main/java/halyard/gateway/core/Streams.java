@@ -98,11 +98,12 @@ final class Streams {
         return reader.live && !live.isInsideGroup() && reader.place().position() <= live.position();
     }
 
-    /** Whether the live stream's current action will reach the reader without a trip to a replica. */
-    boolean willSoonReport(Reader reader, EventReader event) {
-        return reader.lacks(event.position, live.offset())
-                && event.reportNumber > reader.reportNumber
-                && (reader.live || recent.reaches(reader.place()));
+    /** Whether the live stream's current action has reached the reader, or will without a trip to a replica. */
+    boolean reportsPromptly(Reader reader, EventReader event) {
+        return live.sentAck()
+                || (reader.lacks(event.position, live.offset())
+                        && event.reportNumber > reader.reportNumber
+                        && recent.reaches(reader.place()));
     }
 
     /** Returns how long it can wait for its next turn. */

@@ -1,0 +1,191 @@
+package halyard.gateway;
+
+import static halyard.gateway.TestVenue.buy;
+import static halyard.gateway.TestVenue.sell;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.gateway.core.Cursor;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ReportsTest {
+    private static final Cursor START = new Cursor(0, 0, 0);
+
+    private final TestVenue venue = new TestVenue(SOUTH);
+    private final ScriptedReplica local = venue.shard.in(SOUTH);
+
+    static List<Long> numbers(long first, long last) {
+        return LongStream.rangeClosed(first, last).boxed().toList();
+    }
+
+    @Test
+    void aResumeFromFarBackJoinsTheLiveStreamWithNoGapOrRepeat() {
+        venue.restElsewhere(1, "old", 5000);
+        venue.run(50);
+        local.failures = 2;
+        RawClient client = venue.logOn(1, new Cursor(0, 11, 10));
+        for (int i = 0; i < 200; i++) {
+            venue.restElsewhere(1, "new" + i + "-", 10);
+            venue.run(1);
+        }
+        venue.run(200);
+
+        assertThat(client.reportNumbers).isEqualTo(numbers(11, 7000));
+        assertThat(client.reportCursor).isEqualTo(new Cursor(0, 7001, 7000));
+    }
+
+    @Test
+    void aReportNumberResumesInsideAGroup() {
+        RawClient first = venue.logOn(1);
+        venue.restElsewhere(2, "m", 3);
+        first.submit(buy("b", 3, 100));
+        venue.run(5);
+        RawClient second = venue.logOn(1, new Cursor(0, 4, 2));
+        venue.run(5);
+
+        assertThat(first.answers).endsWith("close SUPERSEDED");
+        assertThat(second.answers).containsExactly("b took BUY 1@100 left 1 fill 1", "b took BUY 1@100 left 0 fill 2");
+    }
+
+    @Test
+    void aCursorAheadOfTheGatewayWaits() {
+        RawClient client = venue.logOn(1, new Cursor(0, 3, 2));
+        client.resubmit(sell("seen", 1, 100));
+        venue.run(5);
+        venue.restElsewhere(1, "m", 3);
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("repeat seen RESTED #1", "m2 RESTED #3", "m3 RESTED #4");
+    }
+
+    @Test
+    void aCrowdSharesItsCatchUp() {
+        for (int round = 0; round < 100; round++) {
+            for (int session = 1; session <= 60; session++) {
+                venue.restElsewhere(session, session + "-" + round + "-", 1);
+            }
+        }
+        venue.run(50);
+        var clients = new ArrayList<RawClient>();
+        for (int session = 1; session <= 60; session++) {
+            clients.add(venue.connect());
+            clients.get(session - 1).logOn(TestVenue.KEY, session, new Cursor(0, session, 0));
+            venue.world.runFor(1000);
+        }
+        venue.run(200);
+
+        clients.forEach(client -> assertThat(client.reportNumbers).isEqualTo(numbers(1, 100)));
+        int pagesInHistory = venue.shard.length / (16 << 10);
+        assertThat(local.pagesRead).isLessThan(10 * pagesInHistory);
+    }
+
+    @Test
+    void aClientThatIsFarBackStillGetsAnswers() {
+        venue.restElsewhere(1, "old", 1000);
+        venue.run(50);
+        local.failures = Integer.MAX_VALUE;
+        RawClient client = venue.logOn(1, START);
+        client.submit(sell("now", 1, 100));
+        venue.run(5);
+        assertThat(client.answers).containsExactly("repeat now RESTED #1001");
+
+        local.failures = 0;
+        venue.run(200);
+        assertThat(client.reportNumbers).isEqualTo(numbers(1, 1001));
+    }
+
+    @Test
+    void aSweepFarLargerThanAnyBacklogDropsNoHealthyReader() {
+        int fills = 100_000;
+        venue.world.network().setWindow(64 << 10);
+        RawClient watcher = venue.logOn(0);
+        watcher.subscribe(false, List.of());
+        RawClient maker = venue.logOn(1);
+        RawClient taker = venue.logOn(2);
+        venue.restElsewhere(1, "m", fills);
+        taker.submit(buy("b", fills, 100));
+        venue.world.runUntil(
+                () -> maker.answers.size() == 2 * fills
+                        && taker.reportNumbers.size() > fills
+                        && watcher.sequences.size() > fills,
+                20_000 * TestVenue.MS);
+
+        assertThat(maker.reportNumbers).isEqualTo(numbers(1, 2L * fills));
+        assertThat(taker.reportNumbers).isEqualTo(numbers(1, fills + 1));
+        assertThat(taker.answers).endsWith("b took BUY 1@100 left 0 fill 99999");
+        assertThat(watcher.sequences).isEqualTo(numbers(1, fills + 1));
+        assertThat(watcher.book).isEmpty();
+    }
+
+    @Test
+    void aReaderThatStopsIsDroppedAndLosesNothing() {
+        venue.world.network().setWindow(16 << 10);
+        RawClient stuck = venue.logOn(1);
+        RawClient healthy = venue.logOn(2);
+        stuck.loop.pause();
+        venue.restElsewhere(1, "m", 2000);
+        venue.run(50);
+        healthy.submit(sell("h", 1, 100));
+        venue.run(5);
+        assertThat(healthy.answers).containsExactly("h RESTED #2001");
+        venue.run(5500);
+        stuck.loop.resume();
+        venue.run(100);
+        assertThat(stuck.closed).isTrue();
+
+        int received = stuck.reportNumbers.size();
+        RawClient again = venue.logOn(1, new Cursor(0, stuck.reportCursor.position(), received));
+        venue.run(200);
+        assertThat(stuck.reportNumbers).isEqualTo(numbers(1, received));
+        assertThat(again.reportNumbers).isNotEmpty().isEqualTo(numbers(received + 1, 2000));
+    }
+
+    @Test
+    void theGatewayLeavesItsLocalReplicaOnlyWhileThatIsUnwell() {
+        RawClient client = venue.logOn(1);
+        ScriptedReplica north = venue.shard.in(NORTH);
+        List<List<Runnable>> troubles = List.of(
+                List.of(() -> local.stalled = true, () -> local.stalled = false),
+                List.of(local.loop::pause, local.loop::resume),
+                List.of(() -> local.become(Phase.RECOVERING, 3), () -> local.become(Phase.BACKUP, 3)));
+        for (List<Runnable> trouble : troubles) {
+            trouble.get(0).run();
+            trade(client, 400);
+            assertThat(north.isFollowed()).isTrue();
+            trouble.get(1).run();
+            trade(client, 400);
+            assertThat(north.isFollowed()).isFalse();
+            assertThat(local.isFollowed()).isTrue();
+        }
+        venue.run(10);
+
+        assertThat(client.reportNumbers).isEqualTo(numbers(1, 240));
+        assertThat(client.answers).hasSize(240);
+    }
+
+    @Test
+    void westKeepsToItsOwnReplica() {
+        var west = new TestVenue(Site.WEST);
+        for (int i = 0; i < 1000; i++) {
+            west.restElsewhere(1, i + "-", 1);
+            west.run(1);
+        }
+
+        assertThat(west.world.logs().toString())
+                .contains("following west")
+                .doesNotContain("following north", "following south");
+    }
+
+    private void trade(RawClient client, int ms) {
+        for (int i = 0; i < ms / 10; i++) {
+            client.submit(sell("t" + venue.world.nowNs(), 1, 100));
+            venue.run(10);
+        }
+    }
+}

@@ -1,0 +1,323 @@
+package halyard.gateway;
+
+import halyard.book.OrderFilter;
+import halyard.book.OrderView;
+import halyard.fakeruntime.FakeLoop;
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.Duty;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.EventsEncoder;
+import halyard.shardprotocol.sbe.FollowDecoder;
+import halyard.shardprotocol.sbe.HelloDecoder;
+import halyard.shardprotocol.sbe.HistoryPageEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.NextPageDecoder;
+import halyard.shardprotocol.sbe.OrderStateEncoder;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.QueryFailedEncoder;
+import halyard.shardprotocol.sbe.QueryOrderDecoder;
+import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.ReadHistoryDecoder;
+import halyard.shardprotocol.sbe.RejectEncoder;
+import halyard.shardprotocol.sbe.RepeatEncoder;
+import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
+import halyard.shardprotocol.sbe.SubmitDecoder;
+import halyard.shardprotocol.sbe.UnfollowDecoder;
+import halyard.shardprotocol.sbe.ViewPageEncoder;
+import halyard.shardprotocol.sbe.ViewStartEncoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Speaks the shard protocol, and does what a test's fields say. */
+final class ScriptedReplica implements Duty {
+    private static final int PAGE_BYTES = 16 << 10;
+    private static final int ORDERS_PER_PAGE = 600;
+
+    final Site site;
+    final FakeLoop loop;
+    /** Each attempt that came, as its client ID and epoch. */
+    final List<String> attempts = new ArrayList<>();
+    /** It matches nothing more, and learns of no new epoch. */
+    boolean stalled;
+    /** It loses attempts without a word. */
+    boolean swallowing;
+    /** It says that it leads, and turns every attempt away. */
+    @Nullable
+    RejectCause rejecting;
+    /** How many requests for pages it will fail. */
+    int failures;
+
+    int pagesRead;
+
+    private final ScriptedShard shard;
+    private final List<Peer> peers = new ArrayList<>();
+    private final MessageHeaderEncoder out = new MessageHeaderEncoder();
+    private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
+    private Phase phase = Phase.BACKUP;
+    private int epoch;
+    private int matchedLength;
+    private long matchedPosition;
+    private long statusDueNs;
+
+    ScriptedReplica(ScriptedShard shard, Site site, FakeLoop loop, Address address) {
+        this.shard = shard;
+        this.site = site;
+        this.loop = loop;
+        loop.start(started -> {
+            started.listen(address, 1 << 20, Peer::new);
+            return this;
+        });
+    }
+
+    void become(Phase newPhase, int newEpoch) {
+        phase = newPhase;
+        epoch = newEpoch;
+        statusDueNs = 0;
+        wake();
+    }
+
+    void wake() {
+        loop.wake();
+    }
+
+    boolean isFollowed() {
+        return peers.stream().anyMatch(peer -> peer.following >= 0);
+    }
+
+    @Override
+    public long work(long nowNs) {
+        if (!stalled) {
+            matchedLength = shard.length;
+            matchedPosition = shard.position;
+        }
+        if (nowNs >= statusDueNs) {
+            statusDueNs = nowNs + 40_000_000;
+            peers.forEach(Peer::sendStatus);
+        }
+        peers.forEach(Peer::sendEvents);
+        return statusDueNs;
+    }
+
+    private final class Peer implements LinkHandler {
+        private final Link link;
+        private final MessageHeaderDecoder in = new MessageHeaderDecoder();
+        private final Map<Long, ArrayDeque<byte[]>> views = new HashMap<>();
+        private int following = -1;
+
+        Peer(Link link) {
+            this.link = link;
+        }
+
+        @Override
+        public void onClosed(Link closed) {
+            peers.remove(this);
+        }
+
+        @Override
+        public void onFrame(Link from, DirectBuffer frame, int length) {
+            switch (in.wrap(frame, 0).templateId()) {
+                case HelloDecoder.TEMPLATE_ID -> {
+                    peers.add(this);
+                    sendStatus();
+                }
+                case FollowDecoder.TEMPLATE_ID ->
+                    following = (int)
+                            new FollowDecoder().wrapAndApplyHeader(frame, 0, in).historyOffset();
+                case UnfollowDecoder.TEMPLATE_ID -> following = -1;
+                case SubmitDecoder.TEMPLATE_ID -> submit(new SubmitDecoder().wrapAndApplyHeader(frame, 0, in));
+                case ReadHistoryDecoder.TEMPLATE_ID -> read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in));
+                case QueryOrderDecoder.TEMPLATE_ID -> find(new QueryOrderDecoder().wrapAndApplyHeader(frame, 0, in));
+                case QueryOrdersDecoder.TEMPLATE_ID -> view(new QueryOrdersDecoder().wrapAndApplyHeader(frame, 0, in));
+                case NextPageDecoder.TEMPLATE_ID -> {
+                    long request = new NextPageDecoder()
+                            .wrapAndApplyHeader(frame, 0, in)
+                            .request();
+                    if (!fails(request)) {
+                        sendPage(request);
+                    }
+                }
+                default -> {}
+            }
+        }
+
+        void sendStatus() {
+            send(frame -> new ReplicaStatusEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .phase(phase)
+                    .epoch(epoch)
+                    .position(matchedPosition)
+                    .historyOffset(matchedLength)
+                    .note("")
+                    .limit());
+        }
+
+        void sendEvents() {
+            while (following >= 0 && following < matchedLength) {
+                int end = shard.endOfPage(following, PAGE_BYTES, matchedLength);
+                send(frame -> new EventsEncoder()
+                        .wrapAndApplyHeader(frame, 0, out)
+                        .historyOffset(following)
+                        .putBlocks(shard.history, following, end - following)
+                        .limit());
+                following = end;
+            }
+        }
+
+        private void submit(SubmitDecoder submit) {
+            var action = new Action();
+            action.read(bytesAt(submit.buffer(), submit.limit()));
+            attempts.add(action.clientId + "@" + submit.epoch());
+            if (swallowing) {
+                return;
+            }
+            ScriptedShard.Group group = shard.find(action);
+            RejectCause cause = phase != Phase.PRIMARY || submit.epoch() == 0
+                    ? RejectCause.NO_PRIMARY
+                    : submit.epoch() != epoch ? RejectCause.EPOCH_ENDED : rejecting;
+            if (group != null) {
+                for (byte[] part : group.parts()) {
+                    send(frame -> new RepeatEncoder()
+                            .wrapAndApplyHeader(frame, 0, out)
+                            .attempt(submit.attempt())
+                            .position(group.position())
+                            .epoch(group.epoch())
+                            .timeMicros(group.position())
+                            .putEvents(part, 0, part.length)
+                            .limit());
+                }
+            } else if (cause != null) {
+                send(frame -> new RejectEncoder()
+                        .wrapAndApplyHeader(frame, 0, out)
+                        .attempt(submit.attempt())
+                        .cause((short) cause.ordinal())
+                        .limit());
+            } else {
+                shard.sequence(action);
+            }
+        }
+
+        private void read(ReadHistoryDecoder read) {
+            if (fails(read.request())) {
+                return;
+            }
+            pagesRead++;
+            // A page may start shortly before the position.
+            int first = read.historyOffset() >= 0 ? (int) read.historyOffset() : shard.offsetOf(read.position() - 2);
+            int end = shard.endOfPage(first, PAGE_BYTES, matchedLength);
+            send(frame -> new HistoryPageEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(read.request())
+                    .historyOffset(first)
+                    .putBlocks(shard.history, first, end - first)
+                    .limit());
+        }
+
+        private void find(QueryOrderDecoder query) {
+            var id = new ClientId();
+            id.read(bytesAt(query.buffer(), query.limit()));
+            var order = new OpenOrder();
+            boolean open = shard.books.findOpen(query.account(), query.instrument(), id, order);
+            byte[] bytes = open ? encode(order::write) : new byte[0];
+            send(frame -> new OrderStateEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(query.request())
+                    .position(shard.position)
+                    .state((short) (open ? OrderStatus.OPEN : OrderStatus.UNKNOWN).ordinal())
+                    .orderId(order.orderId)
+                    .filledQuantity(order.filledQuantity)
+                    .putOpenOrder(bytes, 0, bytes.length)
+                    .limit());
+        }
+
+        private void view(QueryOrdersDecoder query) {
+            var instruments = new IntArrayList();
+            query.instruments().forEach(entry -> instruments.addInt(entry.instrument()));
+            var orders = new ArrayDeque<byte[]>();
+            var filter = new OrderFilter(query.firstAccount(), query.lastAccount(), instruments.toIntArray());
+            try (OrderView view = shard.books.view(filter, order -> orders.add(encode(order::write)))) {
+                view.advance(Integer.MAX_VALUE);
+            }
+            views.put(query.request(), orders);
+            byte[] sequences = encode(to -> shard.books.forEachSequence((instrument, sequence) -> {
+                to.writeVarLong(instrument);
+                to.writeVarLong(sequence);
+            }));
+            send(frame -> new ViewStartEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(query.request())
+                    .position(shard.position)
+                    .historyOffset(shard.length)
+                    .putSequences(sequences, 0, sequences.length)
+                    .limit());
+            sendPage(query.request());
+        }
+
+        private void sendPage(long request) {
+            ArrayDeque<byte[]> orders = Objects.requireNonNull(views.get(request));
+            var page = ByteBuffer.allocate(ORDERS_PER_PAGE * OpenOrder.MAX_ENCODED_LENGTH);
+            for (int i = 0; i < ORDERS_PER_PAGE && !orders.isEmpty(); i++) {
+                page.put(orders.remove());
+            }
+            send(frame -> new ViewPageEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(request)
+                    .last(orders.isEmpty() ? Bool.YES : Bool.NO)
+                    .putOrders(new UnsafeBuffer(page), 0, page.position())
+                    .limit());
+        }
+
+        private boolean fails(long request) {
+            if (failures == 0) {
+                return false;
+            }
+            failures--;
+            send(frame -> new QueryFailedEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(request)
+                    .limit());
+            return true;
+        }
+
+        private void send(ToIntFunction<MutableDirectBuffer> encoder) {
+            int length = encoder.applyAsInt(scratch);
+            link.claim(length).putBytes(0, scratch, 0, length);
+            link.commit(length);
+        }
+    }
+
+    private static ByteReader bytesAt(DirectBuffer frame, int field) {
+        return new ByteReader().wrap(frame, field + Integer.BYTES, frame.getInt(field));
+    }
+
+    private static byte[] encode(Consumer<ByteWriter> writer) {
+        var bytes = new ExpandableArrayBuffer();
+        var to = new ByteWriter().wrap(bytes, 0);
+        writer.accept(to);
+        return Arrays.copyOf(bytes.byteArray(), to.offset());
+    }
+}

@@ -1,0 +1,119 @@
+package halyard.gateway;
+
+import halyard.book.Books;
+import halyard.events.EventBlock;
+import halyard.events.EventWriter;
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
+import halyard.orders.Fill;
+import halyard.orders.Result;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard without replication: real books and one history, which its three scripted replicas share. */
+final class ScriptedShard {
+    /** One action's events, for repeats. */
+    record Group(long position, int epoch, List<byte[]> parts) {}
+
+    private record Key(int account, int instrument, ClientId id) {}
+
+    final Books books = new Books(1);
+    final ExpandableArrayBuffer history = new ExpandableArrayBuffer();
+    final List<ScriptedReplica> replicas = new ArrayList<>();
+    int length;
+    long position;
+    int epoch;
+
+    private final EventWriter writer = new EventWriter(this::append);
+    private final Map<Key, Group> groups = new HashMap<>();
+    private final Map<Integer, Long> reportNumbers = new HashMap<>();
+
+    ScriptedReplica in(Site site) {
+        return replicas.get(site.ordinal());
+    }
+
+    /** Starts the site's next epoch. Replicas that are cut off from the shard don't learn of it. */
+    void lead(Site site) {
+        do {
+            epoch++;
+        } while (Site.owning(epoch) != site);
+        writer.begin(++position, epoch, position);
+        writer.epochStart();
+        writer.flush();
+        for (ScriptedReplica replica : replicas) {
+            if (!replica.stalled) {
+                replica.become(replica.site == site ? Phase.PRIMARY : Phase.BACKUP, epoch);
+            }
+        }
+    }
+
+    @Nullable
+    Group find(Action action) {
+        return groups.get(new Key(action.account, action.instrument, action.clientId));
+    }
+
+    void sequence(Action action) {
+        var result = new Result();
+        var fills = new ExpandableArrayBuffer();
+        var out = new ByteWriter().wrap(fills, 0);
+        books.apply(action, result, fill -> fill.write(out));
+        int first = length;
+        writer.begin(++position, epoch, position);
+        writer.action(action, result, nextReport(action.session));
+        var fill = new Fill();
+        for (var in = new ByteReader().wrap(fills, 0, out.offset()); in.hasMore(); ) {
+            fill.read(in);
+            writer.fill(fill, nextReport(action.session), nextReport(fill.makerSession));
+        }
+        writer.flush();
+        var parts = new ArrayList<byte[]>();
+        for (int block = first; block < length; block += EventBlock.length(history, block)) {
+            var part = new byte[EventBlock.length(history, block) - EventBlock.HEADER_LENGTH];
+            history.getBytes(block + EventBlock.HEADER_LENGTH, part);
+            parts.add(part);
+        }
+        groups.put(
+                new Key(action.account, action.instrument, action.clientId.copy()), new Group(position, epoch, parts));
+        replicas.forEach(ScriptedReplica::wake);
+    }
+
+    /** The first block of a position's group, or the end. */
+    int offsetOf(long wanted) {
+        int block = 0;
+        while (block < length && EventBlock.position(history, block) < wanted) {
+            block += EventBlock.length(history, block);
+        }
+        return block;
+    }
+
+    /** The end of the whole blocks from {@code first} that about fill {@code bytes}. */
+    int endOfPage(int first, int bytes, int limit) {
+        int end = first;
+        while (end < limit && end - first < bytes) {
+            end += EventBlock.length(history, end);
+        }
+        return end;
+    }
+
+    long reportCount(int session) {
+        return reportNumbers.getOrDefault(session, 0L);
+    }
+
+    private long nextReport(int session) {
+        return reportNumbers.merge(session, 1L, Long::sum);
+    }
+
+    private void append(DirectBuffer block, int count) {
+        history.putBytes(length, block, 0, count);
+        length += count;
+    }
+}
