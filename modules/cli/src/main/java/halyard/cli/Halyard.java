@@ -25,6 +25,7 @@ import picocli.CommandLine.TypeConversionException;
             ResumeCommand.class,
             FlowCommand.class,
             FloorCommand.class,
+            LoadCommand.class,
             HelpCommand.class,
         })
 public final class Halyard {

@@ -18,8 +18,8 @@ public interface AttemptObserver {
     default void onUnknown(long tag, Action action, int attempt) {}
 
     /** Any ack, in the stream or a repeat. It answers every attempt with its ID. */
-    default void onAck(Ack ack) {}
+    default void onAnyAck(Ack ack) {}
 
     /** Any fill, in the stream or a repeat. */
-    default void onFill(FillReport fill) {}
+    default void onAnyFill(FillReport fill) {}
 }

@@ -69,7 +69,7 @@ final class ReportStream {
             requireNext(shard, ackDecoder.reportNumber());
         }
         ack.read(ackDecoder);
-        observer.onAck(ack);
+        observer.onAnyAck(ack);
         if (inStream) {
             shard.pass(ack.position, ack.reportNumber);
             listener.onReport(ack);
@@ -86,7 +86,7 @@ final class ReportStream {
         if (inStream) {
             requireNext(shard, fill.reportNumber);
         }
-        observer.onFill(fill);
+        observer.onAnyFill(fill);
         if (inStream) {
             shard.pass(fill.position, fill.reportNumber);
             listener.onFill(fill);

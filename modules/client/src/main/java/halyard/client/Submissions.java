@@ -11,6 +11,7 @@ import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2LongCounterMap;
@@ -31,6 +32,9 @@ final class Submissions {
     private final ClientListener listener;
     private final AttemptObserver observer;
     private final IntPredicate hasCursor;
+    /** The loop's own source may be slow, and make garbage. */
+    private final SplittableRandom jitter;
+
     private final SubmissionTable table;
     private final SubmitEncoder encoder = new SubmitEncoder();
     /** How many wait in a lane for each account and instrument. Later actions of theirs, cancels apart, queue behind. */
@@ -57,7 +61,8 @@ final class Submissions {
         this.listener = listener;
         this.observer = observer;
         this.hasCursor = hasCursor;
-        table = new SubmissionTable(loop.random().nextLong());
+        jitter = new SplittableRandom(loop.random().nextLong());
+        table = new SubmissionTable(jitter.nextLong());
     }
 
     int size() {
@@ -254,7 +259,7 @@ final class Submissions {
 
     private long backoffNs(Submission submission, long atLeastNs) {
         long backoffNs = Math.min(MAX_BACKOFF_NS, FIRST_BACKOFF_NS << Math.min(submission.setbacks++, MAX_DOUBLINGS));
-        return Math.max(atLeastNs, backoffNs / 2) + loop.random().nextLong(backoffNs / 2);
+        return Math.max(atLeastNs, backoffNs / 2) + jitter.nextLong(backoffNs / 2);
     }
 
     private void enqueue(Submission submission, long notBeforeNs) {

@@ -1,0 +1,50 @@
+package halyard.load;
+
+/** Finds the longest time that any shard had rows waiting and acked no newly sequenced one. */
+final class AckGaps {
+    private final long[] waiting;
+    private final long[] sinceNs;
+    private final long[] positions;
+    private long longestNs;
+
+    AckGaps(int shardCount) {
+        waiting = new long[shardCount];
+        sinceNs = new long[shardCount];
+        positions = new long[shardCount];
+    }
+
+    void onOffered(int shard, long nowNs) {
+        if (waiting[shard]++ == 0) {
+            sinceNs[shard] = nowNs;
+        }
+    }
+
+    /**
+     * A row had its last answer. Only a position that no client has seen yet is progress: the acks that a resumed stream
+     * brings late say nothing of the shard now.
+     *
+     * @param position that of its ack, or 0 for a repeat or no ack
+     */
+    void onAnswered(int shard, long nowNs, long position) {
+        boolean progress = position > positions[shard];
+        if (--waiting[shard] == 0 || progress) {
+            longestNs = Math.max(longestNs, nowNs - sinceNs[shard]);
+            sinceNs[shard] = Math.max(sinceNs[shard], nowNs);
+            positions[shard] = Math.max(positions[shard], position);
+        }
+    }
+
+    /** Gaps that are still open count up to now. */
+    long longestNs(long nowNs) {
+        long longest = longestNs;
+        for (int shard = 0; shard < waiting.length; shard++) {
+            longest = Math.max(longest, waiting[shard] > 0 ? nowNs - sinceNs[shard] : 0);
+        }
+        return longest;
+    }
+
+    /** The highest position that each shard has acked. */
+    long[] positions() {
+        return positions.clone();
+    }
+}

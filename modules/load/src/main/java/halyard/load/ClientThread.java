@@ -1,0 +1,98 @@
+package halyard.load;
+
+import halyard.check.RecordWriter;
+import halyard.check.Recorder;
+import halyard.client.ClientCore;
+import halyard.client.GatewayAddress;
+import halyard.orders.Site;
+import halyard.runtime.Duty;
+import halyard.runtime.Loop;
+import halyard.runtime.NettyLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A loop and the clients on it. */
+final class ClientThread implements AutoCloseable {
+    private static final Duty NO_DUTY = nowNs -> Long.MAX_VALUE;
+
+    private final NettyLoop loop;
+    private final Troubles troubles;
+    private final List<Client> clients = new ArrayList<>();
+    private @Nullable Recorder recorder;
+    private Duty duty = NO_DUTY;
+
+    /** A client and the site that it belongs in. */
+    record Client(ClientCore core, Site home, boolean subscriber) {
+        boolean isAtHome() {
+            GatewayAddress gateway = core.gateway();
+            return gateway != null && gateway.site() == home && core.isReady();
+        }
+
+        long position(int shard) {
+            return subscriber ? core.feedPosition(shard) : core.reportPosition(shard);
+        }
+    }
+
+    ClientThread(String name, Troubles troubles, @Nullable RecordWriter record) {
+        this.troubles = troubles;
+        loop = new NettyLoop(name, 0, troubles::onCrash);
+        loop.start(started -> {
+            recorder = record == null ? null : record.recorderFor(started);
+            return this::work;
+        });
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    /** What one new client should use as its loop. Only on this thread. */
+    Loop clientLoop() {
+        return recorder == null ? loop : recorder.clientLoop();
+    }
+
+    /** Only on this thread. */
+    void add(Client client) {
+        clients.add(client);
+    }
+
+    /** Only on this thread. The duty runs before the clients' own. */
+    void setDuty(Duty duty) {
+        this.duty = duty;
+    }
+
+    /** Runs a task on this thread, and waits for it. */
+    void run(Runnable task) {
+        ask(all -> {
+            task.run();
+            return true;
+        });
+    }
+
+    <T> T ask(Function<List<Client>, T> question) {
+        var answer = new CompletableFuture<T>();
+        loop.execute(() -> answer.complete(question.apply(clients)));
+        while (!answer.isDone()) {
+            troubles.throwIfFatal();
+            LockSupport.parkNanos(200_000);
+        }
+        return answer.join();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    private long work(long nowNs) {
+        long dueNs = duty.work(nowNs);
+        for (int i = 0; i < clients.size(); i++) {
+            dueNs = Math.min(dueNs, clients.get(i).core.work(nowNs));
+        }
+        return dueNs;
+    }
+}

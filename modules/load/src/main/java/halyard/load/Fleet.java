@@ -1,0 +1,149 @@
+package halyard.load;
+
+import halyard.check.RecordWriter;
+import halyard.client.ClientCore;
+import halyard.client.ClientSettings;
+import halyard.client.Retries;
+import halyard.client.Subscription;
+import halyard.orders.Site;
+import halyard.venue.Firm;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.ringbuffer.RingBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** All the clients of a run, on their threads. */
+final class Fleet implements AutoCloseable {
+    /** One at each place where a primary lives, so that a fenced primary's own site is watched. */
+    private static final List<Site> SUBSCRIBER_SITES = List.of(Site.NORTH, Site.SOUTH);
+
+    private static final int BYTES_PER_OUTSTANDING_ROW = 400;
+    private static final int MAX_RESERVED_ROWS = 300_000;
+
+    private final LoadSettings settings;
+    private final Troubles troubles;
+    private final List<ClientThread> threads = new ArrayList<>();
+    private final List<Sender> senders = new ArrayList<>();
+    private @Nullable RecordWriter record;
+
+    Fleet(LoadSettings settings, Troubles troubles) {
+        this.settings = settings;
+        this.troubles = troubles;
+    }
+
+    /** Starts to log on. {@code rowsAhead} hints at how many rows a stall could leave outstanding. */
+    void connect(Seats seats, RingBuffer[] rows, RingBuffer[] samples, long rowsAhead) {
+        openRecord();
+        int firstSession = SessionNumbers.claim(settings.sessionFile, seats.perFirm());
+        int reserve = (int) Math.min(rowsAhead, MAX_RESERVED_ROWS) / seats.count();
+        for (int i = 0; i < rows.length; i++) {
+            ClientThread thread = newThread("load-" + i);
+            var sender = new Sender(thread.loop(), settings, rows[i], samples[i]);
+            senders.add(sender);
+            for (int next = i; next < seats.count(); next += rows.length) {
+                int seat = next;
+                ClientSettings client = clientSettings(
+                                seats.firmOf(seat), seats.siteOf(seat), firstSession + seats.numberOf(seat))
+                        .withWindow(window(seats.count()));
+                thread.run(() -> {
+                    ClientCore core = sender.addSeat(seat, thread.clientLoop(), client, troubles);
+                    core.reserve(reserve);
+                    thread.add(new ClientThread.Client(core, client.home(), false));
+                    thread.setDuty(sender);
+                });
+            }
+        }
+        if (record != null) {
+            SUBSCRIBER_SITES.forEach(
+                    site -> subscribe(site, rows.length == 1 ? threads.get(0) : newThread("feed-" + site)));
+        }
+    }
+
+    /** The loops' clock. */
+    long nanoTime() {
+        return threads.get(0).loop().nanoTime();
+    }
+
+    void startSending(long startNs) {
+        for (int i = 0; i < senders.size(); i++) {
+            Sender sender = senders.get(i);
+            threads.get(i).run(() -> sender.start(startNs));
+        }
+    }
+
+    void stopSending() {
+        for (int i = 0; i < senders.size(); i++) {
+            threads.get(i).run(senders.get(i)::stop);
+        }
+    }
+
+    boolean all(Predicate<ClientThread.Client> condition) {
+        return threads.stream()
+                .allMatch(thread -> thread.ask(clients -> clients.stream().allMatch(condition)));
+    }
+
+    /** Whether every stream has come as far as these positions, one for each shard. */
+    boolean hasReached(long[] positions) {
+        return all(client ->
+                IntStream.range(0, positions.length).allMatch(shard -> client.position(shard) >= positions[shard]));
+    }
+
+    long heldBack() {
+        return threads.stream()
+                .mapToLong(thread -> thread.ask(clients -> clients.stream()
+                        .mapToLong(client -> client.core().heldBack())
+                        .sum()))
+                .sum();
+    }
+
+    String lastProblem() {
+        return threads.get(0).ask(clients -> clients.get(0).core().lastProblem());
+    }
+
+    @Override
+    public void close() {
+        threads.forEach(ClientThread::close);
+        if (record != null) {
+            record.close();
+        }
+    }
+
+    private void openRecord() {
+        try {
+            record = settings.record == null ? null : RecordWriter.toFile(settings.record);
+        } catch (IOException e) {
+            throw new LoadException("can't write the record", e);
+        }
+    }
+
+    private ClientThread newThread(String name) {
+        var thread = new ClientThread(name, troubles, record);
+        threads.add(thread);
+        return thread;
+    }
+
+    /** The record takes the feed from the link, so the subscriber has nothing to do with it. */
+    private void subscribe(Site site, ClientThread thread) {
+        ClientSettings client = clientSettings(settings.venue.firms().get(0), site, 0);
+        thread.run(() -> {
+            var core = new ClientCore(thread.clientLoop(), client, new Troubles.Listener(troubles));
+            core.subscribe(Subscription.WHOLE_VENUE, update -> {});
+            thread.add(new ClientThread.Client(core, site, true));
+        });
+    }
+
+    private ClientSettings clientSettings(Firm firm, Site site, int session) {
+        return ClientSettings.of(settings.gateways(), site, settings.keys.apply(firm), session)
+                .withRetries(settings.retry ? Retries.ALL : Retries.NONE)
+                .withPatienceNs(ClientSettings.FOREVER);
+    }
+
+    /** Even with every window full, half of the heap stays free. */
+    private static int window(int seats) {
+        long affordable = Runtime.getRuntime().maxMemory() / 2 / BYTES_PER_OUTSTANDING_ROW / seats;
+        return (int) Math.max(1, Math.min(ClientSettings.DEFAULT_WINDOW, affordable));
+    }
+}

@@ -1,0 +1,190 @@
+package halyard.load;
+
+import halyard.flow.FlowSource;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.agrona.concurrent.ringbuffer.RingBuffer;
+
+/**
+ * Sends a flow to a venue in an open loop: each row leaves at its time, whatever became of the rows before it, and its
+ * latency counts from that time.
+ */
+public final class LoadRun {
+    private static final int ROW_QUEUE_BYTES = 1 << 23;
+    private static final int SAMPLE_QUEUE_BYTES = 1 << 23;
+    /** A shorter flow isn't worth the wait for a rehearsal. */
+    private static final int MIN_ROWS_TO_WARM_UP = 50_000;
+
+    private static final long POLL_NS = 5_000_000;
+    private static final long PROGRESS_NS = 100_000_000;
+    /** Leaves time for every sender's samples of a moment to arrive before they are merged. */
+    private static final long TALLY_LAG_NS = 10_000_000;
+
+    private static final long HEAD_START_NS = 20_000_000;
+    private static final long PRIME_NS = 2_000_000_000L;
+    private static final long CONNECT_NS = 10_000_000_000L;
+    private static final long SETTLE_NS = 2_500_000_000L;
+
+    private final LoadSettings settings;
+    private final Troubles troubles;
+    private final Fleet fleet;
+    private final Seats seats;
+    private final RingBuffer[] rows;
+    private final RingBuffer[] samples;
+    private final Feeder feeder;
+    private final Tally tally;
+    private volatile long startNs;
+    private volatile boolean started;
+    private volatile boolean stopRequested;
+    private volatile boolean over;
+
+    /** The run takes over the source, and closes it. */
+    public LoadRun(LoadSettings settings, FlowSource source) {
+        this.settings = settings;
+        troubles = new Troubles(settings.warnings);
+        fleet = new Fleet(settings, troubles);
+        seats = new Seats(settings);
+        if (seats.count() == 0) {
+            throw new LoadException("the venue has no firms", null);
+        }
+        int threads = settings.oneAtATime ? 1 : Math.min(settings.threads, seats.count());
+        rows = Rings.create(threads, ROW_QUEUE_BYTES);
+        samples = Rings.create(threads, SAMPLE_QUEUE_BYTES);
+        feeder = new Feeder(settings, source, seats, rows);
+        tally = new Tally(samples, settings.venue.shardCount());
+    }
+
+    /**
+     * Runs to the end, once. {@code onProgress} is called on the caller's thread every 100 ms after the clock has started;
+     * the load goes on while it blocks.
+     *
+     * @throws LoadException if no gateway answers at the start, or the venue refuses a key
+     */
+    public LoadReport run(Consumer<Progress> onProgress) {
+        try (fleet) {
+            startThread("load-feeder", feeder);
+            await(feeder::isPrimed, PRIME_NS);
+            boolean warmsUp = settings.warmUp && !settings.oneAtATime && feeder.queued() >= MIN_ROWS_TO_WARM_UP;
+            if (warmsUp) {
+                Rehearsal.play(settings);
+            }
+            fleet.connect(seats, rows, samples, feeder.queued());
+            awaitSessions();
+            if (warmsUp) {
+                // What was set up moves to the old generation now, and not in a pause under load.
+                System.gc();
+            }
+            startNs = fleet.nanoTime() + HEAD_START_NS;
+            started = true;
+            startThread("load-tally", this::tallyUntilOver);
+            fleet.startSending(startNs);
+            return finish(follow(onProgress));
+        } finally {
+            over = true;
+            feeder.stop();
+        }
+    }
+
+    /** Sends no more rows. The run ends when those already sent have their answers. Safe from any thread. */
+    public void stop() {
+        stopRequested = true;
+    }
+
+    /** The time in the run, on the scale of {@link LoadReport#window}, or 0 before it starts. Safe from any thread. */
+    public long elapsedNs() {
+        return started ? Math.max(0, fleet.nanoTime() - startNs) : 0;
+    }
+
+    private void awaitSessions() {
+        if (!await(
+                () -> fleet.all(client -> client.core().gateway() != null),
+                Math.min(CONNECT_NS, settings.patienceNs))) {
+            throw new LoadException("no gateway answers (" + fleet.lastProblem() + ")", null);
+        }
+        // A site may well be down, or a shard halted. The run then shows it.
+        await(() -> fleet.all(ClientThread.Client::isAtHome), SETTLE_NS);
+        long[] start = new long[settings.venue.shardCount()];
+        if (settings.record != null && !await(() -> fleet.hasReached(start), settings.patienceNs)) {
+            settings.warnings.accept("starting without every shard's snapshot");
+        }
+    }
+
+    private LoadReport.Ending follow(Consumer<Progress> onProgress) {
+        boolean sending = true;
+        for (long nextProgressNs = 0; ; LockSupport.parkNanos(POLL_NS)) {
+            troubles.throwIfFatal();
+            if (sending && stopRequested) {
+                sending = false;
+                fleet.stopSending();
+                tally.catchUp(elapsedNs());
+            }
+            boolean allSent = feeder.isFinished() && tally.offered() == feeder.queued();
+            if ((allSent || !sending) && tally.outstanding() == 0) {
+                return !allSent ? LoadReport.Ending.STOPPED : flowEnding();
+            }
+            if (tally.stalledNs(elapsedNs()) > settings.patienceNs) {
+                fleet.stopSending();
+                return LoadReport.Ending.STALLED;
+            }
+            if (elapsedNs() >= nextProgressNs) {
+                nextProgressNs = (elapsedNs() / PROGRESS_NS + 1) * PROGRESS_NS;
+                onProgress.accept(tally.progress(elapsedNs()));
+            }
+        }
+    }
+
+    private LoadReport.Ending flowEnding() {
+        Throwable failure = feeder.failure();
+        if (failure == null) {
+            return LoadReport.Ending.FINISHED;
+        }
+        settings.warnings.accept(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+        return LoadReport.Ending.UNREADABLE;
+    }
+
+    private LoadReport finish(LoadReport.Ending ending) {
+        long endNs = elapsedNs();
+        long[] last = tally.ackedPositions();
+        long drainNs = ending == LoadReport.Ending.STALLED ? 0 : settings.patienceNs;
+        boolean caughtUp = settings.record == null || await(() -> fleet.hasReached(last), drainNs);
+        var health = new LoadReport.Health(
+                ending,
+                feeder.malformed(),
+                fleet.heldBack(),
+                troubles.disconnects.get(),
+                troubles.faultyStreams.get(),
+                caughtUp);
+        fleet.close();
+        tally.catchUp(elapsedNs());
+        return tally.report(endNs, health);
+    }
+
+    private void tallyUntilOver() {
+        while (!over) {
+            tally.catchUp(elapsedNs() - TALLY_LAG_NS);
+            LockSupport.parkNanos(POLL_NS);
+        }
+    }
+
+    private boolean await(BooleanSupplier condition, long maxNs) {
+        long deadlineNs = System.nanoTime() + maxNs;
+        while (!condition.getAsBoolean()) {
+            troubles.throwIfFatal();
+            if (System.nanoTime() - deadlineNs >= 0) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL_NS);
+        }
+        return true;
+    }
+
+    /** A daemon, because the feeder may be stuck reading standard input when the run ends. */
+    private void startThread(String name, Runnable work) {
+        var thread = new Thread(work, name);
+        thread.setDaemon(true);
+        thread.setUncaughtExceptionHandler((failed, cause) -> troubles.onCrash(cause));
+        thread.start();
+    }
+}

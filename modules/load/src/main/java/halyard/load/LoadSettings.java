@@ -1,0 +1,120 @@
+package halyard.load;
+
+import halyard.client.GatewayAddress;
+import halyard.venue.Firm;
+import halyard.venue.Venue;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** How a {@link LoadRun} sends its flow. Every setter returns this object. */
+public final class LoadSettings {
+    private static final int MAX_THREADS = 64;
+    private static final int MAX_SESSIONS_PER_SITE = 1000;
+
+    final Venue venue;
+    final Function<Firm, String> keys;
+    double speed = 1;
+    boolean retry = true;
+    boolean oneAtATime;
+    boolean warmUp = true;
+    int threads = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 5));
+    int sessionsPerSite = 2;
+    long patienceNs = TimeUnit.SECONDS.toNanos(20);
+
+    @Nullable
+    Path record;
+
+    @Nullable
+    Path sessionFile;
+
+    Consumer<String> warnings = line -> {};
+
+    /** Takes a venue, and the key that logs on as each of its firms. */
+    public LoadSettings(Venue venue, Function<Firm, String> keys) {
+        this.venue = venue;
+        this.keys = keys;
+    }
+
+    /** Scales the flow's pace: 2 is twice as fast. */
+    public LoadSettings speed(double speed) {
+        require(speed > 0 && Double.isFinite(speed), "the speed must be a number above zero");
+        this.speed = speed;
+        return this;
+    }
+
+    /** Whether rejected and unknown actions are sent again. */
+    public LoadSettings retry(boolean retry) {
+        this.retry = retry;
+        return this;
+    }
+
+    /** Sends each row once the last has its answer, whatever its time and site, over one session for each firm. */
+    public LoadSettings oneAtATime(boolean oneAtATime) {
+        this.oneAtATime = oneAtATime;
+        return this;
+    }
+
+    /** Whether a long flow is preceded by a rehearsal against a stand-in, to get the generator's code compiled. */
+    public LoadSettings warmUp(boolean warmUp) {
+        this.warmUp = warmUp;
+        return this;
+    }
+
+    /** The threads that send rows and read their answers. */
+    public LoadSettings threads(int threads) {
+        require(threads >= 1 && threads <= MAX_THREADS, "the threads must be 1 to " + MAX_THREADS);
+        this.threads = threads;
+        return this;
+    }
+
+    /** The sessions of each firm in each site. */
+    public LoadSettings sessionsPerSite(int sessions) {
+        require(
+                sessions >= 1 && sessions <= MAX_SESSIONS_PER_SITE,
+                "the sessions must be 1 to " + MAX_SESSIONS_PER_SITE);
+        this.sessionsPerSite = sessions;
+        return this;
+    }
+
+    /** The run gives up when rows have waited this long and none has had its final answer. */
+    public LoadSettings patience(Duration patience) {
+        require(patience.toMillis() > 0 && patience.toDays() == 0, "the patience must be above zero and under a day");
+        this.patienceNs = patience.toNanos();
+        return this;
+    }
+
+    /** Writes a record for the checker, and runs whole-venue feed subscribers for it. */
+    public LoadSettings record(@Nullable Path record) {
+        this.record = record;
+        return this;
+    }
+
+    /** Runs that share this folder never share a session number. Without one, the numbers are drawn at random. */
+    public LoadSettings clusterFolder(Path folder) {
+        this.sessionFile = folder.resolve("load-sessions");
+        return this;
+    }
+
+    /** Hears, from any thread, of rows that can't be sent and of other trouble. */
+    public LoadSettings warnings(Consumer<String> warnings) {
+        this.warnings = warnings;
+        return this;
+    }
+
+    List<GatewayAddress> gateways() {
+        return venue.gateways().stream()
+                .map(node -> new GatewayAddress(node.site(), node.address()))
+                .toList();
+    }
+
+    private static void require(boolean condition, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException(problem);
+        }
+    }
+}

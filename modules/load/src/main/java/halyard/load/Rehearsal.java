@@ -1,0 +1,100 @@
+package halyard.load;
+
+import halyard.flow.FlowScope;
+import halyard.flow.Phase;
+import halyard.flow.Profile;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.NettyLoop;
+import halyard.venue.GatewayNode;
+import halyard.venue.Venue;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Short runs against a stand-in in this process, so that the generator is compiled before the real clock starts. */
+final class Rehearsal {
+    /** The end of a run takes branches that throw compiled code away, so a second run follows. */
+    private static final int RUNS = 2;
+
+    private static final double SECONDS = 0.8;
+    private static final int RATE_PER_THREAD = 60_000;
+    private static final int MAX_RATE = 300_000;
+    private static final long DROP_AT_NS = 200_000_000;
+
+    private Rehearsal() {}
+
+    /** A rehearsal that fails costs only a warning. */
+    static void play(LoadSettings real) {
+        try {
+            Path record = real.record == null ? null : Files.createTempFile("halyard-rehearsal", ".record");
+            try {
+                for (int run = 0; run < RUNS; run++) {
+                    playOnce(real, record);
+                }
+            } finally {
+                if (record != null) {
+                    Files.delete(record);
+                }
+            }
+        } catch (IOException | UncheckedIOException | LoadException e) {
+            real.warnings.accept("starting without a warm-up: " + e.getMessage());
+        }
+    }
+
+    /** The same firms and instruments, behind one gateway that counts as each site's. */
+    static Venue behind(Address address, Venue real) {
+        List<GatewayNode> gateways = Arrays.stream(Site.values())
+                .map(site -> new GatewayNode("stand-in", site, address))
+                .toList();
+        return new Venue(
+                real.id(),
+                real.shardCount(),
+                List.of(),
+                gateways,
+                real.instruments(),
+                real.firms(),
+                Map.of(),
+                real.tuning());
+    }
+
+    static Address freeAddress() throws IOException {
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+        }
+    }
+
+    private static void playOnce(LoadSettings real, @Nullable Path record) throws IOException {
+        Address address = freeAddress();
+        var settings = new LoadSettings(behind(address, real.venue), firm -> "rehearsal")
+                .warmUp(false)
+                .threads(real.threads)
+                .sessionsPerSite(real.sessionsPerSite)
+                .retry(real.retry)
+                .patience(Duration.ofSeconds(5))
+                .record(record);
+        Profile profile = Profile.of(
+                        Profile.freshSeed(), Phase.of(Math.min(MAX_RATE, RATE_PER_THREAD * real.threads), SECONDS))
+                .withScope(FlowScope.of(real.venue));
+        try (var loop = new NettyLoop("stand-in", 0, cause -> real.warnings.accept("the warm-up failed: " + cause))) {
+            var standIn = new StandInGateway(real.venue);
+            loop.start(started -> standIn.listen(started, address));
+            // Without retries, a dropped connection would leave rows in doubt for seconds.
+            var dropped = new AtomicBoolean(!real.retry);
+            new LoadRun(settings, profile.source()).run(progress -> {
+                if (progress.elapsedNs() >= DROP_AT_NS && !dropped.getAndSet(true)) {
+                    loop.execute(standIn::dropOneSession);
+                }
+            });
+        }
+    }
+}

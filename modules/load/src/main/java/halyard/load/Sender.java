@@ -1,0 +1,160 @@
+package halyard.load;
+
+import halyard.client.Ack;
+import halyard.client.AttemptObserver;
+import halyard.client.ClientCore;
+import halyard.client.ClientSettings;
+import halyard.client.Failure;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ByteReader;
+import halyard.orders.RejectCause;
+import halyard.orders.Sharding;
+import halyard.runtime.Duty;
+import halyard.runtime.Loop;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.ControlledMessageHandler;
+import org.agrona.concurrent.ringbuffer.RingBuffer;
+
+/** One sending thread's work: submits each row at its time, and tells the tally what becomes of it. */
+final class Sender implements Duty {
+    private static final long NOT_SENDING = Long.MAX_VALUE;
+    /** In a burst, answers are still read between this many rows. */
+    private static final int ROWS_PER_TURN = 512;
+
+    private static final long IDLE_NS = 1_000_000;
+    private static final int MAX_WARNINGS = 10;
+
+    private final Loop loop;
+    private final LoadSettings settings;
+    private final RingBuffer rows;
+    private final RingBuffer samples;
+    private final Int2ObjectHashMap<Seat> seats = new Int2ObjectHashMap<>();
+    private final ControlledMessageHandler onRow = this::onRow;
+    private final ByteReader in = new ByteReader();
+    private final Action action = new Action();
+    private long startNs;
+    private boolean sending;
+    private long turnNs;
+    private long dueNs;
+    private int outstanding;
+    private int warnings;
+
+    Sender(Loop loop, LoadSettings settings, RingBuffer rows, RingBuffer samples) {
+        this.loop = loop;
+        this.settings = settings;
+        this.rows = rows;
+        this.samples = samples;
+    }
+
+    ClientCore addSeat(int seat, Loop clientLoop, ClientSettings client, Troubles troubles) {
+        var added = new Seat(clientLoop, client, troubles);
+        seats.put(seat, added);
+        return added.core;
+    }
+
+    void start(long startNs) {
+        this.startNs = startNs;
+        sending = true;
+    }
+
+    void stop() {
+        sending = false;
+    }
+
+    @Override
+    public long work(long nowNs) {
+        if (!sending) {
+            return NOT_SENDING;
+        }
+        turnNs = nowNs - startNs;
+        dueNs = nowNs + IDLE_NS;
+        return rows.controlledRead(onRow, ROWS_PER_TURN) == ROWS_PER_TURN ? nowNs : dueNs;
+    }
+
+    private ControlledMessageHandler.Action onRow(int typeId, MutableDirectBuffer row, int offset, int length) {
+        long scheduledNs = settings.oneAtATime ? Math.max(0, turnNs) : row.getLong(offset);
+        if (scheduledNs > turnNs) {
+            dueNs = startNs + scheduledNs;
+            return ControlledMessageHandler.Action.ABORT;
+        }
+        Seat seat = Objects.requireNonNull(seats.get(row.getInt(offset + Feeder.SEAT)));
+        action.read(in.wrap(row, offset + Feeder.ACTION, length - Feeder.ACTION));
+        long tag = scheduledNs << 1 | (action.kind == ActionKind.CANCEL ? 1 : 0);
+        // A row that doesn't fit its window waits here, and the wait counts in its latency.
+        if ((settings.oneAtATime && outstanding > 0) || seat.core.isClosed() || !seat.core.submit(action, tag)) {
+            return ControlledMessageHandler.Action.ABORT;
+        }
+        outstanding++;
+        seat.tell(Sample.OFFERED, tag, action.instrument, 0);
+        return ControlledMessageHandler.Action.CONTINUE;
+    }
+
+    private final class Seat extends Troubles.Listener implements AttemptObserver {
+        final ClientCore core;
+        final byte site;
+
+        Seat(Loop clientLoop, ClientSettings client, Troubles troubles) {
+            super(troubles);
+            site = (byte) client.home().ordinal();
+            core = new ClientCore(clientLoop, client, this, this);
+        }
+
+        @Override
+        public void onAcked(long tag, Ack ack) {
+            outstanding--;
+            tell(Sample.ACKED, tag, ack.instrument, ack.repeat ? 0 : ack.position);
+        }
+
+        @Override
+        public void onFailed(long tag, Action failed, Failure failure) {
+            outstanding--;
+            Sample sample = switch (failure.kind()) {
+                case REJECTED -> Sample.REJECTED;
+                case INVALID -> Sample.INVALID;
+                case UNKNOWN -> Sample.UNKNOWN;
+            };
+            tell(sample, tag, failed.instrument, 0);
+            if (sample == Sample.INVALID && warnings++ < MAX_WARNINGS) {
+                settings.warnings.accept("the venue refused " + failed + ": " + failure.reason());
+            }
+        }
+
+        @Override
+        public void onAttempt(long tag, Action sent, int attempt, boolean resubmission) {
+            if (attempt > 1) {
+                tell(Sample.RETRIED, tag, sent.instrument, 0);
+            }
+        }
+
+        @Override
+        public void onReject(long tag, Action rejected, int attempt, RejectCause cause) {
+            if (attempt == 1) {
+                tell(Sample.FIRST_REJECT, tag, rejected.instrument, cause.ordinal());
+            }
+        }
+
+        @Override
+        public void onUnknown(long tag, Action doubted, int attempt) {
+            tell(Sample.DOUBTED, tag, doubted.instrument, 0);
+        }
+
+        void tell(Sample sample, long tag, int instrument, long detail) {
+            int offset;
+            while ((offset = samples.tryClaim(sample.typeId(), Sample.LENGTH)) < 0) {
+                LockSupport.parkNanos(IDLE_NS);
+            }
+            MutableDirectBuffer out = samples.buffer();
+            out.putLong(offset + Sample.NOW_NS, loop.nanoTime() - startNs);
+            out.putLong(offset + Sample.SCHEDULED_NS, tag >> 1);
+            out.putLong(offset + Sample.DETAIL, detail);
+            out.putInt(offset + Sample.SHARD, Sharding.shardOf(instrument, settings.venue.shardCount()));
+            out.putByte(offset + Sample.SITE, site);
+            out.putByte(offset + Sample.IS_CANCEL, (byte) (tag & 1));
+            samples.commit(offset);
+        }
+    }
+}

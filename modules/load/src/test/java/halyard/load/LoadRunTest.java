@@ -1,0 +1,198 @@
+package halyard.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import halyard.flow.FlowFile;
+import halyard.flow.FlowScope;
+import halyard.flow.FlowSource;
+import halyard.flow.Phase;
+import halyard.flow.Profile;
+import halyard.runtime.Address;
+import halyard.runtime.NettyLoop;
+import halyard.venue.Firm;
+import halyard.venue.Tuning;
+import halyard.venue.Venue;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadRunTest {
+    private final List<String> warnings = new CopyOnWriteArrayList<>();
+    private final NettyLoop gatewayLoop = new NettyLoop("stand-in", 0, cause -> warnings.add(cause.toString()));
+    private StandInGateway gateway;
+    private LoadSettings settings;
+
+    @BeforeEach
+    void startGateway() throws IOException {
+        Address address = Rehearsal.freeAddress();
+        List<Firm> firms = List.of(
+                new Firm(1, "a", 1, 1000, List.of()),
+                new Firm(2, "b", 1001, 2000, List.of()),
+                new Firm(3, "c", 3001, 4000, List.of()));
+        Venue venue = Rehearsal.behind(
+                address,
+                new Venue(
+                        7, 4, List.of(), List.of(), FlowScope.DEFAULT.instruments(), firms, Map.of(), Tuning.DEFAULT));
+        gateway = new StandInGateway(venue);
+        gatewayLoop.start(loop -> gateway.listen(loop, address));
+        settings = new LoadSettings(venue, Firm::name).threads(2).warnings(warnings::add);
+    }
+
+    @AfterEach
+    void stopGateway() {
+        gatewayLoop.close();
+    }
+
+    @Test
+    void everyRowIsAckedThroughRejectsAndABrokenConnection(@TempDir Path folder) throws IOException {
+        Path record = folder.resolve("record");
+        boolean[] dropped = {false};
+
+        LoadReport report = new LoadRun(settings.record(record), profile(10_000, 1)).run(progress -> {
+            if (progress.offered() > 0 && !dropped[0]) {
+                dropped[0] = true;
+                gatewayLoop.execute(gateway::dropOneSession);
+            }
+        });
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.acked()).isEqualTo(report.offered()).isEqualTo(10_000);
+        assertThat(report.rejected()).isPositive().isLessThanOrEqualTo(report.retries());
+        assertThat(report.health().disconnects()).isPositive();
+        assertThat(Files.size(record)).isGreaterThan(100_000);
+        Window early = report.window(0, 500_000_000);
+        Window late = report.window(500_000_000, Long.MAX_VALUE);
+        assertThat(early.offered()).isPositive().isEqualTo(10_000 - late.offered());
+        assertThat(early.rejected() + late.rejected()).isEqualTo(report.rejected());
+
+        JsonNode json = new ObjectMapper().readTree(report.toJson());
+        for (String field : List.of(
+                "/offered",
+                "/acked",
+                "/rejected",
+                "/latency_ms/north/p50",
+                "/latency_ms/south/p99",
+                "/latency_ms/west/p999",
+                "/latency_ms/west/max",
+                "/cancel_latency_ms/p99",
+                "/longest_ack_gap_ms",
+                "/timeline/0/offered")) {
+            assertThat(json.at(field).asDouble()).as(field).isPositive();
+        }
+        assertThat(json.get("unresolved").asLong()).isZero();
+    }
+
+    @Test
+    void aLongFlowIsRehearsedWithoutTouchingTheVenue() {
+        LoadReport report = new LoadRun(settings.speed(10).retry(false), profile(10_000, 6)).run(progress -> {});
+
+        assertThat(warnings).isEmpty();
+        assertThat(report.offered()).isEqualTo(60_000);
+        // The stand-in rejects 2 attempts in 500, so this count shows that it saw these rows and no others.
+        assertThat(report.rejected()).isEqualTo(240);
+        assertThat(report.acked()).isEqualTo(60_000 - 240);
+        assertThat(report.retries()).isZero();
+        assertThat(report.unresolved()).isZero();
+    }
+
+    @Test
+    void malformedRowsAreReportedAndTheRestAreSent() {
+        FlowSource flow = file("""
+                time_us,account,instrument,action,client_id,side,price,quantity
+                0,17,I0001,new,a-1,buy,100,5
+                1,17,I0001,new,a-2,sideways,100,5
+                2,2500,I0001,new,a-3,buy,100,5
+                3,1017,I0002,new,a-4,sell,100,5
+                """);
+
+        LoadReport report = new LoadRun(settings, flow).run(progress -> {});
+
+        assertThat(report.acked()).isEqualTo(2);
+        assertThat(report.problems()).containsExactly("malformed rows: 2");
+        assertThat(warnings).containsExactly("skipped line 3", "line 4: no firm has account 2500");
+    }
+
+    @Test
+    void oneAtATimeIgnoresThePaceAndKeepsOneRowOutstanding() {
+        var outstanding = new ArrayList<Long>();
+
+        LoadReport report = new LoadRun(settings.oneAtATime(true), profile(1, 3000))
+                .run(progress -> outstanding.add(progress.outstanding()));
+
+        assertThat(report.acked()).isEqualTo(3000);
+        assertThat(report.health().heldBack()).isZero();
+        assertThat(outstanding).allMatch(count -> count <= 1);
+    }
+
+    @Test
+    void aStoppedRunSettlesWhatItSent() {
+        var run = new LoadRun(settings, profile(1000, 40));
+
+        LoadReport report = run.run(progress -> {
+            if (progress.offered() > 0) {
+                run.stop();
+            }
+        });
+
+        assertThat(report.health().ending()).isEqualTo(LoadReport.Ending.STOPPED);
+        assertThat(report.acked()).isPositive().isEqualTo(report.offered());
+        assertThat(report.problems()).isEmpty();
+    }
+
+    @Test
+    void aRunEndsByItselfWhenTheVenueDies() {
+        LoadReport report = new LoadRun(settings.patience(Duration.ofSeconds(2)), profile(1000, 40))
+                .run(progress -> gatewayLoop.close());
+
+        assertThat(report.health().ending()).isEqualTo(LoadReport.Ending.STALLED);
+        assertThat(report.unresolved()).isPositive().isEqualTo(report.offered() - report.acked());
+        assertThat(report.longestAckGapMs()).isGreaterThan(1000);
+    }
+
+    @Test
+    void aDeadVenueIsAClearError() {
+        gatewayLoop.close();
+        var run = new LoadRun(settings.patience(Duration.ofMillis(500)), profile(10, 1));
+
+        assertThatThrownBy(() -> run.run(progress -> {}))
+                .isInstanceOf(LoadException.class)
+                .hasMessageContaining("no gateway answers");
+    }
+
+    @Test
+    void runsOnOneClusterGetDifferentSessions(@TempDir Path folder) {
+        Path file = folder.resolve("sessions");
+
+        int first = SessionNumbers.claim(file, 6);
+
+        assertThat(SessionNumbers.claim(file, 60_000)).isEqualTo(first + 6);
+        assertThat(SessionNumbers.claim(file, 6000))
+                .as("starts over at the end")
+                .isEqualTo(first);
+    }
+
+    private static FlowSource profile(int rate, double seconds) {
+        return Profile.of(1, Phase.of(rate, seconds))
+                .withScope(new FlowScope(FlowScope.DEFAULT.instruments(), 1, 2000))
+                .source();
+    }
+
+    private FlowSource file(String text) {
+        var bytes = new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
+        return new FlowFile("flow", bytes, FlowScope.DEFAULT, (line, cause) -> warnings.add("skipped line " + line));
+    }
+}
