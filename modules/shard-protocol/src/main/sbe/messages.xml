@@ -83,6 +83,13 @@
   <sbe:message name="Resume" id="12" description="An operator lets this replica go on without the one in a site. Answered by CommandResult.">
     <field name="missingSite" id="1" type="uint8"/>
   </sbe:message>
+  <sbe:message name="CopyHistory" id="13" description="Like Follow, for a peer that is catching up. Sent again to raise the limit.">
+    <field name="historyOffset" id="1" type="int64" description="Used only the first time."/>
+    <field name="limit" id="2" type="int64" description="No message starts at or past this offset."/>
+  </sbe:message>
+  <sbe:message name="CopyCheckpoint" id="14" description="Asks for a fresh checkpoint file, in CheckpointParts. Sent again to raise the limit.">
+    <field name="limit" id="1" type="int64" description="No part starts at or past this byte."/>
+  </sbe:message>
 
   <!-- From a replica. -->
   <sbe:message name="Refusal" id="20">
@@ -142,5 +149,10 @@
   <sbe:message name="CommandResult" id="30">
     <field name="accepted" id="1" type="Bool"/>
     <data name="message" id="2" type="Text"/>
+  </sbe:message>
+  <sbe:message name="CheckpointPart" id="31" description="Each part starts where the last one ended.">
+    <field name="fileLength" id="1" type="int64"/>
+    <field name="historyOffset" id="2" type="int64" description="Where the history ended at the checkpoint."/>
+    <data name="bytes" id="3" type="Bytes"/>
   </sbe:message>
 </sbe:messageSchema>

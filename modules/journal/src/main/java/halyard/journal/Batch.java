@@ -1,0 +1,91 @@
+package halyard.journal;
+
+import java.util.zip.CRC32C;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The header of a batch of entries, the unit that is shipped, synced and made final. A batch without entries is an
+ * epoch's start record.
+ *
+ * <p>The checksum covers the batch's offset and the checksum before it, so neither a recycled file's old bytes nor a
+ * tail that was cut can be read as part of the journal.
+ */
+public final class Batch {
+    public static final int HEADER_LENGTH = 28;
+
+    private static final int CHECKSUM = 0;
+    private static final int PREVIOUS = 4;
+    private static final int LENGTH = 8;
+    private static final int EPOCH = 12;
+    private static final int TIME = 16;
+    private static final int NOT_FINAL_BYTES = 24;
+
+    private final CRC32C crc = new CRC32C();
+    private final byte[] scratch;
+    private final UnsafeBuffer scratchView;
+
+    public Batch(int maxLength) {
+        scratch = new byte[Long.BYTES + maxLength];
+        scratchView = new UnsafeBuffer(scratch);
+    }
+
+    public static int length(DirectBuffer buffer, int batch) {
+        return buffer.getInt(batch + LENGTH);
+    }
+
+    public static int checksum(DirectBuffer buffer, int batch) {
+        return buffer.getInt(batch + CHECKSUM);
+    }
+
+    public static int previousChecksum(DirectBuffer buffer, int batch) {
+        return buffer.getInt(batch + PREVIOUS);
+    }
+
+    public static int epoch(DirectBuffer buffer, int batch) {
+        return buffer.getInt(batch + EPOCH);
+    }
+
+    public static long timeMicros(DirectBuffer buffer, int batch) {
+        return buffer.getLong(batch + TIME);
+    }
+
+    public static boolean isStartRecord(DirectBuffer buffer, int batch) {
+        return length(buffer, batch) == HEADER_LENGTH;
+    }
+
+    /** How far the journal was known to be final when the batch at {@code offset} was stamped. */
+    public static long finalWhenStamped(DirectBuffer buffer, int batch, long offset) {
+        return offset - buffer.getInt(batch + NOT_FINAL_BYTES);
+    }
+
+    /** Whether a whole, undamaged batch for this journal offset starts at {@code batch} and ends by {@code limit}. */
+    public boolean isIntact(DirectBuffer buffer, int batch, int limit, long offset) {
+        if (limit - batch < HEADER_LENGTH) {
+            return false;
+        }
+        int length = length(buffer, batch);
+        return length >= HEADER_LENGTH
+                && length <= Math.min(scratch.length - Long.BYTES, limit - batch)
+                && compute(buffer, batch, offset) == checksum(buffer, batch);
+    }
+
+    void stamp(MutableDirectBuffer batch, int length, long offset, int previous, int epoch, long timeMicros, long knownFinal) {
+        batch.putInt(PREVIOUS, previous);
+        batch.putInt(LENGTH, length);
+        batch.putInt(EPOCH, epoch);
+        batch.putLong(TIME, timeMicros);
+        batch.putInt(NOT_FINAL_BYTES, Math.toIntExact(offset - knownFinal));
+        batch.putInt(CHECKSUM, compute(batch, 0, offset));
+    }
+
+    private int compute(DirectBuffer buffer, int batch, long offset) {
+        int covered = length(buffer, batch) - PREVIOUS;
+        scratchView.putLong(0, offset);
+        buffer.getBytes(batch + PREVIOUS, scratch, Long.BYTES, covered);
+        crc.reset();
+        crc.update(scratch, 0, Long.BYTES + covered);
+        return (int) crc.getValue();
+    }
+}

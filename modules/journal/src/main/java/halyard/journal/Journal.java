@@ -1,0 +1,238 @@
+package halyard.journal;
+
+import halyard.runtime.Disk;
+import halyard.runtime.Loop;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/**
+ * One replica's log of inputs: a run of {@link Batch}es, addressed by byte offset. Replicas that agree on a batch have
+ * it at the same offset. Nothing here blocks after the constructor.
+ */
+public final class Journal {
+    private static final long WITNESS_INTERVAL_NS = 1_000_000_000;
+
+    private final Disk disk;
+    private final JournalSettings settings;
+    private final StateFile state;
+    private final Segments segments;
+    private final TailRing ring;
+    private final GroupCommit commit;
+    private final Batch checker;
+    private long start;
+    private long end;
+    private int lastChecksum;
+    private int lastEpoch;
+    private long knownFinal;
+    private boolean holdsActions;
+    private long rewrites;
+    private long nextWitnessNs;
+
+    /** Opens the journal from a checkpoint on, keeping the batches that are intact and chained to it. */
+    public Journal(Loop loop, Disk disk, JournalSettings settings, ReplicaIdentity identity, Anchor checkpoint) {
+        this.disk = disk;
+        this.settings = settings;
+        state = new StateFile(disk, identity, settings.segment());
+        segments = new Segments(loop, disk, state.segmentSize());
+        ring = new TailRing(disk, settings);
+        commit = new GroupCommit(loop, disk, settings, state, ring, segments);
+        checker = new Batch(settings.maxBatch());
+        moveTo(checkpoint);
+        scan();
+        if (end < state.syncedAtLeast()) {
+            loop.log("the journal is damaged at byte " + end + ", and will be repaired from a peer");
+            state.setIncomplete(true);
+            state.setSyncedAtLeast(end);
+        }
+        state.promise(lastEpoch);
+        segments.prepareNow(end);
+    }
+
+    public StateFile state() {
+        return state;
+    }
+
+    public int maxBatch() {
+        return settings.maxBatch();
+    }
+
+    /** The first offset that can be read. */
+    public long start() {
+        return start;
+    }
+
+    public long end() {
+        return end;
+    }
+
+    /** The end of the last batch that is on disk. */
+    public long synced() {
+        return commit.synced();
+    }
+
+    /** Whether the disk has the whole journal and the state file as they are now. */
+    public boolean isDurable() {
+        return synced() == end && state.isDurable();
+    }
+
+    public int lastChecksum() {
+        return lastChecksum;
+    }
+
+    public int lastEpoch() {
+        return lastEpoch;
+    }
+
+    /** The end of the last batch that is known to be final. It never falls. */
+    public long knownFinal() {
+        return knownFinal;
+    }
+
+    public void learnFinal(long offset) {
+        if (offset > end) {
+            throw new IllegalStateException("byte " + offset + " is called final, but the journal ends at " + end);
+        }
+        knownFinal = Math.max(knownFinal, offset);
+    }
+
+    /** Whether there has ever been more here than start records. */
+    public boolean holdsActions() {
+        return holdsActions;
+    }
+
+    /** How often bytes have been replaced or given up, so that what was read before may be stale. */
+    public long rewrites() {
+        return rewrites;
+    }
+
+    /** The offset that appends may not pass until more is synced. */
+    public long appendLimit() {
+        return (synced() & -Disk.BLOCK_SIZE) + ring.capacity() - Disk.BLOCK_SIZE;
+    }
+
+    public JournalReader newReader() {
+        return new JournalReader(this, ring, segments, new DiskWindow(disk, segments, settings), checker);
+    }
+
+    /** Fills in the header of a batch that starts its buffer, and appends it. */
+    public void stampAndAppend(MutableDirectBuffer batch, int length, int epoch, long timeMicros) {
+        checker.stamp(batch, length, end, lastChecksum, epoch, timeMicros, knownFinal);
+        append(batch, 0);
+    }
+
+    public boolean isIntact(DirectBuffer buffer, int batch, int limit, long offset) {
+        return checker.isIntact(buffer, batch, limit, offset);
+    }
+
+    /**
+     * Makes an intact batch from a peer the one at {@code offset}, which lies between the known final offset and the
+     * end. The journal is cut there only if it differs. Returns false if the batch doesn't follow from what is here.
+     */
+    public boolean merge(DirectBuffer buffer, int batch, long offset) {
+        if (Batch.previousChecksum(buffer, batch) != checksumEndingAt(offset)) {
+            return false;
+        }
+        if (offset < end) {
+            // One primary writes one batch at an offset, so the epoch tells whether it is the same.
+            if (Batch.epoch(ring.buffer(), ring.indexOf(offset)) == Batch.epoch(buffer, batch)) {
+                return Batch.checksum(ring.buffer(), ring.indexOf(offset)) == Batch.checksum(buffer, batch);
+            }
+            cut(offset);
+        }
+        append(buffer, batch);
+        return true;
+    }
+
+    /** Goes on from a peer's checkpoint, which is on this disk now. What follows it here is kept. */
+    public void adopt(Anchor checkpoint) {
+        long offset = knownFinal;
+        while (offset < Math.min(end, checkpoint.offset())) {
+            offset += Batch.length(ring.buffer(), ring.indexOf(offset));
+        }
+        if (offset == checkpoint.offset() && checksumEndingAt(offset) == checkpoint.checksum()) {
+            knownFinal = offset;
+        } else if (knownFinal < checkpoint.offset()) {
+            rewrites++;
+            moveTo(checkpoint);
+            state.setSyncedAtLeast(end);
+        }
+    }
+
+    /** Stops offering what lies before a batch's offset, which has been matched. */
+    public void forgetBefore(long offset) {
+        start = Math.max(start, offset);
+    }
+
+    /** Starts to sync what is waiting, unless a write is under way. */
+    public void sync() {
+        if (!commit.isBusy()) {
+            commit.start(end);
+        }
+    }
+
+    /** Looks after the files. Those that end by {@code neededFrom} may be reused. Returns the next deadline. */
+    public long work(long nowNs, long neededFrom) {
+        if (nowNs >= nextWitnessNs) {
+            nextWitnessNs = nowNs + WITNESS_INTERVAL_NS;
+            state.setSyncedAtLeast(synced());
+        }
+        long reusableBefore = Math.min(neededFrom, synced());
+        forgetBefore(reusableBefore - segments.positionOf(reusableBefore));
+        return segments.work(nowNs, reusableBefore, synced());
+    }
+
+    private int checksumEndingAt(long offset) {
+        if (offset < Math.max(knownFinal, ring.start()) || offset > end) {
+            throw new IllegalStateException("byte " + offset + " is outside the journal's open tail");
+        }
+        return offset == end ? lastChecksum : Batch.previousChecksum(ring.buffer(), ring.indexOf(offset));
+    }
+
+    private void cut(long offset) {
+        rewrites++;
+        end = offset;
+        commit.invalidateFrom(offset);
+        state.setSyncedAtLeast(Math.min(state.syncedAtLeast(), offset));
+    }
+
+    private void append(DirectBuffer buffer, int batch) {
+        int length = Batch.length(buffer, batch);
+        if (end + length > appendLimit()) {
+            throw new IllegalStateException("the journal's memory is full");
+        }
+        ring.put(end, buffer, batch, length);
+        knownFinal = Math.max(knownFinal, Batch.finalWhenStamped(buffer, batch, end));
+        holdsActions |= !Batch.isStartRecord(buffer, batch);
+        lastChecksum = Batch.checksum(buffer, batch);
+        lastEpoch = Batch.epoch(buffer, batch);
+        end += length;
+    }
+
+    private void moveTo(Anchor anchor) {
+        start = anchor.offset();
+        end = start;
+        knownFinal = start;
+        lastChecksum = anchor.checksum();
+        lastEpoch = anchor.epoch();
+        holdsActions |= start > 0;
+        ring.restartAt(start);
+        commit.restartAt(start);
+    }
+
+    private void scan() {
+        var window = new DiskWindow(disk, segments, settings);
+        while (true) {
+            int batch = window.find(end, checker);
+            if (batch < 0) {
+                window.aimAt(end);
+                window.read();
+                batch = window.find(end, checker);
+            }
+            if (batch < 0 || Batch.previousChecksum(window.buffer(), batch) != lastChecksum) {
+                return;
+            }
+            append(window.buffer(), batch);
+            commit.restartAt(end);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package halyard.journal;
+
+
+/**
+ * Sizes, in bytes. All but the first are multiples of {@link Disk#BLOCK_SIZE}.
+ *
+ * @param maxBatch the longest batch; it must be the same on all replicas
+ * @param memory the tail that is kept in memory, a power of two; whatever is not final must fit many times
+ * @param maxTransfer the most that one read or write moves
+ * @param segment the size of a file; a folder keeps the size that it was made with
+ */
+public record JournalSettings(int maxBatch, int memory, int maxTransfer, int segment) {
+    public static JournalSettings withSegmentMb(int segmentMb) {
+        return new JournalSettings(16 << 10, 32 << 20, 512 << 10, segmentMb << 20);
+    }
+
+    /** So small that a few hundred actions reach every limit. */
+    public static JournalSettings tiny() {
+        return new JournalSettings(512, 16 << 10, 8 << 10, 8 << 10);
+    }
+}

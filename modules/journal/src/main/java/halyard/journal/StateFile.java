@@ -1,0 +1,149 @@
+package halyard.journal;
+
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/**
+ * The few facts that a replica keeps beside its journal. The file has two slots, written in turn, so a torn write
+ * leaves the previous facts.
+ */
+public final class StateFile {
+    /** The version of everything in a replica's folder that has no version of its own. */
+    public static final int FORMAT_VERSION = 1;
+
+    private static final String NAME = "state";
+    private static final long MAGIC = 0x44524159_4C414801L;
+    private static final int CHECKSUM_AT = 124;
+
+    private final ReplicaIdentity identity;
+    private final DiskFile file;
+    private final ByteBuffer slot;
+    private long writes;
+    private int segmentSize;
+    private int promised;
+    private int incarnation;
+    private boolean incomplete = true;
+    private long syncedAtLeast;
+    private boolean dirty = true;
+    private boolean writing;
+
+    StateFile(Disk disk, ReplicaIdentity identity, int newSegmentSize) {
+        this.identity = identity;
+        segmentSize = newSegmentSize;
+        slot = disk.allocateAligned(Disk.BLOCK_SIZE).order(ByteOrder.LITTLE_ENDIAN);
+        try (DiskFile existing = disk.open(NAME)) {
+            for (int i = 0; i < 2; i++) {
+                if (existing.read((long) i * Disk.BLOCK_SIZE, slot.clear()) == Disk.BLOCK_SIZE) {
+                    load();
+                }
+            }
+        }
+        file = disk.openWriteThrough(NAME);
+        disk.syncFolder();
+    }
+
+    /** The highest epoch promised. It is on disk once {@link #isDurable}. */
+    public int promised() {
+        return promised;
+    }
+
+    public void promise(int epoch) {
+        dirty |= epoch > promised;
+        promised = Math.max(promised, epoch);
+    }
+
+    /** The last epoch that an operator forced without one replica, or 0. */
+    public int incarnation() {
+        return incarnation;
+    }
+
+    public void setIncarnation(int epoch) {
+        incarnation = epoch;
+        dirty = true;
+    }
+
+    /** Whether the folder was found empty or damaged, and has not been filled from the peers since. */
+    public boolean isIncomplete() {
+        return incomplete;
+    }
+
+    public void setIncomplete(boolean incomplete) {
+        dirty |= this.incomplete != incomplete;
+        this.incomplete = incomplete;
+    }
+
+    public boolean isDurable() {
+        return !dirty && !writing;
+    }
+
+    int segmentSize() {
+        return segmentSize;
+    }
+
+    /** A journal that is found to end before this was damaged, not torn. */
+    long syncedAtLeast() {
+        return syncedAtLeast;
+    }
+
+    void setSyncedAtLeast(long offset) {
+        dirty |= syncedAtLeast != offset;
+        syncedAtLeast = offset;
+    }
+
+    /** Stages any change for {@link #write}. */
+    boolean stage() {
+        if (!dirty) {
+            return false;
+        }
+        slot.clear().putLong(MAGIC).putInt(FORMAT_VERSION).putLong(identity.venueId());
+        slot.putInt(identity.shardCount()).putInt(identity.shard()).putInt(identity.site());
+        slot.putLong(++writes).putInt(segmentSize).putInt(promised).putInt(incarnation);
+        slot.putInt(incomplete ? 1 : 0).putLong(syncedAtLeast).putInt(CHECKSUM_AT, checksum());
+        dirty = false;
+        writing = true;
+        return true;
+    }
+
+    /** Blocks. */
+    void write() {
+        file.write((writes & 1) * Disk.BLOCK_SIZE, slot.clear());
+    }
+
+    void onWritten() {
+        writing = false;
+    }
+
+    private void load() {
+        if (slot.clear().getInt(CHECKSUM_AT) != checksum() || slot.getLong() != MAGIC) {
+            return;
+        }
+        int version = slot.getInt();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    "the data folder has format " + version + ", and this release reads format " + FORMAT_VERSION);
+        }
+        var owner = new ReplicaIdentity(slot.getLong(), slot.getInt(), slot.getInt(), slot.getInt());
+        if (!owner.equals(identity)) {
+            throw new IllegalStateException("the data folder belongs to " + owner + ", not to " + identity);
+        }
+        long slotWrites = slot.getLong();
+        if (slotWrites > writes) {
+            writes = slotWrites;
+            segmentSize = slot.getInt();
+            promised = slot.getInt();
+            incarnation = slot.getInt();
+            incomplete = slot.getInt() != 0;
+            syncedAtLeast = slot.getLong();
+            dirty = false;
+        }
+    }
+
+    private int checksum() {
+        var crc = new CRC32C();
+        crc.update(slot.slice(0, CHECKSUM_AT));
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,75 @@
+package halyard.replication;
+
+import halyard.journal.Anchor;
+import halyard.journal.Journal;
+import halyard.replication.sbe.Bool;
+import halyard.replication.sbe.Role;
+import halyard.replication.sbe.StatusEncoder;
+import org.jspecify.annotations.Nullable;
+
+/** This replica's promise to a candidate. It is shown only once the promise and all that it describes are on disk. */
+final class Ballot {
+    private final Standing self;
+    private final Timeouts timeouts;
+    private @Nullable Peer candidate;
+    private long campaign;
+    private int epoch;
+    private boolean cast;
+    private boolean recovering;
+    private long rewrites;
+    private Anchor end = Anchor.ORIGIN;
+
+    Ballot(Standing self, Timeouts timeouts) {
+        this.self = self;
+        this.timeouts = timeouts;
+    }
+
+    /** Promises a strictly higher epoch, and only if this replica too has lost the primary. */
+    boolean consider(Peer peer, long nowNs) {
+        if (peer.said.role() != Role.CANDIDATE
+                || peer.said.epoch() <= self.promised()
+                || self.silenceNs(nowNs) < timeouts.agreeNs()
+                || !peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+            return false;
+        }
+        candidate = peer;
+        campaign = peer.said.campaign();
+        epoch = peer.said.epoch();
+        cast = false;
+        self.promise(epoch);
+        self.leaderHeardNs = nowNs;
+        return true;
+    }
+
+    void work() {
+        Journal journal = self.journal;
+        if (self.promised() != epoch || (cast && rewrites != journal.rewrites())) {
+            candidate = null;
+        } else if (!cast && journal.isDurable()) {
+            cast = true;
+            recovering = self.recovering;
+            rewrites = journal.rewrites();
+            end = new Anchor(journal.end(), journal.lastChecksum(), journal.lastEpoch());
+        }
+    }
+
+    boolean isCastFor(Peer peer) {
+        return cast && candidate == peer;
+    }
+
+    int epoch() {
+        return epoch;
+    }
+
+    long end() {
+        return end.offset();
+    }
+
+    void describe(StatusEncoder status, Peer to) {
+        status.voteCampaign(isCastFor(to) ? campaign : 0)
+                .voteEnd(end.offset())
+                .voteChecksum(end.checksum())
+                .voteEpoch(end.epoch())
+                .voteRecovering(recovering ? Bool.YES : Bool.NO);
+    }
+}

@@ -1,0 +1,245 @@
+package halyard.replication;
+
+import halyard.journal.Anchor;
+import halyard.journal.Batch;
+import halyard.journal.Journal;
+import halyard.orders.Site;
+import halyard.replication.sbe.Bool;
+import halyard.replication.sbe.Role;
+import halyard.replication.sbe.Stream;
+import halyard.runtime.Loop;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A takeover, from the candidate's side: poll, promise, ask, fetch the better journal, write the start record. */
+final class Campaign {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Standing self;
+    private final Journal journal;
+    private final Peer[] peers;
+    private final Intake intake;
+    private final Timeouts timeouts;
+    private final Loop loop;
+    private final Site home;
+    private long agreedSinceNs = NEVER;
+    private long notBeforeNs;
+    private long giveUpNs;
+    private @Nullable Peer source;
+    private Anchor target = Anchor.ORIGIN;
+    private long lastReceived;
+    private boolean asked;
+
+    Campaign(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Loop loop, Site home) {
+        this.self = self;
+        this.peers = peers;
+        this.intake = intake;
+        this.timeouts = timeouts;
+        this.loop = loop;
+        this.home = home;
+        journal = self.journal;
+    }
+
+    /** Whether the peers may hear of the campaign: a candidate's own promise is on disk before it asks. */
+    boolean hasAsked() {
+        return asked;
+    }
+
+    void holdOff(long untilNs) {
+        notBeforeNs = untilNs;
+    }
+
+    /** Returns true when this replica has just become the primary. */
+    boolean work(long nowNs) {
+        if (self.role == Role.BACKUP) {
+            poll(nowNs);
+        } else {
+            agreedSinceNs = NEVER;
+        }
+        if (self.role == Role.CANDIDATE) {
+            countVotes(nowNs);
+        }
+        return self.role == Role.FETCHING && fetch(nowNs);
+    }
+
+    private void poll(long nowNs) {
+        if (self.silenceNs(nowNs) < timeouts.takeoverNs() || !couldWin(nowNs)) {
+            agreedSinceNs = NEVER;
+            return;
+        }
+        agreedSinceNs = Math.min(agreedSinceNs, nowNs);
+        Peer predecessor = predecessor();
+        if (predecessor == null && (nowNs < notBeforeNs || nowNs - agreedSinceNs < turnDelayNs(nowNs))) {
+            return;
+        }
+        int epoch = Math.max(self.promised(), Math.max(peers[0].said.promised(), peers[1].said.promised())) + 1;
+        while (Site.owning(epoch) != self.site) {
+            epoch++;
+        }
+        self.promise(epoch);
+        intake.want(Stream.NONE, null);
+        self.role = Role.CANDIDATE;
+        self.epoch = epoch;
+        self.campaign = loop.random().nextLong() | 1;
+        self.pinned = predecessor != null && predecessor.said.pinned() == Bool.YES;
+        self.successor = Standing.NO_SITE;
+        asked = false;
+        giveUpNs = nowNs + timeouts.patienceNs();
+        loop.log("asks for epoch " + epoch + (predecessor == null ? "" : ", handed over by " + predecessor.site));
+    }
+
+    private @Nullable Peer predecessor() {
+        for (Peer peer : peers) {
+            if (peer.heard && peer.said.successor() == self.site.ordinal() && peer.said.epoch() == self.promised()) {
+                return peer;
+            }
+        }
+        return null;
+    }
+
+    /** The poll. It is only advice, so it reads the peers' heartbeats instead of asking. */
+    private boolean couldWin(long nowNs) {
+        int agreeing = 0;
+        int sound = 0;
+        for (Peer peer : peers) {
+            if (!peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+                continue;
+            }
+            if (peer.isTakingOver() || peer.said.journalStart() > journal.knownFinal()) {
+                return false;
+            }
+            if (peer.said.silenceNs() >= timeouts.pollNs()) {
+                agreeing |= 1 << peer.site.ordinal();
+                sound += peer.isSound() ? 1 : 0;
+            }
+        }
+        return isQuorum(agreeing, sound);
+    }
+
+    /** Two sound replicas, or all three, or the two that an operator has allowed. */
+    private boolean isQuorum(int peerMask, int soundPeers) {
+        if (soundPeers + (self.isSound() ? 1 : 0) >= 2) {
+            return true;
+        }
+        return (Integer.bitCount(peerMask) == 2 && !isVouchedForByOne()) || isWaived(peerMask);
+    }
+
+    /** Two empty or damaged folders beside a used one: what only those two held would be lost without a word. */
+    boolean isVouchedForByOne() {
+        int incomplete = journal.state().isIncomplete() ? 1 : 0;
+        boolean used = journal.holdsActions();
+        for (Peer peer : peers) {
+            incomplete += peer.isIncomplete() ? 1 : 0;
+            used |= peer.said.holdsActions() == Bool.YES;
+        }
+        return used && incomplete >= 2;
+    }
+
+    private boolean isWaived(int peerMask) {
+        for (Peer peer : peers) {
+            if ((peerMask >> peer.site.ordinal() & 1) != 0
+                    && self.waived != Standing.NO_SITE
+                    && peer.said.waived() == self.waived) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The home site goes first, then the other near one. West, and a replica less sound than a peer, go last. */
+    private long turnDelayNs(long nowNs) {
+        if (self.site == Site.WEST || (self.recovering && (peers[0].isSound() || peers[1].isSound()))) {
+            return timeouts.lastResortNs();
+        }
+        for (Peer peer : peers) {
+            boolean homeCanGo = peer.site == home
+                    && peer.heardWithin(nowNs, timeouts.takeoverNs())
+                    && (peer.isSound() || self.recovering);
+            if (homeCanGo) {
+                return timeouts.takeoverNs() / 2;
+            }
+        }
+        return 0;
+    }
+
+    private void countVotes(long nowNs) {
+        if (!asked && journal.isDurable()) {
+            asked = true;
+            giveUpNs = nowNs + timeouts.patienceNs();
+        }
+        int voters = 0;
+        int sound = 0;
+        for (Peer peer : peers) {
+            if (hasVoted(peer)) {
+                voters |= 1 << peer.site.ordinal();
+                sound += peer.said.voteRecovering() == Bool.NO ? 1 : 0;
+            }
+        }
+        if (asked && isQuorum(voters, sound)) {
+            boolean forced = sound + (self.isSound() ? 1 : 0) < 2 && isWaived(voters);
+            if (forced) {
+                journal.state().setIncarnation(self.epoch);
+            }
+            chooseJournal();
+            self.role = Role.FETCHING;
+            self.startRecordEnd = 0;
+            giveUpNs = nowNs + timeouts.patienceNs();
+        } else if (nowNs >= giveUpNs) {
+            giveUp(nowNs, "too few promises");
+        }
+    }
+
+    private boolean hasVoted(Peer peer) {
+        return peer.said.promised() == self.epoch && peer.said.voteCampaign() == self.campaign;
+    }
+
+    /** The later epoch of the last entry wins, and then the longer journal. */
+    private void chooseJournal() {
+        source = null;
+        target = new Anchor(journal.end(), journal.lastChecksum(), journal.lastEpoch());
+        for (Peer peer : peers) {
+            var offered = new Anchor(peer.said.voteEnd(), peer.said.voteChecksum(), peer.said.voteEpoch());
+            boolean better = offered.epoch() == target.epoch()
+                    ? offered.offset() > target.offset()
+                    : offered.epoch() > target.epoch();
+            if (hasVoted(peer) && better) {
+                source = peer;
+                target = offered;
+            }
+        }
+        intake.want(source == null ? Stream.NONE : Stream.VOTE, source);
+    }
+
+    private boolean fetch(long nowNs) {
+        if (self.startRecordEnd == 0 && hasReachedTarget()) {
+            intake.want(Stream.NONE, null);
+            var record = new UnsafeBuffer(new byte[Batch.HEADER_LENGTH]);
+            journal.stampAndAppend(record, Batch.HEADER_LENGTH, self.epoch, loop.wallMicros());
+            self.startRecordEnd = journal.end();
+        }
+        // A recovering winner is sound only once the journal that won is on its disk.
+        if (self.startRecordEnd > 0 && (self.isSound() || journal.isDurable())) {
+            self.role = Role.PRIMARY;
+            return true;
+        }
+        if (intake.received() != lastReceived) {
+            lastReceived = intake.received();
+            giveUpNs = nowNs + timeouts.patienceNs();
+        } else if (nowNs >= giveUpNs) {
+            giveUp(nowNs, "the better journal did not arrive");
+        }
+        return false;
+    }
+
+    private boolean hasReachedTarget() {
+        return journal.end() == target.offset()
+                && journal.lastChecksum() == target.checksum()
+                && journal.end() + Batch.HEADER_LENGTH <= journal.appendLimit();
+    }
+
+    private void giveUp(long nowNs, String why) {
+        loop.log("gives up epoch " + self.epoch + ": " + why);
+        self.standDown();
+        notBeforeNs = nowNs + timeouts.takeoverNs() + loop.random().nextLong(timeouts.takeoverNs());
+    }
+}

@@ -1,0 +1,101 @@
+package halyard.replication;
+
+import halyard.journal.Batch;
+import halyard.journal.Journal;
+import halyard.orders.MalformedDataException;
+import halyard.replication.sbe.EntriesDecoder;
+import halyard.replication.sbe.Stream;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes batches from one peer at a time, comparing them with the journal from its final offset on. */
+final class Intake {
+    private final Standing self;
+    private final Journal journal;
+    private Stream stream = Stream.NONE;
+    private @Nullable Peer source;
+    private int epoch;
+    private long compared;
+    private int rewinds;
+
+    Intake(Standing self) {
+        this.self = self;
+        journal = self.journal;
+    }
+
+    /** Chooses what to take. A change starts the comparison again. */
+    void want(Stream wanted, @Nullable Peer from) {
+        if (wanted != stream || from != source || epoch != self.epoch) {
+            stream = wanted;
+            source = from;
+            epoch = self.epoch;
+            compared = 0;
+            rewinds++;
+        }
+    }
+
+    Stream wantedFrom(Peer peer) {
+        return peer == source ? stream : Stream.NONE;
+    }
+
+    int rewinds() {
+        return rewinds;
+    }
+
+    /** How far the journal is known to equal the source's. */
+    long received() {
+        if (stream == Stream.LEAD && self.holdsStartRecord()) {
+            return journal.end();
+        }
+        return Math.max(compared, journal.knownFinal());
+    }
+
+    /** Whether an Entries frame has the lengths that it claims. */
+    static boolean isWellFormed(DirectBuffer frame) {
+        int batches = Shipper.HEADER_LENGTH;
+        return frame.capacity() >= batches
+                && frame.getShort(0) == EntriesDecoder.BLOCK_LENGTH
+                && frame.getInt(batches - Integer.BYTES) == frame.capacity() - batches;
+    }
+
+    /** Returns false if the batches belong to a history that this journal can't be part of. */
+    boolean take(Peer from, EntriesDecoder entries, DirectBuffer frame) {
+        if (from != source || entries.streamRaw() != stream.value()) {
+            return true;
+        }
+        if (stream != Stream.FINAL && (entries.epoch() != epoch || epoch < self.promised())) {
+            return true;
+        }
+        long offset = entries.journalOffset();
+        int at = entries.limit() + EntriesDecoder.batchesHeaderLength();
+        int limit = at + entries.batchesLength();
+        while (at < limit) {
+            if (!journal.isIntact(frame, at, limit, offset)) {
+                throw new MalformedDataException("a batch was damaged on its way");
+            }
+            int length = Batch.length(frame, at);
+            if (offset > received() || offset + length > journal.appendLimit()) {
+                rewinds += entries.rewinds() == rewinds ? 1 : 0;
+                return true;
+            }
+            if (offset == received() && !merge(frame, at, offset, length)) {
+                return false;
+            }
+            offset += length;
+            at += length;
+        }
+        return true;
+    }
+
+    private boolean merge(DirectBuffer frame, int batch, long offset, int length) {
+        if (!journal.merge(frame, batch, offset)) {
+            return false;
+        }
+        compared = offset + length;
+        if (stream == Stream.FINAL) {
+            self.promise(Batch.epoch(frame, batch));
+            journal.learnFinal(compared);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,147 @@
+package halyard.replication;
+
+import halyard.journal.Journal;
+import halyard.orders.Site;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's watch over its own fitness: when it may take actions, when it must stop, and when to hand over. */
+final class Leadership {
+    private static final int MAX_BACKOFF_DOUBLINGS = 6;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Standing self;
+    private final Journal journal;
+    private final Peer[] peers;
+    private final Timeouts timeouts;
+    private final Site home;
+    private final long nearBytes;
+    private long answeredNs;
+    private long finalMovedNs;
+    private long lastFinal;
+    private long ownWorkMovedNs;
+    private long lastOwnWork;
+    private long homeWellSinceNs = NEVER;
+    private long lastReturnNs = -Timeouts.FOREVER_NS;
+    private int recentReturns;
+
+    Leadership(Standing self, Peer[] peers, Timeouts timeouts, Site home) {
+        this.self = self;
+        this.peers = peers;
+        this.timeouts = timeouts;
+        this.home = home;
+        journal = self.journal;
+        nearBytes = 16L * journal.maxBatch();
+    }
+
+    void begin(long nowNs) {
+        answeredNs = nowNs;
+        finalMovedNs = nowNs;
+        ownWorkMovedNs = nowNs;
+        homeWellSinceNs = NEVER;
+        for (Peer peer : peers) {
+            peer.answeredNs = peer.said.promised() == self.epoch ? nowNs : -Timeouts.FOREVER_NS;
+        }
+    }
+
+    /** Time in which this replica didn't run says nothing about the others. */
+    void excuse(long pauseNs) {
+        answeredNs += pauseNs;
+        finalMovedNs += pauseNs;
+        ownWorkMovedNs += pauseNs;
+    }
+
+    void onStatus(Peer peer, long nowNs) {
+        if (peer.follows(self.epoch) && peer.said.silenceNs() < timeouts.takeoverNs()) {
+            peer.answeredNs = nowNs;
+            answeredNs = nowNs;
+        }
+    }
+
+    boolean isUnanswered(long nowNs) {
+        return nowNs - answeredNs > timeouts.unansweredNs();
+    }
+
+    /** Whether a new entry can be expected to become final soon. */
+    boolean isConfirmed(long nowNs) {
+        return (isAnswering(peers[0], nowNs) || isAnswering(peers[1], nowNs))
+                && nowNs - finalMovedNs < timeouts.patienceNs();
+    }
+
+    /** Whether finality is going on without West, which may then sync in larger batches. */
+    boolean canSpare(Peer peer, long nowNs) {
+        Peer other = peers[0] == peer ? peers[1] : peers[0];
+        return peer.site == Site.WEST && isFit(other, nowNs);
+    }
+
+    /** Whether a peer could take over at once. */
+    boolean isFit(Peer peer, long nowNs) {
+        return peer.isSound()
+                && peer.follows(self.epoch)
+                && nowNs - peer.answeredNs < timeouts.pollNs()
+                && peer.said.synced() >= self.startRecordEnd
+                && peer.said.synced() + nearBytes >= journal.knownFinal()
+                && peer.said.matched() + nearBytes >= peer.said.knownFinal();
+    }
+
+    /** The peer that should lead instead, or null. */
+    @Nullable
+    Peer work(long nowNs, long matched) {
+        if (journal.knownFinal() != lastFinal || lastFinal == journal.end()) {
+            lastFinal = journal.knownFinal();
+            finalMovedNs = nowNs;
+        }
+        long ownWork = Math.min(journal.synced(), matched);
+        if (ownWork != lastOwnWork || ownWork >= journal.knownFinal()) {
+            lastOwnWork = ownWork;
+            ownWorkMovedNs = nowNs;
+        }
+        boolean stuck = nowNs - ownWorkMovedNs > timeouts.patienceNs();
+        return stuck ? fittest(nowNs) : betterPlaced(nowNs);
+    }
+
+    /** The nearest peer that could take over at once, or null. */
+    @Nullable
+    Peer fittest(long nowNs) {
+        Peer best = null;
+        for (Peer peer : peers) {
+            if (isFit(peer, nowNs) && (best == null || peer.site == home)) {
+                best = peer;
+            }
+        }
+        return best;
+    }
+
+    private boolean isAnswering(Peer peer, long nowNs) {
+        return peer.isSound() && nowNs - peer.answeredNs < timeouts.unansweredNs();
+    }
+
+    /** Each return that didn't last doubles the wait for the next, so a sick home site can't make the shard flap. */
+    private @Nullable Peer betterPlaced(long nowNs) {
+        Peer best = self.site == home || self.pinned ? null : fittest(nowNs);
+        if (best == null || (best.site != home && self.site != Site.WEST)) {
+            if (!isHomeAnswering(nowNs)) {
+                homeWellSinceNs = NEVER;
+            }
+            return null;
+        }
+        homeWellSinceNs = Math.min(homeWellSinceNs, nowNs);
+        if (nowNs - lastReturnNs > timeouts.settleNs() << (recentReturns + 2)) {
+            recentReturns = 0;
+        }
+        if (nowNs - homeWellSinceNs < timeouts.settleNs() << recentReturns) {
+            return null;
+        }
+        lastReturnNs = nowNs;
+        recentReturns = Math.min(recentReturns + 1, MAX_BACKOFF_DOUBLINGS);
+        return best;
+    }
+
+    private boolean isHomeAnswering(long nowNs) {
+        for (Peer peer : peers) {
+            if ((peer.site == home || self.site == Site.WEST) && isAnswering(peer, nowNs)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,37 @@
+package halyard.replication;
+
+import halyard.replication.sbe.Role;
+
+/** Puts into words why a replica is not serving. */
+final class Obstacles {
+    private Obstacles() {}
+
+    static String describe(Standing self, Peer[] peers, Campaign campaign, long nowNs, Timeouts timeouts) {
+        Peer missing = null;
+        Peer present = null;
+        for (Peer peer : peers) {
+            if (peer.heardWithin(nowNs, timeouts.unansweredNs())) {
+                present = peer;
+            } else {
+                missing = peer;
+            }
+        }
+        if (present == null) {
+            return "hears neither peer";
+        }
+        if (missing != null && (self.recovering || !present.isSound())) {
+            return "halted: a replica restarted while " + missing.site + " is away. Bring " + missing.site
+                    + " back, or run 'halyard resume --without " + missing.site
+                    + "', which loses any acked action that neither of the other two disks still has";
+        }
+        boolean led = self.role == Role.PRIMARY || self.silenceNs(nowNs) < timeouts.takeoverNs();
+        if (!led && campaign.isVouchedForByOne()) {
+            return "halted: two folders are empty or damaged. Restore one, or run 'halyard resume --without SITE'"
+                    + " naming one of the two, which loses any acked action that only those two had";
+        }
+        if (self.recovering) {
+            return "catching up";
+        }
+        return self.role == Role.PRIMARY ? "waiting for a backup to confirm" : "has lost the primary";
+    }
+}

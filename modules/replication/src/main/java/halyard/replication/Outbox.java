@@ -1,0 +1,87 @@
+package halyard.replication;
+
+import halyard.orders.Site;
+import halyard.replication.sbe.Role;
+import halyard.replication.sbe.StatusEncoder;
+import halyard.replication.sbe.Stream;
+import halyard.runtime.Link;
+
+/** All that this replica sends to its peers in a turn: its status, and then whichever batches each is owed. */
+final class Outbox {
+    private static final long BACKLOG_RETRY_NS = 500_000;
+
+    private final Standing self;
+    private final Peer[] peers;
+    private final Intake intake;
+    private final Ballot ballot;
+    private final Campaign campaign;
+    private final Leadership leadership;
+    private final StatusSender[] statuses = new StatusSender[Site.COUNT];
+    private final Shipper[] shippers = new Shipper[Site.COUNT];
+
+    Outbox(Standing self, Peer[] peers, Timeouts timeouts, Intake intake, Ballot ballot, Campaign campaign, Leadership leadership) {
+        this.self = self;
+        this.peers = peers;
+        this.intake = intake;
+        this.ballot = ballot;
+        this.campaign = campaign;
+        this.leadership = leadership;
+        for (Peer peer : peers) {
+            statuses[peer.site.ordinal()] = new StatusSender(self, peer, timeouts);
+            shippers[peer.site.ordinal()] = new Shipper(self.journal, peer);
+        }
+    }
+
+    void onLinkChanged(Peer peer) {
+        statuses[peer.site.ordinal()].sendSoon();
+        shippers[peer.site.ordinal()].stop();
+    }
+
+    /** Returns the next deadline. */
+    long send(long nowNs, long matched, StateMarks marks) {
+        long deadline = Long.MAX_VALUE;
+        for (Peer peer : peers) {
+            Link link = peer.link;
+            if (link == null || !link.isOpen()) {
+                continue;
+            }
+            StatusSender status = statuses[peer.site.ordinal()];
+            Role shown = self.role == Role.CANDIDATE && !campaign.hasAsked() ? Role.BACKUP : self.role;
+            StatusEncoder fields = status.begin(nowNs, shown)
+                    .relaxed(StatusSender.flag(shown == Role.PRIMARY && leadership.canSpare(peer, nowNs)))
+                    .wanted(intake.wantedFrom(peer))
+                    .rewinds(intake.rewinds());
+            ballot.describe(fields, peer);
+            status.send(link, nowNs, intake.received(), matched, marks);
+            deadline = Math.min(deadline, Math.min(status.dueNs(), ship(peer, link, nowNs)));
+            link.flush();
+        }
+        return deadline;
+    }
+
+    private long ship(Peer peer, Link link, long nowNs) {
+        Shipper shipper = shippers[peer.site.ordinal()];
+        Stream stream;
+        int epoch = 0;
+        long limit;
+        if (peer.heard && self.role == Role.PRIMARY && peer.said.wanted() != Stream.FINAL) {
+            stream = Stream.LEAD;
+            epoch = self.epoch;
+            limit = self.journal.end();
+        } else if (peer.said.wanted() == Stream.VOTE && ballot.isCastFor(peer)) {
+            stream = Stream.VOTE;
+            epoch = ballot.epoch();
+            limit = ballot.end();
+        } else if (peer.said.wanted() == Stream.FINAL) {
+            stream = Stream.FINAL;
+            limit = self.journal.knownFinal();
+        } else {
+            shipper.stop();
+            return Long.MAX_VALUE;
+        }
+        if (shipper.ship(link, stream, epoch, limit)) {
+            return nowNs;
+        }
+        return link.backlog() > 0 && shipper.isBehind(limit) ? nowNs + BACKLOG_RETRY_NS : Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,71 @@
+package halyard.replication;
+
+import halyard.orders.Site;
+import halyard.replication.sbe.Bool;
+import halyard.replication.sbe.Role;
+import halyard.replication.sbe.StatusDecoder;
+import halyard.runtime.Link;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One of the other two replicas: the link to it, and the last thing that it said. */
+final class Peer {
+    final Site site;
+    /** All zeros until it is heard on the present link. */
+    final StatusDecoder said = new StatusDecoder();
+
+    @Nullable
+    Link link;
+
+    boolean heard;
+    long heardNs;
+    /** The highest offset that it has called final, kept while it is away so that the journal waits for it. */
+    long lastKnownFinal;
+    /** When it last confirmed the epoch that this replica leads. */
+    long answeredNs;
+
+    private final UnsafeBuffer saidBytes = new UnsafeBuffer(new byte[StatusDecoder.BLOCK_LENGTH]);
+
+    Peer(Site site) {
+        this.site = site;
+        said.wrap(saidBytes, 0, StatusDecoder.BLOCK_LENGTH, StatusDecoder.SCHEMA_VERSION);
+    }
+
+    void remember(DirectBuffer status, int offset, long nowNs) {
+        saidBytes.putBytes(0, status, offset, StatusDecoder.BLOCK_LENGTH);
+        heard = true;
+        heardNs = nowNs;
+        lastKnownFinal = said.knownFinal();
+    }
+
+    void forget() {
+        saidBytes.setMemory(0, saidBytes.capacity(), (byte) 0);
+        heard = false;
+    }
+
+    boolean heardWithin(long nowNs, long periodNs) {
+        return heard && nowNs - heardNs < periodNs;
+    }
+
+    boolean isSound() {
+        return heard && said.recovering() == Bool.NO;
+    }
+
+    boolean leads(int epoch) {
+        return said.role() == Role.PRIMARY && said.epoch() == epoch;
+    }
+
+    boolean follows(int epoch) {
+        return said.role() == Role.BACKUP && said.epoch() == epoch && said.promised() == epoch;
+    }
+
+    boolean isTakingOver() {
+        return said.role() == Role.CANDIDATE || said.role() == Role.FETCHING;
+    }
+
+    /** An empty or damaged folder, which vouches for nothing. */
+    boolean isIncomplete() {
+        return said.incomplete() == Bool.YES;
+    }
+}

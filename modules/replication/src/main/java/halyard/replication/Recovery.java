@@ -1,0 +1,60 @@
+package halyard.replication;
+
+import halyard.replication.sbe.Role;
+
+/**
+ * The ordinary way out of recovering: hear afresh from both peers, adopt the highest promise, and copy that epoch's
+ * primary up to where it ended then. The other way is to win a {@link Campaign} with all three.
+ */
+final class Recovery {
+    private final Standing self;
+    private final Peer[] peers;
+    private int epoch;
+    private long target;
+
+    Recovery(Standing self, Peer[] peers) {
+        this.self = self;
+        this.peers = peers;
+    }
+
+    /** Returns true when the replica has caught up. */
+    boolean work() {
+        if (epoch != self.promised() || epoch == 0) {
+            aim();
+        }
+        return epoch == self.epoch
+                && epoch == self.promised()
+                && self.role == Role.BACKUP
+                && self.holdsStartRecord()
+                && self.journal.synced() >= target;
+    }
+
+    private void aim() {
+        boolean anyPrimary = false;
+        int highest = 0;
+        for (Peer peer : peers) {
+            // A replica that an operator left out can never take part again with what it has promised.
+            if (!isFresh(peer) && peer.site.ordinal() != self.waived) {
+                return;
+            }
+            anyPrimary |= peer.said.role() == Role.PRIMARY;
+            highest = Math.max(highest, peer.said.promised());
+        }
+        // Without a primary a takeover is due, and adopting its epoch would only spoil this replica's vote.
+        if (!anyPrimary) {
+            return;
+        }
+        self.promise(highest);
+        for (Peer peer : peers) {
+            boolean mayTrustAlone = peer.said.incarnation() == peer.said.epoch() && isFresh(peer);
+            if (peer.leads(self.promised()) && ((isFresh(peers[0]) && isFresh(peers[1])) || mayTrustAlone)) {
+                epoch = peer.said.epoch();
+                target = peer.said.journalEnd();
+            }
+        }
+    }
+
+    private boolean isFresh(Peer peer) {
+        return peer.heard && peer.said.nonceHeard() == self.nonce;
+    }
+}

@@ -1,0 +1,104 @@
+package halyard.replication;
+
+import halyard.journal.Batch;
+import halyard.journal.Journal;
+import halyard.journal.JournalReader;
+import halyard.replication.sbe.EntriesEncoder;
+import halyard.replication.sbe.MessageHeaderEncoder;
+import halyard.replication.sbe.Stream;
+import halyard.runtime.Link;
+import org.agrona.MutableDirectBuffer;
+
+/** Streams the journal to one peer, as far ahead as its link and its memory allow. */
+final class Shipper {
+    private static final int MAX_BACKLOG = 256 << 10;
+    private static final int BATCHES_A_FRAME = 4;
+    private static final int FRAMES_A_TURN = 4;
+    static final int HEADER_LENGTH =
+            MessageHeaderEncoder.ENCODED_LENGTH + EntriesEncoder.BLOCK_LENGTH + EntriesEncoder.batchesHeaderLength();
+
+    private final Journal journal;
+    private final JournalReader reader;
+    private final Peer peer;
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final EntriesEncoder entries = new EntriesEncoder();
+    private Stream stream = Stream.NONE;
+    private int epoch;
+    private int rewinds;
+    private long cursor;
+
+    Shipper(Journal journal, Peer peer) {
+        this.journal = journal;
+        this.peer = peer;
+        reader = journal.newReader();
+    }
+
+    static int maxFrameLength(int maxBatch) {
+        return HEADER_LENGTH + BATCHES_A_FRAME * maxBatch;
+    }
+
+    void stop() {
+        stream = Stream.NONE;
+    }
+
+    /** Sends batches that end by {@code limit}. Returns whether more could be sent at once. */
+    boolean ship(Link link, Stream kind, int forEpoch, long limit) {
+        aim(kind, forEpoch);
+        for (int i = 0; i < FRAMES_A_TURN; i++) {
+            if (link.backlog() > MAX_BACKLOG || !sendFrame(link, limit)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether the peer has yet to be sent something that it has room for. */
+    boolean isBehind(long limit) {
+        return stream != Stream.NONE && cursor >= journal.start() && cursor < Math.min(limit, peer.said.appendLimit());
+    }
+
+    private void aim(Stream kind, int forEpoch) {
+        // A new primary doesn't wait to be asked: a peer's final offset is always a right place to start.
+        boolean asked = peer.said.wanted() == kind && (kind == Stream.FINAL || peer.said.epoch() == forEpoch);
+        long known = asked ? peer.said.received() : peer.said.knownFinal();
+        boolean same = kind == stream && forEpoch == epoch;
+        // Its first request only confirms a stream that is already on its way.
+        boolean rewound = asked && rewinds != 0 && rewinds != peer.said.rewinds();
+        cursor = same && !rewound ? Math.max(cursor, known) : known;
+        rewinds = asked ? peer.said.rewinds() : 0;
+        stream = kind;
+        epoch = forEpoch;
+    }
+
+    private boolean sendFrame(Link link, long limit) {
+        int batch = nextBatch(limit);
+        if (batch < 0) {
+            return false;
+        }
+        int maxLength = maxFrameLength(journal.maxBatch());
+        MutableDirectBuffer frame = link.claim((int) Math.min(maxLength, HEADER_LENGTH + limit - cursor));
+        entries.wrapAndApplyHeader(frame, 0, header).stream(stream).epoch(epoch).rewinds(rewinds).journalOffset(cursor);
+        int length = HEADER_LENGTH;
+        do {
+            int batchLength = Batch.length(reader.buffer(), batch);
+            frame.putBytes(length, reader.buffer(), batch, batchLength);
+            length += batchLength;
+            cursor += batchLength;
+            batch = nextBatch(limit);
+        } while (batch >= 0 && length + Batch.length(reader.buffer(), batch) <= maxLength);
+        frame.putInt(HEADER_LENGTH - Integer.BYTES, length - HEADER_LENGTH);
+        link.commit(length);
+        return true;
+    }
+
+    private int nextBatch(long limit) {
+        if (cursor >= limit || cursor < journal.start()) {
+            return -1;
+        }
+        int batch = reader.find(cursor);
+        if (batch == JournalReader.UNREADABLE) {
+            journal.forgetBefore(cursor + 1); // The peer then asks for a checkpoint instead.
+        }
+        return batch >= 0 && cursor + Batch.length(reader.buffer(), batch) <= peer.said.appendLimit() ? batch : -1;
+    }
+}

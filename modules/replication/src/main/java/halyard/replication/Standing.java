@@ -1,0 +1,72 @@
+package halyard.replication;
+
+import halyard.journal.Journal;
+import halyard.orders.Site;
+import halyard.replication.sbe.Role;
+
+/** This replica's place in the protocol. It lives in memory only; what must last is in the journal's state file. */
+final class Standing {
+    static final int NO_SITE = 255;
+
+    final Site site;
+    final long nonce;
+    final Journal journal;
+
+    Role role = Role.BACKUP;
+    /** The epoch that it follows, asks for or leads. */
+    int epoch;
+    /** The disk may not be the one that it last wrote, so its syncs and promises don't count yet. */
+    boolean recovering = true;
+    /** Its state differs from its peers', so it takes no further part. */
+    boolean diverged;
+
+    long startRecordEnd;
+    long campaign;
+    /** When it last heard the owner of its promised epoch lead or campaign. */
+    long leaderHeardNs = -Timeouts.FOREVER_NS;
+
+    int successor = NO_SITE;
+    boolean pinned;
+    int waived = NO_SITE;
+
+    Standing(Site site, long nonce, Journal journal) {
+        this.site = site;
+        this.nonce = nonce;
+        this.journal = journal;
+    }
+
+    int promised() {
+        return journal.state().promised();
+    }
+
+    /** The fence: nothing from a lower epoch is taken after this, and a lower claim of its own ends. */
+    void promise(int higher) {
+        if (higher > promised()) {
+            journal.state().promise(higher);
+            standDown();
+        }
+    }
+
+    void standDown() {
+        role = Role.BACKUP;
+        leaderHeardNs = -Timeouts.FOREVER_NS;
+    }
+
+    long silenceNs(long nowNs) {
+        return role == Role.PRIMARY ? 0 : Math.min(nowNs - leaderHeardNs, Timeouts.FOREVER_NS);
+    }
+
+    boolean isSound() {
+        return !recovering;
+    }
+
+    /** Whether the whole journal is a prefix of its epoch's primary's, start record included. */
+    boolean holdsStartRecord() {
+        return epoch > 0 && journal.lastEpoch() == epoch;
+    }
+
+    /** How much of the journal counts as a copy on disk in its epoch. */
+    long countedSync() {
+        return !recovering && holdsStartRecord() ? journal.synced() : 0;
+    }
+}

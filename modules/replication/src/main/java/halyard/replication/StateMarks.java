@@ -1,0 +1,64 @@
+package halyard.replication;
+
+import halyard.orders.Site;
+
+/** Digests of the matched state at agreed positions, compared with the peers' to catch a replica that went wrong. */
+final class StateMarks {
+    private static final int KEPT = 256;
+
+    private final long[] positions = new long[KEPT];
+    private final long[] digests = new long[KEPT];
+    private final long[] awaitedPosition = new long[Site.COUNT];
+    private final long[] awaitedDigest = new long[Site.COUNT];
+    private final boolean[] differs = new boolean[Site.COUNT];
+    private int newest;
+
+    long position() {
+        return positions[newest];
+    }
+
+    long digest() {
+        return digests[newest];
+    }
+
+    void add(long position, long digest) {
+        newest = (newest + 1) % KEPT;
+        positions[newest] = position;
+        digests[newest] = digest;
+        for (int site = 0; site < Site.COUNT; site++) {
+            compareAwaited(site);
+        }
+    }
+
+    /** A mark from ahead is kept until this replica gets there. */
+    void onStatus(Peer peer) {
+        int site = peer.site.ordinal();
+        long position = peer.said.markPosition();
+        if (position > awaitedPosition[site] && awaitedPosition[site] <= position()) {
+            awaitedPosition[site] = position;
+            awaitedDigest[site] = peer.said.markDigest();
+            compareAwaited(site);
+        }
+    }
+
+    void forget(Peer peer) {
+        awaitedPosition[peer.site.ordinal()] = 0;
+        differs[peer.site.ordinal()] = false;
+    }
+
+    boolean differsFrom(Peer peer) {
+        return differs[peer.site.ordinal()];
+    }
+
+    private void compareAwaited(int site) {
+        for (int age = 0; age < KEPT && awaitedPosition[site] > 0; age++) {
+            int mark = (newest + KEPT - age) % KEPT;
+            if (positions[mark] == awaitedPosition[site]) {
+                differs[site] = digests[mark] != awaitedDigest[site];
+            }
+            if (positions[mark] <= awaitedPosition[site]) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package halyard.replication;
+
+import halyard.journal.Journal;
+import halyard.replication.sbe.Bool;
+import halyard.replication.sbe.MessageHeaderEncoder;
+import halyard.replication.sbe.Role;
+import halyard.replication.sbe.StatusEncoder;
+import halyard.runtime.Link;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Tells one peer this replica's standing: at once when something that it acts on changes, and as a heartbeat. */
+final class StatusSender {
+    private static final int LENGTH = MessageHeaderEncoder.ENCODED_LENGTH + StatusEncoder.BLOCK_LENGTH;
+    private static final int MAX_BACKLOG = 1 << 20;
+
+    private final Standing self;
+    private final Peer peer;
+    private final Timeouts timeouts;
+    private final UnsafeBuffer next = new UnsafeBuffer(new byte[LENGTH]);
+    private final UnsafeBuffer last = new UnsafeBuffer(new byte[LENGTH]);
+    private final UnsafeBuffer whole = new UnsafeBuffer(new byte[LENGTH]);
+    private final StatusEncoder triggers = new StatusEncoder().wrapAndApplyHeader(next, 0, new MessageHeaderEncoder());
+    private final StatusEncoder rest = new StatusEncoder().wrap(whole, MessageHeaderEncoder.ENCODED_LENGTH);
+    private long dueNs;
+
+    StatusSender(Standing self, Peer peer, Timeouts timeouts) {
+        this.self = self;
+        this.peer = peer;
+        this.timeouts = timeouts;
+    }
+
+    void sendSoon() {
+        dueNs = 0;
+    }
+
+    long dueNs() {
+        return dueNs;
+    }
+
+    /** Fills in the fields whose change is worth a message. The caller adds its own, and then calls {@link #send}. */
+    StatusEncoder begin(long nowNs, Role shownRole) {
+        Journal journal = self.journal;
+        boolean leading = shownRole == Role.PRIMARY;
+        return triggers.role(shownRole)
+                .recovering(flag(self.recovering))
+                .incomplete(flag(journal.state().isIncomplete()))
+                .holdsActions(flag(journal.holdsActions()))
+                .promised(self.promised())
+                .epoch(self.epoch)
+                .incarnation(journal.state().incarnation())
+                .silenceNs(self.silenceNs(nowNs) >= timeouts.pollNs() ? 1 : 0)
+                .nonce(self.nonce)
+                .nonceHeard(peer.said.nonce())
+                .knownFinal(leading ? journal.knownFinal() : 0)
+                .synced(leading || peer.leads(self.epoch) ? self.countedSync() : 0)
+                .startRecordEnd(self.startRecordEnd)
+                .campaign(self.campaign)
+                .successor((short) self.successor)
+                .pinned(flag(self.pinned))
+                .waived((short) self.waived);
+    }
+
+    void send(Link link, long nowNs, long received, long matched, StateMarks marks) {
+        if (nowNs < dueNs && Arrays.equals(next.byteArray(), last.byteArray())) {
+            return;
+        }
+        dueNs = nowNs + timeouts.heartbeatNs();
+        if (link.backlog() > MAX_BACKLOG) {
+            return;
+        }
+        last.putBytes(0, next, 0, LENGTH);
+        whole.putBytes(0, next, 0, LENGTH);
+        rest.silenceNs(self.silenceNs(nowNs))
+                .journalStart(self.journal.start())
+                .journalEnd(self.journal.end())
+                .knownFinal(self.journal.knownFinal())
+                .received(received)
+                .appendLimit(self.journal.appendLimit())
+                .matched(matched)
+                .markPosition(marks.position())
+                .markDigest(marks.digest());
+        link.claim(LENGTH).putBytes(0, whole, 0, LENGTH);
+        link.commit(LENGTH);
+    }
+
+    static Bool flag(boolean value) {
+        return value ? Bool.YES : Bool.NO;
+    }
+}

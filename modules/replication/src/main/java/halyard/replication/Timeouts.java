@@ -1,0 +1,55 @@
+package halyard.replication;
+
+
+/** Every wait in replication, as a multiple of the takeover timeout. Safety depends on none of them. */
+public record Timeouts(long takeoverNs) {
+    /** Stands for a silence that needs no more waiting. Safe to add to a time. */
+    static final long FOREVER_NS = Long.MAX_VALUE / 4;
+
+    public long heartbeatNs() {
+        return takeoverNs / 6;
+    }
+
+    /** A peer that reports this much silence will agree by the time that a request reaches it. */
+    long pollNs() {
+        return takeoverNs * 2 / 5;
+    }
+
+    long agreeNs() {
+        return takeoverNs * 3 / 4;
+    }
+
+    /** How long a primary leads without an answer, and how long a quiet peer still counts as alive. */
+    long unansweredNs() {
+        return takeoverNs * 3;
+    }
+
+    /** How long a campaign, a fetch, a disk or finality may go without progress. */
+    public long patienceNs() {
+        return takeoverNs * 4;
+    }
+
+    /** How long West, or a recovering replica, leaves the first try to the others. */
+    long lastResortNs() {
+        return takeoverNs * 6;
+    }
+
+    /** A link this quiet is replaced, because TCP's own retries grow too far apart. */
+    public long deadLinkNs() {
+        return takeoverNs * 8;
+    }
+
+    long redialNs() {
+        return takeoverNs / 2;
+    }
+
+    /** How long a sync may wait when finality doesn't need it. */
+    long relaxedSyncNs() {
+        return takeoverNs / 12;
+    }
+
+    /** How long a home site must be well before it gets its shard back. */
+    long settleNs() {
+        return takeoverNs * 40;
+    }
+}

@@ -1,0 +1,78 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.replication.sbe" id="3" version="0" byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="Bytes">
+      <type name="length" primitiveType="uint32" maxValue="1073741824"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+    <enum name="Bool" encodingType="uint8">
+      <validValue name="NO">0</validValue>
+      <validValue name="YES">1</validValue>
+    </enum>
+    <enum name="Role" encodingType="uint8">
+      <validValue name="BACKUP">0</validValue>
+      <validValue name="CANDIDATE">1</validValue>
+      <validValue name="FETCHING">2</validValue>
+      <validValue name="PRIMARY">3</validValue>
+    </enum>
+    <enum name="Stream" encodingType="uint8" description="LEAD is a primary's whole journal, VOTE a voter's up to its promised end, and FINAL anyone's final batches.">
+      <validValue name="NONE">0</validValue>
+      <validValue name="LEAD">1</validValue>
+      <validValue name="VOTE">2</validValue>
+      <validValue name="FINAL">3</validValue>
+    </enum>
+  </types>
+  <sbe:message name="PeerHello" id="1" description="The dialling replica's first frame.">
+    <field name="venueId" id="1" type="int64"/>
+    <field name="shardCount" id="2" type="int32"/>
+    <field name="shard" id="3" type="int32"/>
+    <field name="site" id="4" type="uint8"/>
+  </sbe:message>
+  <sbe:message name="Status" id="2" description="All that a replica has to say: heartbeat, confirmation, poll, request and promise. Sent on every change.">
+    <field name="role" id="1" type="Role"/>
+    <field name="recovering" id="2" type="Bool"/>
+    <field name="incomplete" id="3" type="Bool" description="The folder was empty or damaged."/>
+    <field name="holdsActions" id="4" type="Bool"/>
+    <field name="promised" id="5" type="int32"/>
+    <field name="epoch" id="6" type="int32" description="The one that it follows, asks for or leads."/>
+    <field name="incarnation" id="7" type="int32"/>
+    <field name="silenceNs" id="8" type="int64" description="Since it last heard the owner of its promised epoch lead or campaign."/>
+    <field name="nonce" id="9" type="int64" description="New for each start of the process."/>
+    <field name="nonceHeard" id="10" type="int64" description="The receiver's."/>
+    <field name="journalStart" id="11" type="int64"/>
+    <field name="journalEnd" id="12" type="int64"/>
+    <field name="knownFinal" id="13" type="int64"/>
+    <field name="synced" id="14" type="int64" description="From a backup: only what counts toward finality in its epoch."/>
+    <field name="startRecordEnd" id="15" type="int64" description="From a primary."/>
+    <field name="relaxed" id="16" type="Bool" description="From a primary: finality isn't waiting for the receiver."/>
+    <field name="campaign" id="17" type="int64" description="From a candidate: the request's nonce."/>
+    <field name="voteCampaign" id="18" type="int64" description="The request that it has promised, once all is synced, or 0."/>
+    <field name="voteEnd" id="19" type="int64"/>
+    <field name="voteChecksum" id="20" type="int32"/>
+    <field name="voteEpoch" id="21" type="int32"/>
+    <field name="voteRecovering" id="22" type="Bool"/>
+    <field name="successor" id="23" type="uint8" description="The site that it has just handed over to, or 255."/>
+    <field name="pinned" id="24" type="Bool" description="An operator chose the successor."/>
+    <field name="waived" id="25" type="uint8" description="The site that an operator lets it go on without, or 255."/>
+    <field name="wanted" id="26" type="Stream" description="What it wants from the receiver."/>
+    <field name="rewinds" id="27" type="int32" description="Raised to have the stream start again from received."/>
+    <field name="received" id="28" type="int64"/>
+    <field name="appendLimit" id="29" type="int64"/>
+    <field name="matched" id="30" type="int64" description="How far its matcher has come."/>
+    <field name="markPosition" id="31" type="int64" description="Its latest mark, for comparing states."/>
+    <field name="markDigest" id="32" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Entries" id="3">
+    <field name="stream" id="1" type="Stream"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="rewinds" id="3" type="int32"/>
+    <field name="journalOffset" id="4" type="int64"/>
+    <data name="batches" id="5" type="Bytes"/>
+  </sbe:message>
+</sbe:messageSchema>
