@@ -85,10 +85,10 @@
   </sbe:message>
   <sbe:message name="CopyHistory" id="13" description="Like Follow, for a peer that is catching up. Sent again to raise the limit.">
     <field name="historyOffset" id="1" type="int64" description="Used only the first time."/>
-    <field name="limit" id="2" type="int64" description="No message starts at or past this offset."/>
+    <field name="upTo" id="2" type="int64" description="No message starts at or past this offset."/>
   </sbe:message>
   <sbe:message name="CopyCheckpoint" id="14" description="Asks for a fresh checkpoint file, in CheckpointParts. Sent again to raise the limit.">
-    <field name="limit" id="1" type="int64" description="No part starts at or past this byte."/>
+    <field name="upTo" id="1" type="int64" description="No part starts at or past this byte."/>
   </sbe:message>
 
   <!-- From a replica. -->

@@ -28,7 +28,7 @@ final class Outbox {
         this.leadership = leadership;
         for (Peer peer : peers) {
             statuses[peer.site.ordinal()] = new StatusSender(self, peer, timeouts);
-            shippers[peer.site.ordinal()] = new Shipper(self.journal, peer);
+            shippers[peer.site.ordinal()] = new Shipper(self.journal, peer, timeouts);
         }
     }
 
@@ -79,7 +79,7 @@ final class Outbox {
             shipper.stop();
             return Long.MAX_VALUE;
         }
-        if (shipper.ship(link, stream, epoch, limit)) {
+        if (shipper.ship(link, stream, epoch, limit, nowNs)) {
             return nowNs;
         }
         return link.backlog() > 0 && shipper.isBehind(limit) ? nowNs + BACKLOG_RETRY_NS : Long.MAX_VALUE;

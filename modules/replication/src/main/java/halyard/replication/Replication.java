@@ -285,10 +285,13 @@ public final class Replication {
             Finality.advanceAsBackup(self, primary, intake.received());
         }
         if (self.recovering && recovery.work()) {
-            loop.log("has caught up, and backs epoch " + self.epoch);
-            finishRecovery();
-        }
+    journal.state().setIncomplete(false);
+    if (journal.state().isDurable()) {
+        loop.log("has caught up, and backs epoch " + self.epoch);
+        finishRecovery();
     }
+}
+}
 
     /** The primary if it can be heard and still has what is needed, and otherwise any peer that is further on. */
     private void chooseSource(@Nullable Peer primary, long nowNs) {
@@ -298,20 +301,23 @@ public final class Replication {
             intake.want(Stream.LEAD, primary);
             return;
         }
-        for (Peer peer : peers) {
-            boolean ahead = peer.said.knownFinal() > journal.knownFinal() || intake.wantedFrom(peer) == Stream.FINAL;
-            if (!ahead || !peer.heardWithin(nowNs, timeouts.takeoverNs())) {
-                continue;
-            }
-            if (peer.said.journalStart() <= journal.knownFinal()) {
-                checkpointSource = null;
-                intake.want(Stream.FINAL, peer);
-                return;
-            }
-            checkpointSource = checkpointSource == null ? peer.site : checkpointSource;
-        }
-        intake.want(Stream.NONE, null);
+        Peer current = null;
+for (Peer peer : peers) {
+    if (!peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+        continue;
     }
+    if (peer.said.journalStart() > journal.knownFinal()) {
+        checkpointSource = checkpointSource == null ? peer.site : checkpointSource;
+    } else if (peer.said.knownFinal() > journal.knownFinal()) {
+        checkpointSource = null;
+        intake.want(Stream.FINAL, peer);
+        return;
+    } else if (intake.wantedFrom(peer) == Stream.FINAL) {
+        current = peer;
+    }
+}
+intake.want(current == null ? Stream.NONE : Stream.FINAL, current);
+}
 
     private long neededFrom(Peer primary) {
         return intake.wantedFrom(primary) == Stream.LEAD ? intake.received() : journal.knownFinal();
@@ -331,7 +337,6 @@ public final class Replication {
     private void finishRecovery() {
         self.recovering = false;
         self.waived = Standing.NO_SITE;
-        journal.state().setIncomplete(false);
     }
 
     /** The odd one out stops. When only two are left and they differ, neither can be trusted. */

@@ -20,14 +20,18 @@ final class Shipper {
     private final Journal journal;
     private final JournalReader reader;
     private final Peer peer;
+private final Timeouts timeouts;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final EntriesEncoder entries = new EntriesEncoder();
     private Stream stream = Stream.NONE;
     private int epoch;
     private int rewinds;
     private long cursor;
+private long lastKnown;
+private long knownMovedNs;
 
-    Shipper(Journal journal, Peer peer) {
+Shipper(Journal journal, Peer peer, Timeouts timeouts) {
+    this.timeouts = timeouts;
         this.journal = journal;
         this.peer = peer;
         reader = journal.newReader();
@@ -42,8 +46,7 @@ final class Shipper {
     }
 
     /** Sends batches that end by {@code limit}. Returns whether more could be sent at once. */
-    boolean ship(Link link, Stream kind, int forEpoch, long limit) {
-        aim(kind, forEpoch);
+    boolean ship(Link link, Stream kind, int forEpoch, long limit, long nowNs) { aim(kind, forEpoch, nowNs);
         for (int i = 0; i < FRAMES_A_TURN; i++) {
             if (link.backlog() > MAX_BACKLOG || !sendFrame(link, limit)) {
                 return false;
@@ -57,14 +60,21 @@ final class Shipper {
         return stream != Stream.NONE && cursor >= journal.start() && cursor < Math.min(limit, peer.said.appendLimit());
     }
 
-    private void aim(Stream kind, int forEpoch) {
+    private void aim(Stream kind, int forEpoch, long nowNs) {
         // A new primary doesn't wait to be asked: a peer's final offset is always a right place to start.
         boolean asked = peer.said.wanted() == kind && (kind == Stream.FINAL || peer.said.epoch() == forEpoch);
         long known = asked ? peer.said.received() : peer.said.knownFinal();
         boolean same = kind == stream && forEpoch == epoch;
         // Its first request only confirms a stream that is already on its way.
         boolean rewound = asked && rewinds != 0 && rewinds != peer.said.rewinds();
-        cursor = same && !rewound ? Math.max(cursor, known) : known;
+        if (!same || rewound || known != lastKnown || known >= cursor) {
+    lastKnown = known;
+    knownMovedNs = nowNs;
+} else if (nowNs - knownMovedNs > timeouts.patienceNs() && peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+    rewound = true; // It dropped what came before it was listening, and nothing since has shown it the gap.
+    knownMovedNs = nowNs;
+}
+cursor = same && !rewound ? Math.max(cursor, known) : known;
         rewinds = asked ? peer.said.rewinds() : 0;
         stream = kind;
         epoch = forEpoch;

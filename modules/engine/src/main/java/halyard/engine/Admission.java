@@ -1,0 +1,268 @@
+package halyard.engine;
+
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
+import halyard.replication.Replication;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Stands before the sequencer. Without a backlog, attempts pass straight through in the order that they came. With
+ * one, sessions take turns, cancels and reduces go first, and {@link FairShare} says whom to reject.
+ */
+final class Admission {
+    private static final int ACTIONS_A_TURN = 1024;
+    private static final int URGENT_SHARE = 16;
+    private static final int NORMAL_SHARE = 2;
+    private static final long URGENT_MAX_WAIT_NS = 1_000_000_000;
+
+    private final ReplicaParts parts;
+    private final Sequencer sequencer;
+    private final Repeats repeats;
+    private final DiskSpace space;
+    private final AttemptPool pool;
+    private final int maxWaiting;
+    private final FairShare share;
+    private final Int2ObjectHashMap<SessionQueue> sessions = new Int2ObjectHashMap<>();
+    private final Int2IntHashMap waitingByInstrument = new Int2IntHashMap(0);
+    private final ArrayDeque<SessionQueue> urgentLane = new ArrayDeque<>();
+    private final ArrayDeque<SessionQueue> normalLane = new ArrayDeque<>();
+    private final ArrayDeque<SessionQueue> awaitingDisk = new ArrayDeque<>();
+    private int budget = ACTIONS_A_TURN;
+    private int openEpoch;
+    private long seenProgress;
+    private long nextStepNs;
+
+    Admission(ReplicaParts parts, Sequencer sequencer, Repeats repeats, DiskSpace space) {
+        this.parts = parts;
+        this.sequencer = sequencer;
+        this.repeats = repeats;
+        this.space = space;
+        maxWaiting = parts.settings().maxWaiting();
+        pool = new AttemptPool(maxWaiting);
+        share = new FairShare(maxWaiting * 3 / 4);
+    }
+
+    boolean isOpen() {
+        return openEpoch != 0;
+    }
+
+    /** Whether something waits, or nothing is let in yet. */
+boolean isHeldUp() {
+    return !isOpen() || pool.inUse() > 0;
+}
+
+boolean isShedding() {
+        return share.isShedding();
+    }
+
+    /** Takes an attempt that was sent to an epoch. It is copied if it has to wait. */
+    void offer(Attempt attempt, int epoch) {
+        Action action = attempt.action;
+        boolean urgent = action.kind.isUrgent();
+        if (epoch != openEpoch || !sequencer.isReadyIn(epoch)) {
+            refuse(attempt, causeOfRefusal(epoch));
+        } else if (!urgent && space.isLow()) {
+            refuse(attempt, RejectCause.DISK_FULL);
+        } else if (!passesStraightThrough(attempt, urgent)) {
+            enqueue(attempt, urgent);
+        }
+    }
+
+    /** Returns the next deadline. */
+    long work(long nowNs) {
+        Replication replication = parts.replication();
+        boolean leads = replication.isConfirmedPrimary(nowNs) && sequencer.isReadyIn(replication.epoch());
+        int epoch = leads ? replication.epoch() : 0;
+        if (epoch != openEpoch) {
+            refuseAll(causeOfRefusal(openEpoch));
+            openEpoch = epoch;
+        }
+        if (seenProgress != parts.history().progress()) {
+            seenProgress = parts.history().progress();
+            wakeDiskWaiters();
+        }
+        boolean moved = true;
+        while (moved && budget > 0) {
+            moved = serve(urgentLane, true);
+            moved |= serve(normalLane, false);
+        }
+        boolean outOfBudget = budget <= 0;
+        budget = ACTIONS_A_TURN;
+        if (pool.inUse() == 0) {
+            share.onNothingWaiting(nowNs);
+            if (!share.isShedding()) {
+                return Long.MAX_VALUE;
+            }
+        }
+        if (nowNs >= nextStepNs) {
+            nextStepNs = nowNs + FairShare.STEP_NS;
+            expire(awaitingDisk, nowNs);
+            share.step(nowNs, Math.max(expire(urgentLane, nowNs), expire(normalLane, nowNs)), pool.inUse());
+        }
+        return outOfBudget ? nowNs : nextStepNs;
+    }
+
+    private boolean passesStraightThrough(Attempt attempt, boolean urgent) {
+        if (budget <= 0 || !urgentLane.isEmpty() || !normalLane.isEmpty() || !sequencer.hasRoom(urgent)) {
+            return false;
+        }
+        if (pool.inUse() > 0 && !queueOf(attempt.action.session).isEmpty()) {
+            return false;
+        }
+        budget--;
+        return sequencer.offer(attempt);
+    }
+
+    private void enqueue(Attempt attempt, boolean urgent) {
+        Action action = attempt.action;
+        SessionQueue queue = queueOf(action.session);
+        ArrayDeque<Attempt> into = action.kind == ActionKind.CANCEL ? queue.cancels : queue.others;
+        boolean fits = urgent
+                ? !pool.isExhausted() && into.size() < maxWaiting / 8
+                : pool.inUse() < maxWaiting * 3 / 4
+                        && into.size() < maxWaiting / 2
+                        && share.allows(into.size())
+                        && share.allows(waitingByInstrument.get(action.instrument));
+        if (!fits) {
+            refuse(attempt, RejectCause.OVERLOAD);
+            return;
+        }
+        into.addLast(pool.copyOf(attempt));
+        count(action, 1);
+        if (queue.awaitsDisk) {
+            sequencer.prefetch(action);
+        }
+        schedule(queue);
+    }
+
+    /** Gives each session in a lane one turn. Returns whether anything was sequenced. */
+    private boolean serve(ArrayDeque<SessionQueue> lane, boolean urgent) {
+        int before = budget;
+        for (int turns = lane.size(); turns > 0 && budget > 0 && sequencer.hasRoom(urgent); turns--) {
+            SessionQueue queue = lane.removeFirst();
+            queue.inUrgentLane &= !urgent;
+            queue.inNormalLane &= urgent;
+            int left = urgent ? URGENT_SHARE : NORMAL_SHARE;
+            while (left-- > 0 && mayGo(queue, urgent)) {
+                if (sequencer.offer(queue.front().getFirst())) {
+                    release(queue.front().removeFirst());
+                    budget--;
+                } else {
+                    queue.awaitsDisk = true;
+                    awaitingDisk.addLast(queue);
+                }
+            }
+            schedule(queue);
+        }
+        return budget < before;
+    }
+
+    private boolean mayGo(SessionQueue queue, boolean urgent) {
+        return !queue.isEmpty() && !queue.awaitsDisk && (!urgent || queue.isUrgent()) && sequencer.hasRoom(urgent);
+    }
+
+    private void schedule(SessionQueue queue) {
+        if (queue.isEmpty() || queue.awaitsDisk) {
+            return;
+        }
+        if (queue.isUrgent() && !queue.inUrgentLane) {
+            queue.inUrgentLane = true;
+            urgentLane.addLast(queue);
+        }
+        if (!queue.others.isEmpty() && !queue.inNormalLane) {
+            queue.inNormalLane = true;
+            normalLane.addLast(queue);
+        }
+    }
+
+    private void wakeDiskWaiters() {
+        while (!awaitingDisk.isEmpty()) {
+            SessionQueue queue = awaitingDisk.removeFirst();
+            queue.awaitsDisk = false;
+            schedule(queue);
+        }
+    }
+
+    /** Rejects what has waited too long, and returns the longest wait that it found among new orders. */
+    private long expire(ArrayDeque<SessionQueue> lane, long nowNs) {
+        long longest = 0;
+        for (int turns = lane.size(); turns > 0; turns--) {
+            SessionQueue queue = lane.removeFirst();
+            lane.addLast(queue);
+            if (!queue.others.isEmpty()) {
+                longest = Math.max(longest, nowNs - queue.others.getFirst().arrivedNs);
+            }
+            expireHeads(queue.cancels, nowNs);
+            expireHeads(queue.others, nowNs);
+            if (lane != urgentLane && queue.isUrgent()) {
+                schedule(queue);
+            }
+        }
+        return longest;
+    }
+
+    private void expireHeads(ArrayDeque<Attempt> attempts, long nowNs) {
+        while (!attempts.isEmpty()) {
+            Attempt head = attempts.getFirst();
+            if (nowNs - head.arrivedNs <= (head.action.kind.isUrgent() ? URGENT_MAX_WAIT_NS : share.maxWaitNs())) {
+                return;
+            }
+            refuse(head, RejectCause.OVERLOAD);
+            release(attempts.removeFirst());
+        }
+    }
+
+    private void refuseAll(RejectCause cause) {
+        wakeDiskWaiters();
+        for (ArrayDeque<SessionQueue> lane : List.of(urgentLane, normalLane)) {
+            for (SessionQueue queue : lane) {
+                queue.inUrgentLane = false;
+                queue.inNormalLane = false;
+                while (!queue.isEmpty()) {
+                    refuse(queue.front().getFirst(), cause);
+                    release(queue.front().removeFirst());
+                }
+            }
+            lane.clear();
+        }
+    }
+
+    /** A resubmission is looked up whatever the cause, so that it gets its first outcome if there is one. */
+    private void refuse(Attempt attempt, RejectCause cause) {
+        if (attempt.resubmission && parts.isServing()) {
+            repeats.lookUp(attempt, cause);
+        } else {
+            attempt.reject(cause);
+        }
+    }
+
+    private RejectCause causeOfRefusal(int epoch) {
+        Replication replication = parts.replication();
+        boolean ended = epoch != 0 && (epoch < replication.epoch() || replication.hasHandedOver());
+        return ended ? RejectCause.EPOCH_ENDED : RejectCause.NO_PRIMARY;
+    }
+
+    private void release(Attempt attempt) {
+        count(attempt.action, -1);
+        pool.release(attempt);
+    }
+
+    private void count(Action action, int change) {
+        if (!action.kind.isUrgent()) {
+            int waiting = waitingByInstrument.get(action.instrument) + change;
+            if (waiting == 0) {
+                waitingByInstrument.remove(action.instrument);
+            } else {
+                waitingByInstrument.put(action.instrument, waiting);
+            }
+        }
+    }
+
+    private SessionQueue queueOf(int session) {
+        return sessions.computeIfAbsent(session, (int unused) -> new SessionQueue());
+    }
+}

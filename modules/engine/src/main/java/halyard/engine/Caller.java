@@ -1,0 +1,215 @@
+package halyard.engine;
+
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ClientId;
+import halyard.orders.MalformedDataException;
+import halyard.orders.Sharding;
+import halyard.orders.Site;
+import halyard.replication.Replication;
+import halyard.replication.sbe.MessageHeaderDecoder;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
+import halyard.shardprotocol.sbe.CopyHistoryDecoder;
+import halyard.shardprotocol.sbe.EndQueryDecoder;
+import halyard.shardprotocol.sbe.FollowDecoder;
+import halyard.shardprotocol.sbe.HandoverDecoder;
+import halyard.shardprotocol.sbe.HelloDecoder;
+import halyard.shardprotocol.sbe.NextPageDecoder;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.PingDecoder;
+import halyard.shardprotocol.sbe.QueryOrderDecoder;
+import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.ReadHistoryDecoder;
+import halyard.shardprotocol.sbe.ResumeDecoder;
+import halyard.shardprotocol.sbe.SubmitDecoder;
+import halyard.shardprotocol.sbe.UnfollowDecoder;
+import halyard.venue.Venue;
+import org.agrona.DirectBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+import org.jspecify.annotations.Nullable;
+
+/** One link from a gateway, an operator or a peer that is copying: reads its requests and keeps its streams going. */
+final class Caller implements LinkHandler {
+    private static final long MAX_SILENCE_NS = 5_000_000_000L;
+    private static final int MAX_BACKLOG = 256 << 20;
+
+    private final ReplicaParts parts;
+    private final Admission admission;
+    private final Link link;
+    private final Replies replies;
+    private final EventStream events;
+    private final Queries queries;
+    private final CheckpointSender checkpoint;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final SubmitDecoder submit = new SubmitDecoder();
+    private final ByteReader in = new ByteReader();
+    private final Attempt attempt;
+    private @Nullable LinkHandler peer;
+    private boolean greeted;
+    private boolean closed;
+    private long heardNs;
+    private boolean statusDue;
+
+    Caller(ReplicaParts parts, Admission admission, Checkpoints checkpoints, Link link) {
+        this.parts = parts;
+        this.admission = admission;
+        this.link = link;
+        replies = new Replies(link);
+        events = new EventStream(parts.history(), link, replies);
+        queries = new Queries(parts, replies);
+        checkpoint = new CheckpointSender(parts, checkpoints, replies);
+        attempt = new Attempt(replies);
+        heardNs = parts.loop().nanoTime();
+    }
+
+    /** Whether the link has closed, or turned out to be replication's. */
+    boolean isFinished() {
+        return closed || peer != null;
+    }
+
+    /** The journal offset that a peer will need once it has the checkpoint that it is copying. */
+    long neededFrom() {
+        return checkpoint.journalOffset();
+    }
+
+    void sendStatus(Phase phase, String note) {
+        if (greeted) {
+            replies.status(phase, parts, note);
+            statusDue = false;
+        }
+    }
+
+    boolean isStatusDue() {
+        return statusDue;
+    }
+
+    /** Sends new events. Returns the next deadline. */
+    long publish(long nowNs, boolean serving) {
+        return serving || (events.isCopy() && !parts.replication().isDiverged()) ? events.work(nowNs) : Long.MAX_VALUE;
+    }
+
+    /** Does what is off the ack path. Returns whether more could be done at once. */
+    boolean work(long nowNs, long ownPauseNs) {
+        heardNs += ownPauseNs;
+        if (nowNs - heardNs > MAX_SILENCE_NS || link.backlog() > MAX_BACKLOG) {
+            link.close();
+        }
+        checkpoint.work();
+        return queries.work(nowNs);
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer frame, int length) {
+        if (peer != null) {
+            peer.onFrame(from, frame, length);
+            return;
+        }
+        heardNs = parts.loop().nanoTime();
+        boolean isSubmit;
+        try {
+            isSubmit = read(frame, length);
+        } catch (MalformedDataException | IndexOutOfBoundsException | IllegalArgumentException e) {
+            parts.loop().log("refuses a link: " + e.getMessage());
+            replies.refuseAndClose(String.valueOf(e.getMessage()));
+            return;
+        }
+        if (isSubmit) {
+            admission.offer(attempt, submit.epoch()); // Outside the try: its failures must stop the replica.
+        }
+    }
+
+    @Override
+    public void onClosed(Link from) {
+        if (peer != null) {
+            peer.onClosed(from);
+        }
+        closed = true;
+        queries.close();
+        checkpoint.close();
+    }
+
+    private boolean read(DirectBuffer frame, int length) {
+        header.wrap(frame, 0);
+        if (!greeted) {
+            greet(frame);
+            return false;
+        }
+        if (header.templateId() != SubmitDecoder.TEMPLATE_ID) {
+            serve(frame, length);
+            return false;
+        }
+        submit.wrapAndApplyHeader(frame, 0, header);
+        Action action = attempt.action;
+        action.read(wrapRest(frame, submit.limit(), length));
+        String problem = action.problem();
+        if (problem != null || Sharding.shardOf(action.instrument, parts.venue().shardCount()) != parts.shard()) {
+            throw new MalformedDataException(problem != null ? problem : "the instrument is in another shard");
+        }
+        attempt.number = submit.attempt();
+        attempt.resubmission = submit.resubmissionRaw() != 0;
+        attempt.arrivedNs = heardNs;
+        return true;
+    }
+
+    private void greet(DirectBuffer frame) {
+        if (Replication.isPeerHello(frame)) {
+            peer = parts.replication().accept(link, frame);
+            return;
+        }
+        if (header.schemaId() != HelloDecoder.SCHEMA_ID || header.templateId() != HelloDecoder.TEMPLATE_ID) {
+            throw new MalformedDataException("the first frame must be a Hello");
+        }
+        var hello = new HelloDecoder().wrapAndApplyHeader(frame, 0, header);
+        Venue venue = parts.venue();
+        if (hello.venueId() != venue.id() || hello.shardCount() != venue.shardCount() || hello.shard() != parts.shard()) {
+            throw new MalformedDataException("this is shard %d of %d in venue %016x, not shard %d of %d in venue %016x"
+                    .formatted(parts.shard(), venue.shardCount(), venue.id(), hello.shard(), hello.shardCount(), hello.venueId()));
+        }
+        greeted = true;
+        statusDue = true;
+    }
+
+    private void serve(DirectBuffer frame, int length) {
+        switch (header.templateId()) {
+            case PingDecoder.TEMPLATE_ID -> {}
+            case FollowDecoder.TEMPLATE_ID -> events.follow(open(new FollowDecoder(), frame).historyOffset());
+            case UnfollowDecoder.TEMPLATE_ID -> events.stop();
+            case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(open(new ReadHistoryDecoder(), frame));
+            case QueryOrdersDecoder.TEMPLATE_ID -> queries.openView(open(new QueryOrdersDecoder(), frame));
+            case NextPageDecoder.TEMPLATE_ID -> queries.nextPage(open(new NextPageDecoder(), frame).request());
+            case EndQueryDecoder.TEMPLATE_ID -> queries.endView(open(new EndQueryDecoder(), frame).request());
+            case CopyCheckpointDecoder.TEMPLATE_ID -> checkpoint.sendUpTo(open(new CopyCheckpointDecoder(), frame).upTo());
+            case QueryOrderDecoder.TEMPLATE_ID -> {
+                QueryOrderDecoder query = open(new QueryOrderDecoder(), frame);
+                var id = new ClientId();
+                id.read(wrapRest(frame, query.limit(), length));
+                queries.queryOrder(query.request(), query.account(), query.instrument(), id);
+            }
+            case CopyHistoryDecoder.TEMPLATE_ID -> {
+                CopyHistoryDecoder copy = open(new CopyHistoryDecoder(), frame);
+                events.copy(copy.historyOffset(), copy.upTo());
+            }
+            case HandoverDecoder.TEMPLATE_ID -> {
+                Site to = Site.at(open(new HandoverDecoder(), frame).site());
+                replies.commandResult(parts.replication().handOver(to, heardNs));
+            }
+            case ResumeDecoder.TEMPLATE_ID -> {
+                Site missing = Site.at(open(new ResumeDecoder(), frame).missingSite());
+                replies.commandResult(parts.replication().waive(missing, heardNs));
+            }
+            default -> throw new MalformedDataException("unknown message " + header.templateId());
+        }
+    }
+
+    private <T extends MessageDecoderFlyweight> T open(T decoder, DirectBuffer frame) {
+        decoder.wrap(frame, MessageHeaderDecoder.ENCODED_LENGTH, header.blockLength(), header.version());
+        return decoder;
+    }
+
+    /** The bytes of a message's only variable field. */
+    private ByteReader wrapRest(DirectBuffer frame, int fieldAt, int frameLength) {
+        return in.wrap(frame, fieldAt + Integer.BYTES, frameLength - fieldAt - Integer.BYTES);
+    }
+}

@@ -1,0 +1,64 @@
+package halyard.engine;
+
+import halyard.orders.Site;
+import org.jspecify.annotations.Nullable;
+
+/** Sees what stored data this replica needs from a peer, and runs one call at a time for each need. */
+final class Catchup {
+    private static final long CALL_TURN_NS = 2_000_000;
+
+    private final ReplicaParts parts;
+    private final Checkpoints checkpoints;
+    private final Need copy = new Need();
+    private final Need repair = new Need();
+
+    Catchup(ReplicaParts parts, Checkpoints checkpoints) {
+        this.parts = parts;
+        this.checkpoints = checkpoints;
+    }
+
+    /** Returns the next deadline. */
+    long work(long nowNs) {
+        Site source = parts.replication().checkpointSource();
+        if (source != null && copy.isFree(nowNs)) {
+            copy.call = new CheckpointCopy(parts, source, checkpoints);
+        } else if (!parts.matcher().hasWholeHistory() && copy.isFree(nowNs)) {
+            copy.call = new HistoryCopy(parts, copy.nextPeer());
+        }
+        long damaged = parts.history().damagedOffset();
+        if (damaged >= 0 && repair.isFree(nowNs)) {
+            repair.call = new HistoryRepair(parts, repair.nextPeer(), damaged);
+        }
+        return Math.min(copy.work(nowNs), repair.work(nowNs));
+    }
+
+    private final class Need {
+        @Nullable
+        PeerCall call;
+
+        private long notBeforeNs;
+        private int calls;
+
+        boolean isFree(long nowNs) {
+            return call == null && nowNs >= notBeforeNs && !parts.replication().isDiverged();
+        }
+
+        /** The nearest first, and then each in turn. */
+        Site nextPeer() {
+            Site nearest = parts.site().nearest();
+            return calls++ % 2 == 0 ? nearest : Site.at(Site.COUNT - parts.site().ordinal() - nearest.ordinal());
+        }
+
+        long work(long nowNs) {
+            if (call == null) {
+                return Long.MAX_VALUE;
+            }
+            call.work(nowNs);
+            if (call.isOver()) {
+                call = null;
+                notBeforeNs = nowNs + parts.timeouts().takeoverNs();
+            }
+            return nowNs + CALL_TURN_NS;
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package halyard.engine;
+
+import halyard.book.BooksLoader;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.MalformedDataException;
+import halyard.orders.OpenOrder;
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import halyard.runtime.Loop;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of a checkpoint: chunks, each with a length and a checksum, that hold whole records. The first record is
+ * the header and the last gives the books' hash.
+ */
+final class CheckpointFile {
+    static final String NAME = "checkpoint";
+    static final int CHUNK_HEADER_LENGTH = 8;
+
+    private static final int HEADER = 1;
+    private static final int SEQUENCE = 2;
+    private static final int REPORTS = 3;
+    private static final int ORDER = 4;
+    private static final int END = 5;
+
+    private final BooksLoader books;
+    private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
+    private final OpenOrder order = new OpenOrder();
+    private final long[] header = new long[6];
+
+    private CheckpointFile(long hashSeed) {
+        books = new BooksLoader(hashSeed);
+    }
+
+    /** Writes all but the orders and the end. */
+    static void writeStart(MatchedState state, ByteWriter out) {
+        out.writeByte(HEADER);
+        for (long field : new long[] {
+            state.journalOffset, state.journalChecksum, state.journalEpoch, state.position, state.historyOffset, state.eventDigest
+        }) {
+            out.writeWord(field, Long.BYTES);
+        }
+        state.books.forEachSequence((instrument, sequence) -> writePair(out, SEQUENCE, instrument, sequence));
+        state.reportNumbers.forEachLong((session, number) -> writePair(out, REPORTS, session, number));
+    }
+
+    static void writeOrder(OpenOrder order, ByteWriter out) {
+        out.writeByte(ORDER);
+        order.write(out);
+    }
+
+    static void writeEnd(long booksHash, ByteWriter out) {
+        out.writeByte(END);
+        out.writeWord(booksHash, Long.BYTES);
+    }
+
+    /** Fills in the header of a chunk that goes at a place in the file. */
+    static ByteBuffer sealChunk(byte[] chunk, int length, long filePosition) {
+        return ByteBuffer.wrap(chunk, 0, length)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(0, length)
+                .putInt(Integer.BYTES, checksum(chunk, length, filePosition));
+    }
+
+    /** The state in a folder's checkpoint, or the empty state if there is none that can be read. Blocks. */
+    static MatchedState readLatest(Disk disk, long hashSeed, Loop loop) {
+        if (disk.list().contains(NAME)) {
+            try (DiskFile file = disk.open(NAME)) {
+                return read(file, hashSeed);
+            } catch (MalformedDataException e) {
+                loop.log("ignores its checkpoint: " + e.getMessage());
+            }
+        }
+        return MatchedState.empty(hashSeed);
+    }
+
+    /** Blocks. Throws {@link MalformedDataException} if the file is damaged. */
+    static MatchedState read(DiskFile file, long hashSeed) {
+        var reading = new CheckpointFile(hashSeed);
+        var lengthField = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        var in = new ByteReader();
+        byte[] chunk = new byte[0];
+        long size = file.size();
+        for (long position = 0; file.read(position, lengthField.clear()) == Integer.BYTES; ) {
+            int length = lengthField.getInt(0);
+            if (length <= CHUNK_HEADER_LENGTH || length > size - position) {
+                break;
+            }
+            chunk = chunk.length < length ? new byte[length] : chunk;
+            file.read(position, ByteBuffer.wrap(chunk, 0, length));
+            var bytes = new UnsafeBuffer(chunk);
+            if (bytes.getInt(Integer.BYTES) != checksum(chunk, length, position)) {
+                break;
+            }
+            MatchedState state = reading.readRecords(in.wrap(bytes, CHUNK_HEADER_LENGTH, length - CHUNK_HEADER_LENGTH));
+            if (state != null) {
+                return state;
+            }
+            position += length;
+        }
+        throw new MalformedDataException("the checkpoint is damaged or cut short");
+    }
+
+    private @Nullable MatchedState readRecords(ByteReader in) {
+        while (in.hasMore()) {
+            switch (in.readByte()) {
+                case HEADER -> Arrays.setAll(header, field -> in.readWord(Long.BYTES));
+                case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
+                case REPORTS -> reportNumbers.put(in.readVarInt(), in.readVarLong());
+                case ORDER -> {
+                    order.read(in);
+                    books.order(order);
+                }
+                case END -> {
+                    return finish(in.readWord(Long.BYTES));
+                }
+                default -> throw new MalformedDataException("the checkpoint has an unknown record");
+            }
+        }
+        return null;
+    }
+
+    private MatchedState finish(long booksHash) {
+        var state = new MatchedState(books.finish(), reportNumbers);
+        if (state.books.stateHash() != booksHash) {
+            throw new MalformedDataException("the checkpoint's books are not the ones that it was made from");
+        }
+        state.journalOffset = header[0];
+        state.journalChecksum = (int) header[1];
+        state.journalEpoch = (int) header[2];
+        state.position = header[3];
+        state.historyOffset = header[4];
+        state.eventDigest = header[5];
+        return state;
+    }
+
+    private static void writePair(ByteWriter out, int tag, long key, long value) {
+        out.writeByte(tag);
+        out.writeVarLong(key);
+        out.writeVarLong(value);
+    }
+
+    private static int checksum(byte[] chunk, int length, long filePosition) {
+        var crc = new CRC32C();
+        crc.update(chunk, CHUNK_HEADER_LENGTH, length - CHUNK_HEADER_LENGTH);
+        return (int) crc.getValue() ^ Long.hashCode(filePosition);
+    }
+}

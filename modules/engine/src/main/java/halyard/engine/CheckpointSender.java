@@ -1,0 +1,76 @@
+package halyard.engine;
+
+import halyard.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Has a fresh checkpoint written for a peer that is far behind, and sends it as far as the peer has room. */
+final class CheckpointSender {
+    private final ReplicaParts parts;
+    private final Checkpoints checkpoints;
+    private final Replies replies;
+    private long upTo;
+    private long installsWhenAsked = -1;
+    private long journalOffset = Long.MAX_VALUE;
+    private long historyOffset;
+    private long sent;
+    private boolean busy;
+    // The worker's own, and read by the loop only between tasks.
+    private @Nullable DiskFile file;
+    private long fileLength = Long.MAX_VALUE;
+    private byte[] part = new byte[0];
+    private int partLength;
+
+    CheckpointSender(ReplicaParts parts, Checkpoints checkpoints, Replies replies) {
+        this.parts = parts;
+        this.checkpoints = checkpoints;
+        this.replies = replies;
+    }
+
+    long journalOffset() {
+        return journalOffset;
+    }
+
+    void sendUpTo(long offset) {
+        if (installsWhenAsked < 0) {
+            installsWhenAsked = checkpoints.installs();
+            checkpoints.request();
+        }
+        upTo = offset;
+    }
+
+    void work() {
+        if (busy || sent >= Math.min(upTo, fileLength)) {
+            return;
+        }
+        if (journalOffset == Long.MAX_VALUE) {
+            if (checkpoints.installs() == installsWhenAsked || checkpoints.isInstalling()) {
+                return;
+            }
+            journalOffset = checkpoints.journalOffset();
+            historyOffset = checkpoints.historyOffset();
+            part = new byte[parts.settings().chunkBytes()];
+        }
+        busy = true;
+        checkpoints.worker().run(this::readPart, () -> {
+            busy = false;
+            sent += partLength;
+            replies.checkpointPart(fileLength, historyOffset, part, partLength);
+        });
+    }
+
+    void close() {
+        if (journalOffset != Long.MAX_VALUE) {
+            checkpoints.worker().run(() -> Objects.requireNonNull(file).close(), () -> {});
+        }
+    }
+
+    private void readPart() {
+        if (file == null) {
+            file = parts.disk().open(CheckpointFile.NAME);
+            fileLength = file.size();
+        }
+        partLength = file.read(sent, ByteBuffer.wrap(part));
+    }
+}

@@ -1,0 +1,99 @@
+package halyard.engine;
+
+import halyard.runtime.Worker;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when to write a checkpoint, and puts a finished one in place once the history under it is on disk. */
+final class Checkpoints {
+    private final ReplicaParts parts;
+    private final Worker worker;
+    private @Nullable CheckpointWriter writer;
+    private boolean installing;
+    private boolean requested;
+    private long installs;
+    private long journalOffset;
+    private long historyOffset;
+    private long dueAtOffset;
+
+    Checkpoints(ReplicaParts parts, Worker worker) {
+        this.parts = parts;
+        this.worker = worker;
+        onInstalled(parts.matcher().offset(), parts.matcher().state().historyOffset, 0);
+    }
+
+    /** The thread that does all work on checkpoint files, in order. */
+    Worker worker() {
+        return worker;
+    }
+
+    /** Where a restart would begin to replay. */
+    long journalOffset() {
+        return journalOffset;
+    }
+
+    long historyOffset() {
+        return historyOffset;
+    }
+
+    /** Changes each time that a new checkpoint is in place. */
+    long installs() {
+        return installs;
+    }
+
+    boolean isIdle() {
+        return writer == null && !installing;
+    }
+
+    boolean isInstalling() {
+    return installing;
+}
+
+void request() {
+        requested = true;
+    }
+
+    /** Returns the next deadline. */
+    long work(long nowNs) {
+        if (installing) {
+            return Long.MAX_VALUE;
+        }
+        if (writer == null) {
+            ShardMatcher matcher = parts.matcher();
+            boolean due = requested || matcher.offset() >= dueAtOffset;
+            if (!due || !matcher.hasWholeHistory() || parts.replication().isDiverged()) {
+                return Long.MAX_VALUE;
+            }
+            requested = false;
+            writer = new CheckpointWriter(matcher.state(), parts.disk(), worker, parts.settings().chunkBytes());
+        }
+        if (!writer.isWritten()) {
+            return writer.work(nowNs);
+        }
+        install(CheckpointWriter.UNFINISHED, writer.journalOffset, writer.historyOffset, writer.length(), () -> {});
+        writer = null;
+        return nowNs;
+    }
+
+    /** Makes a synced file the checkpoint. */
+    void install(String name, long atJournalOffset, long atHistoryOffset, long length, Runnable then) {
+        installing = true;
+        Runnable rename = () -> {
+            parts.disk().rename(name, CheckpointFile.NAME);
+            parts.disk().syncFolder();
+        };
+        parts.history().sync(() -> worker.run(rename, () -> {
+            onInstalled(atJournalOffset, atHistoryOffset, length);
+            then.run();
+        }));
+    }
+
+    /** A large checkpoint waits for as much journal, and a random part keeps the replicas from writing together. */
+    private void onInstalled(long atJournalOffset, long atHistoryOffset, long length) {
+        installing = false;
+        installs++;
+        journalOffset = atJournalOffset;
+        historyOffset = atHistoryOffset;
+        long interval = Math.max(parts.settings().checkpointBytes(), length);
+        dueAtOffset = journalOffset + interval + parts.loop().random().nextLong(interval / 2);
+    }
+}

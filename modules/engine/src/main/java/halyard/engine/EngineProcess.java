@@ -1,0 +1,72 @@
+package halyard.engine;
+
+import halyard.runtime.Disk;
+import halyard.runtime.FileDisk;
+import halyard.runtime.NettyLoop;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.venue.EngineNode;
+import halyard.venue.Venue;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** An engine node: one {@link ShardReplica} for each of its shards, each on a thread of its own. */
+public final class EngineProcess {
+    private static final long HANDOVER_WAIT_NS = 1_000_000_000;
+    private static final long HANDOVER_POLL_NS = 5_000_000;
+
+    private record Running(NettyLoop loop, ShardReplica replica) {}
+
+    private EngineProcess() {}
+
+    /** Runs until the process is told to end. A replica that fails ends it at once, with nothing half done. */
+    public static void run(Venue venue, EngineNode node, Path dataDir) throws Exception {
+        var disk = new FileDisk(dataDir);
+        try (AutoCloseable unused = FileDisk.lock(dataDir)) {
+            List<Running> running = node.shards().parallelStream()
+                    .map(shard -> start(venue, node, shard, disk.folder("shard-" + shard)))
+                    .toList();
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(running)));
+            Thread.currentThread().join();
+        }
+    }
+
+    private static Running start(Venue venue, EngineNode node, int shard, Disk disk) {
+        var started = new CompletableFuture<ShardReplica>();
+        var loop = new NettyLoop("shard-" + shard, venue.tuning().spinMicros() * 1000L, failure -> {
+            if (started.isDone()) {
+                System.err.println("shard " + shard + " has failed, so the node stops");
+                failure.printStackTrace();
+                Runtime.getRuntime().halt(1);
+            }
+        });
+        loop.start(self -> {
+            started.complete(new ShardReplica(venue, node.site(), shard, self, disk, ReplicaSettings.of(venue.tuning())));
+            return started.join();
+        });
+        return new Running(loop, started.join());
+    }
+
+    /** A successor needs this replica's promise, so the node stays until it backs one, or for a second at most. */
+    private static void handOver(List<Running> running) {
+        long giveUpNs = System.nanoTime() + HANDOVER_WAIT_NS;
+        var leading = new ArrayList<>(running);
+        leading.removeIf(each -> phaseAfterHandOver(each) != Phase.PRIMARY);
+        while (!leading.isEmpty() && System.nanoTime() < giveUpNs) {
+            LockSupport.parkNanos(HANDOVER_POLL_NS);
+            leading.removeIf(each -> phaseAfterHandOver(each) == Phase.BACKUP);
+        }
+    }
+
+    private static Phase phaseAfterHandOver(Running running) {
+        var phase = new CompletableFuture<Phase>();
+        running.loop.execute(() -> {
+            phase.complete(running.replica.phase());
+            running.replica.handOver();
+        });
+        return phase.completeOnTimeout(Phase.SEEKING, HANDOVER_WAIT_NS, TimeUnit.NANOSECONDS).join();
+    }
+}

@@ -1,0 +1,73 @@
+package halyard.engine;
+
+import halyard.events.EventBlock;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.CopyHistoryEncoder;
+import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import org.agrona.DirectBuffer;
+
+/** Copies the part of the history that this replica lacks from a peer, at a pace that leaves live acks alone. */
+class HistoryCopy extends PeerCall {
+    private static final int CHUNKS_IN_FLIGHT = 32;
+    private static final long BYTES_PER_MS = 96 << 10;
+
+    /** How far ahead of what has arrived the peer may send. */
+    final long window;
+
+    private long upTo;
+    private long nextGrantNs;
+
+    HistoryCopy(ReplicaParts parts, Site peer) {
+        super(parts, peer);
+        window = (long) CHUNKS_IN_FLIGHT * parts.settings().chunkBytes();
+    }
+
+    /** The offset that the history must reach. */
+    long goal() {
+        return parts.matcher().state().historyOffset;
+    }
+
+    void onGoalReached() {
+        end();
+    }
+
+    @Override
+    void proceed(long nowNs) {
+        History history = parts.history();
+        if (history.end() >= goal()) {
+            onGoalReached();
+            return;
+        }
+        long granted = Math.max(upTo, history.end());
+        long wanted = Math.min(goal(), Math.min(history.end() + window, granted + window / 4));
+        if (wanted > granted && nowNs >= nextGrantNs && !history.isBackedUp()) {
+            nextGrantNs = nowNs + (wanted - granted) * 1_000_000 / BYTES_PER_MS;
+            upTo = wanted;
+            send(new CopyHistoryEncoder().wrapAndApplyHeader(claim(), 0, header).historyOffset(history.end()).upTo(upTo).limit());
+        }
+    }
+
+    @Override
+    boolean isServedBy(ReplicaStatusDecoder status) {
+        return super.isServedBy(status) && status.historyOffset() + status.lagBytes() > parts.history().end();
+    }
+
+    @Override
+    void onMessage(int templateId, DirectBuffer frame) {
+        if (templateId != EventsDecoder.TEMPLATE_ID) {
+            return;
+        }
+        var events = new EventsDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+        int first = events.limit() + Integer.BYTES;
+        if (!holdsIntactBlocks(frame, first)) {
+            end();
+            return;
+        }
+        for (int block = first; block < frame.capacity(); block += EventBlock.length(frame, block)) {
+            if (events.historyOffset() + block - first == parts.history().end()) {
+                parts.history().append(frame, block, EventBlock.length(frame, block));
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package halyard.engine;
+
+import halyard.book.Books;
+import halyard.journal.Anchor;
+import org.agrona.collections.Long2LongHashMap;
+
+/** All that follows from the journal up to one batch. It is the same on every replica, and is what a checkpoint holds. */
+final class MatchedState {
+    final Books books;
+    /** Each session's last report number. */
+    final Long2LongHashMap reportNumbers;
+
+    long journalOffset;
+    int journalChecksum;
+    int journalEpoch;
+    long position;
+    long historyOffset;
+    /** Covers every event so far. */
+    long eventDigest;
+
+    MatchedState(Books books, Long2LongHashMap reportNumbers) {
+        this.books = books;
+        this.reportNumbers = reportNumbers;
+    }
+
+    static MatchedState empty(long hashSeed) {
+        return new MatchedState(new Books(hashSeed), new Long2LongHashMap(0));
+    }
+
+    Anchor anchor() {
+        return new Anchor(journalOffset, journalChecksum, journalEpoch);
+    }
+
+    long digest() {
+    return eventDigest ^ books.stateHash();
+}
+
+long nextReportNumber(int session) {
+        long number = reportNumbers.get(session) + 1;
+        reportNumbers.put(session, number);
+        return number;
+    }
+}

@@ -1,0 +1,98 @@
+package halyard.engine;
+
+import halyard.book.Books;
+import halyard.book.OrderFilter;
+import halyard.book.OrderView;
+import halyard.orders.ByteWriter;
+import halyard.orders.OpenOrder;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntHashSet;
+
+/** The open orders that one query asked for, as of one position, handed out a page at a time. */
+final class PagedView {
+    private static final int SCAN_A_TURN = 1024;
+    private static final int MAX_UNSENT_PAGES = 256;
+    private static final long MAX_IDLE_NS = 10_000_000_000L;
+
+    final long request;
+
+    private final Replies replies;
+    private final Books books;
+    private final OrderView view;
+    private final int pageBytes;
+    private final ExpandableArrayBuffer filling = new ExpandableArrayBuffer();
+    private final ByteWriter out = new ByteWriter().wrap(filling, 0);
+    private final ArrayDeque<byte[]> pages = new ArrayDeque<>();
+    private int pagesWanted = 1;
+    private boolean scanned;
+    private long activeNs;
+
+    PagedView(long request, OrderFilter filter, ReplicaParts parts, Replies replies) {
+        this.request = request;
+        this.replies = replies;
+        MatchedState state = parts.matcher().state();
+        books = state.books;
+        pageBytes = parts.settings().chunkBytes();
+        activeNs = parts.loop().nanoTime();
+        var wanted = new IntHashSet();
+        Arrays.stream(filter.instruments()).forEach(wanted::add);
+        books.forEachSequence((instrument, sequence) -> {
+            if (wanted.isEmpty() || wanted.contains(instrument)) {
+                out.writeVarLong(instrument);
+                out.writeVarLong(sequence);
+            }
+        });
+        replies.viewStart(request, state, filling, out.offset());
+        out.wrap(filling, 0);
+        view = books.view(filter, this::add);
+        scanned = filter.firstAccount() > filter.lastAccount();
+    }
+
+    void wantPage() {
+        pagesWanted++;
+    }
+
+    boolean hasWork() {
+        return pagesWanted > 0;
+    }
+
+    /** Returns true once the view has ended, well or badly. */
+    boolean work(long nowNs, Books currentBooks) {
+        if (books != currentBooks || pages.size() > MAX_UNSENT_PAGES || nowNs - activeNs > MAX_IDLE_NS) {
+            replies.queryFailed(request);
+            return true;
+        }
+        if (!hasWork()) {
+            return false;
+        }
+        activeNs = nowNs;
+        if (pages.isEmpty() && !scanned) {
+            scanned = view.advance(SCAN_A_TURN);
+        }
+        boolean last = pages.isEmpty() && scanned;
+        if (last || !pages.isEmpty()) {
+            replies.viewPage(request, last ? takePage() : pages.removeFirst(), last);
+            pagesWanted--;
+        }
+        return last;
+    }
+
+    void close() {
+        view.close();
+    }
+
+    private void add(OpenOrder order) {
+        order.write(out);
+        if (out.offset() >= pageBytes) {
+            pages.addLast(takePage());
+        }
+    }
+
+    private byte[] takePage() {
+        byte[] page = Arrays.copyOf(filling.byteArray(), out.offset());
+        out.wrap(filling, 0);
+        return page;
+    }
+}

@@ -1,0 +1,135 @@
+package halyard.engine;
+
+import halyard.book.OrderFilter;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.ReadHistoryDecoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
+/** Answers one link's questions about orders and history, from matched state only. */
+final class Queries {
+    private static final int MAX_VIEWS = 64;
+    private static final int MAX_READS = 64;
+    private static final int MAX_ORDER_QUERIES = 1024;
+    private static final int MAX_PAGE = 256 << 10;
+
+    private record OrderQuery(long request, int account, int instrument, ClientId id) {}
+
+    private final ReplicaParts parts;
+    private final Replies replies;
+    private final ArrayDeque<PagedView> views = new ArrayDeque<>();
+    private final List<OrderQuery> awaitingDisk = new ArrayList<>();
+    private final OpenOrder order = new OpenOrder();
+    private final OrderEnding ending = new OrderEnding();
+    private long seenProgress;
+    private int reads;
+
+    Queries(ReplicaParts parts, Replies replies) {
+        this.parts = parts;
+        this.replies = replies;
+    }
+
+    /** Peers repair their histories with this, so a recovering replica answers a request by offset too. */
+    void readHistory(ReadHistoryDecoder message) {
+        long request = message.request();
+        boolean byOffset = message.historyOffset() >= 0;
+        if (reads == MAX_READS || (byOffset ? parts.replication().isDiverged() : !parts.isServing())) {
+            replies.queryFailed(request);
+            return;
+        }
+        reads++;
+        PageCallback answer = (offset, blocks, length) -> {
+            reads--;
+            if (length < 0) {
+                replies.queryFailed(request);
+            } else {
+                replies.historyPage(request, offset, blocks, length);
+            }
+        };
+        if (byOffset) {
+            parts.history().read(message.historyOffset(), MAX_PAGE, answer);
+        } else {
+            parts.history().readFrom(Math.max(1, message.position()), MAX_PAGE, answer);
+        }
+    }
+
+    void queryOrder(long request, int account, int instrument, ClientId id) {
+        var query = new OrderQuery(request, account, instrument, id);
+        if (awaitingDisk.size() == MAX_ORDER_QUERIES) {
+            replies.queryFailed(request);
+        } else if (!answer(query)) {
+            awaitingDisk.add(query);
+        }
+    }
+
+    void openView(QueryOrdersDecoder message) {
+        var instruments = new IntArrayList();
+        for (QueryOrdersDecoder.InstrumentsDecoder each : message.instruments()) {
+            instruments.addInt(each.instrument());
+        }
+        if (views.size() == MAX_VIEWS || !parts.isServing()) {
+            replies.queryFailed(message.request());
+            return;
+        }
+        var filter = new OrderFilter(message.firstAccount(), message.lastAccount(), instruments.toIntArray());
+        views.addLast(new PagedView(message.request(), filter, parts, replies));
+    }
+
+    void nextPage(long request) {
+        for (PagedView view : views) {
+            if (view.request == request) {
+                view.wantPage();
+            }
+        }
+    }
+
+    void endView(long request) {
+        views.stream().filter(view -> view.request == request).forEach(PagedView::close);
+        views.removeIf(view -> view.request == request);
+    }
+
+    /** Moves one view on, so that many can't add up to a long turn. Returns whether more could be done at once. */
+    boolean work(long nowNs) {
+        if (!awaitingDisk.isEmpty() && seenProgress != parts.history().progress()) {
+            seenProgress = parts.history().progress();
+            awaitingDisk.removeIf(this::answer);
+        }
+        for (int turns = views.size(); turns > 0; turns--) {
+            PagedView view = views.removeFirst();
+            boolean hadWork = view.hasWork();
+            if (view.work(nowNs, parts.matcher().state().books)) {
+                view.close();
+            } else {
+                views.addLast(view);
+            }
+            if (hadWork) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void close() {
+        views.forEach(PagedView::close);
+        views.clear();
+    }
+
+    private boolean answer(OrderQuery query) {
+        MatchedState state = parts.matcher().state();
+        // A history that is ahead of the books would tell of orders that they don't have yet.
+        if (!parts.isServing() || parts.history().end() != state.historyOffset) {
+            replies.queryFailed(query.request);
+        } else if (state.books.findOpen(query.account, query.instrument, query.id, order)) {
+            replies.openOrder(query.request, state.position, order);
+        } else if (parts.history().readEnding(query.account, query.instrument, query.id, ending)) {
+            replies.endedOrder(query.request, state.position, ending);
+        } else {
+            return false;
+        }
+        return true;
+    }
+}

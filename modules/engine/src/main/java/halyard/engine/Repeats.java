@@ -1,0 +1,93 @@
+package halyard.engine;
+
+import halyard.orders.Action;
+import halyard.orders.RejectCause;
+import java.util.ArrayDeque;
+
+/** Answers attempts whose ID may have been sequenced before, with the first outcome. Only final events are used. */
+final class Repeats {
+    private static final int LOOKUPS_A_TURN = 256;
+    private static final int MAX_PENDING_READS = 32;
+
+    private final History history;
+    private final AttemptPool pool;
+    private final ArrayDeque<Attempt> awaitingFinality = new ArrayDeque<>();
+    private final ArrayDeque<Attempt> awaitingDisk = new ArrayDeque<>();
+    private final ArrayDeque<Attempt> ready = new ArrayDeque<>();
+    private final StoredAction stored = new StoredAction();
+    private long seenProgress;
+
+    Repeats(History history, int capacity) {
+        this.history = history;
+        pool = new AttemptPool(capacity);
+    }
+
+    /** Answers with the first outcome if the history has the ID, and otherwise with a reject. */
+    void lookUp(Attempt attempt, RejectCause missCause) {
+        enqueue(ready, attempt, missCause, 0);
+    }
+
+    /** The same, once the batch that holds the first attempt has been matched. */
+    void await(Attempt attempt, long batchOffset) {
+        enqueue(awaitingFinality, attempt, RejectCause.EPOCH_ENDED, batchOffset);
+    }
+
+    /** Stops waiting for batches that may never be final. */
+    void onEpochEnded() {
+        ready.addAll(awaitingFinality);
+        awaitingFinality.clear();
+    }
+
+    /** Returns whether more could be answered at once. */
+    boolean work(long matchedOffset) {
+        while (!awaitingFinality.isEmpty() && awaitingFinality.getFirst().awaitedBatch < matchedOffset) {
+            ready.addLast(awaitingFinality.removeFirst());
+        }
+        if (seenProgress != history.progress()) {
+            seenProgress = history.progress();
+            while (!awaitingDisk.isEmpty()) {
+                ready.addFirst(awaitingDisk.removeLast());
+            }
+        }
+        for (int i = 0; !ready.isEmpty() && awaitingDisk.size() < MAX_PENDING_READS; i++) {
+            if (i == LOOKUPS_A_TURN) {
+                return true;
+            }
+            Attempt attempt = ready.removeFirst();
+            if (answer(attempt)) {
+                pool.release(attempt);
+            } else {
+                awaitingDisk.addLast(attempt);
+            }
+        }
+        return false;
+    }
+
+    private void enqueue(ArrayDeque<Attempt> queue, Attempt attempt, RejectCause missCause, long batchOffset) {
+        if (pool.isExhausted()) {
+            attempt.reject(RejectCause.OVERLOAD);
+            return;
+        }
+        Attempt copy = pool.copyOf(attempt);
+        copy.missCause = missCause;
+        copy.awaitedBatch = batchOffset;
+        queue.addLast(copy);
+    }
+
+    private boolean answer(Attempt attempt) {
+        Action action = attempt.action;
+        IdState state = history.lookUp(action.account, action.instrument, action.clientId);
+        if (state == IdState.PENDING) {
+            return false;
+        }
+        if (state != IdState.SEQUENCED) {
+            attempt.reject(attempt.missCause);
+            return true;
+        }
+        if (!history.readAction(action.account, action.instrument, action.clientId, stored)) {
+            return false;
+        }
+        attempt.replies.repeat(attempt.number, stored);
+        return true;
+    }
+}

@@ -1,0 +1,187 @@
+package halyard.engine;
+
+import halyard.events.EventReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.replication.sbe.Bool;
+import halyard.replication.sbe.MessageHeaderEncoder;
+import halyard.runtime.Link;
+import halyard.shardprotocol.sbe.CheckpointPartEncoder;
+import halyard.shardprotocol.sbe.CommandResultEncoder;
+import halyard.shardprotocol.sbe.EventsEncoder;
+import halyard.shardprotocol.sbe.HistoryPageEncoder;
+import halyard.shardprotocol.sbe.OrderStateEncoder;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.QueryFailedEncoder;
+import halyard.shardprotocol.sbe.RefusalEncoder;
+import halyard.shardprotocol.sbe.RejectEncoder;
+import halyard.shardprotocol.sbe.RepeatEncoder;
+import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
+import halyard.shardprotocol.sbe.ViewPageEncoder;
+import halyard.shardprotocol.sbe.ViewStartEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes what a replica sends on one link. */
+final class Replies {
+    private static final int ROOM_FOR_FIELDS = 96;
+    private static final int MAX_REPEAT_PART = 64 << 10;
+
+    private final Link link;
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final RejectEncoder reject = new RejectEncoder();
+    private final RepeatEncoder repeat = new RepeatEncoder();
+    private final EventsEncoder events = new EventsEncoder();
+    private final ReplicaStatusEncoder status = new ReplicaStatusEncoder();
+    private final EventReader parts = new EventReader();
+
+    Replies(Link link) {
+        this.link = link;
+    }
+
+    void reject(long attempt, RejectCause cause) {
+        reject.wrapAndApplyHeader(claim(0), 0, header).attempt(attempt).cause((short) cause.ordinal());
+        link.commit(reject.limit());
+    }
+
+    void repeat(long attempt, StoredAction first) {
+        for (int from = 0, to; from < first.length; from = to) {
+            to = first.length - from <= MAX_REPEAT_PART ? first.length : endOfPart(first, from);
+            repeat.wrapAndApplyHeader(claim(to - from), 0, header)
+                    .attempt(attempt)
+                    .position(first.position)
+                    .epoch(first.epoch)
+                    .timeMicros(first.timeMicros)
+                    .putEvents(first.events, from, to - from);
+            link.commit(repeat.limit());
+        }
+    }
+
+    /** Sends blocks straight from the history's memory. Returns their length, or -1 if they are only on disk. */
+    int recentEvents(History history, long offset, int maxLength) {
+        MutableDirectBuffer frame = claim(maxLength);
+        int lengthAt = events.wrapAndApplyHeader(frame, 0, header).historyOffset(offset).limit();
+        int length = history.readRecent(offset, frame, lengthAt + Integer.BYTES, maxLength);
+        if (length > 0) {
+            frame.putInt(lengthAt, length);
+            link.commit(lengthAt + Integer.BYTES + length);
+        }
+        return length;
+    }
+
+    void events(long offset, DirectBuffer blocks, int length) {
+        events.wrapAndApplyHeader(claim(length), 0, header).historyOffset(offset).putBlocks(blocks, 0, length);
+        link.commit(events.limit());
+    }
+
+    void status(Phase phase, ReplicaParts replica, String note) {
+        MatchedState state = replica.matcher().state();
+        status.wrapAndApplyHeader(claim(note.length() * 3), 0, header)
+                .phase(phase)
+                .epoch(replica.replication().epoch())
+                .position(state.position)
+                .historyOffset(state.historyOffset)
+                .lagBytes(replica.replication().furthestEnd() - state.journalOffset)
+                .openOrders(state.books.openOrderCount())
+                .note(note);
+        link.commit(status.limit());
+    }
+
+    void historyPage(long request, long offset, DirectBuffer blocks, int length) {
+        link.commit(new HistoryPageEncoder()
+                .wrapAndApplyHeader(claim(length), 0, header)
+                .request(request)
+                .historyOffset(offset)
+                .putBlocks(blocks, 0, length)
+                .limit());
+    }
+
+    void openOrder(long request, long position, OpenOrder order) {
+        var bytes = new ExpandableArrayBuffer();
+        var out = new ByteWriter().wrap(bytes, 0);
+        order.write(out);
+        link.commit(orderState(request, position, OrderStatus.OPEN, order.orderId, order.filledQuantity)
+                .putOpenOrder(bytes, 0, out.offset())
+                .limit());
+    }
+
+    void endedOrder(long request, long position, OrderEnding ending) {
+        link.commit(orderState(request, position, ending.status, ending.orderId, ending.filledQuantity)
+                .putOpenOrder(new byte[0], 0, 0)
+                .limit());
+    }
+
+    void viewStart(long request, MatchedState state, DirectBuffer sequences, int length) {
+        link.commit(new ViewStartEncoder()
+                .wrapAndApplyHeader(claim(length), 0, header)
+                .request(request)
+                .position(state.position)
+                .historyOffset(state.historyOffset)
+                .putSequences(sequences, 0, length)
+                .limit());
+    }
+
+    void viewPage(long request, byte[] orders, boolean last) {
+        link.commit(new ViewPageEncoder()
+                .wrapAndApplyHeader(claim(orders.length), 0, header)
+                .request(request)
+                .last(last ? Bool.YES : Bool.NO)
+                .putOrders(orders, 0, orders.length)
+                .limit());
+    }
+
+    void queryFailed(long request) {
+        link.commit(new QueryFailedEncoder().wrapAndApplyHeader(claim(0), 0, header).request(request).limit());
+    }
+
+    void checkpointPart(long fileLength, long historyOffset, byte[] bytes, int length) {
+        link.commit(new CheckpointPartEncoder()
+                .wrapAndApplyHeader(claim(length), 0, header)
+                .fileLength(fileLength)
+                .historyOffset(historyOffset)
+                .putBytes(bytes, 0, length)
+                .limit());
+    }
+
+    /** Answers an operator's command, which was accepted if there is no objection. */
+    void commandResult(@Nullable String objection) {
+        String message = objection == null ? "" : objection;
+        link.commit(new CommandResultEncoder()
+                .wrapAndApplyHeader(claim(message.length() * 3), 0, header)
+                .accepted(objection == null ? Bool.YES : Bool.NO)
+                .message(message)
+                .limit());
+    }
+
+    void refuseAndClose(String reason) {
+        link.commit(new RefusalEncoder().wrapAndApplyHeader(claim(reason.length() * 3), 0, header).reason(reason).limit());
+        link.close();
+    }
+
+    private OrderStateEncoder orderState(long request, long position, OrderStatus state, long orderId, long filled) {
+        return new OrderStateEncoder()
+                .wrapAndApplyHeader(claim(OpenOrder.MAX_ENCODED_LENGTH), 0, header)
+                .request(request)
+                .position(position)
+                .state((short) state.ordinal())
+                .orderId(orderId)
+                .filledQuantity(filled);
+    }
+
+    private int endOfPart(StoredAction first, int from) {
+        parts.wrapEvents(first.events, from, first.length - from, first.position);
+        boolean more = true;
+        while (more && parts.offset() - from < MAX_REPEAT_PART) {
+            more = parts.next();
+        }
+        return parts.offset();
+    }
+
+    private MutableDirectBuffer claim(int payload) {
+        return link.claim(ROOM_FOR_FIELDS + payload);
+    }
+}

@@ -1,0 +1,156 @@
+package halyard.engine;
+
+import halyard.journal.Batch;
+import halyard.journal.Journal;
+import halyard.journal.JournalReader;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.RejectCause;
+import halyard.replication.Replication;
+import halyard.runtime.Loop;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** On the primary: looks an action's IDs up, and appends it to the journal with what the lookups found. */
+final class Sequencer {
+    private static final int SHORTEST_ENTRY = 6;
+
+    private final Loop loop;
+    private final Journal journal;
+    private final JournalReader tail;
+    private final History history;
+    private final ShardMatcher matcher;
+    private final Replication replication;
+    private final Repeats repeats;
+    private final InFlightIds inFlight;
+    private final int maxInFlightBytes;
+    private final UnsafeBuffer batch;
+    private final ByteWriter out = new ByteWriter();
+    private final ByteReader inherited = new ByteReader();
+    private final Action inheritedAction = new Action();
+    private int epoch;
+    private long idsKnownUpTo;
+    private boolean ready;
+
+    Sequencer(ReplicaParts parts, Repeats repeats) {
+        this.repeats = repeats;
+        loop = parts.loop();
+        journal = parts.journal();
+        history = parts.history();
+        matcher = parts.matcher();
+        replication = parts.replication();
+        tail = journal.newReader();
+        maxInFlightBytes = parts.settings().maxInFlightBytes();
+        inFlight = new InFlightIds(maxInFlightBytes / 16, parts.venue().id());
+        batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
+        out.wrap(batch, Batch.HEADER_LENGTH);
+    }
+
+    /** Whether it leads this epoch, and its lookups cover the whole journal. */
+    boolean isReadyIn(int wantedEpoch) {
+        return ready && wantedEpoch == epoch && leadsStill();
+    }
+
+    /** Follows the replica's role. */
+void work() {
+    if (epoch != 0 && !leadsStill()) {
+            epoch = 0;
+            ready = false;
+            out.wrap(batch, Batch.HEADER_LENGTH);
+            repeats.onEpochEnded();
+        }
+        if (epoch == 0 && replication.isPrimary()) {
+            epoch = replication.epoch();
+            inFlight.clear();
+            idsKnownUpTo = 0;
+        }
+        inFlight.forgetBefore(matcher.offset());
+        if (epoch != 0 && !ready) {
+            learnInheritedIds();
+        }
+        
+    }
+
+    /** The last eighth of the room is kept for cancels and reduces. */
+    boolean hasRoom(boolean urgent) {
+        long batchEnd = journal.end() + out.offset() + Action.MAX_ENCODED_LENGTH + Batch.HEADER_LENGTH;
+        return batchEnd <= journal.appendLimit()
+                && batchEnd - matcher.offset() <= maxInFlightBytes - (urgent ? 0 : maxInFlightBytes / 8)
+                && inFlight.free() >= (urgent ? 2 : inFlight.capacity() / 8);
+    }
+
+    /** Sequences an attempt or passes it on as a repeat. Returns false if that must wait for a disk read. */
+    boolean offer(Attempt attempt) {
+        Action action = attempt.action;
+        long firstBatch = inFlight.batchOf(action, action.clientId);
+        if (firstBatch != InFlightIds.ABSENT) {
+            repeats.await(attempt, firstBatch);
+            return true;
+        }
+        IdState own = history.lookUp(action.account, action.instrument, action.clientId);
+        if (own == IdState.SEQUENCED) {
+            repeats.lookUp(attempt, RejectCause.OVERLOAD);
+            return true;
+        }
+        IdState named = action.kind == ActionKind.CANCEL ? lookUpRef(action) : IdState.SEQUENCED;
+        if (own == IdState.PENDING || named == IdState.PENDING) {
+            return false;
+        }
+        action.reservation = action.kind == ActionKind.NEW
+                ? own == IdState.RESERVED || inFlight.isReserved(action, action.clientId)
+                : named != IdState.SEQUENCED;
+        if (out.offset() + Action.MAX_ENCODED_LENGTH > batch.capacity()) {
+            seal();
+        }
+        action.write(out);
+        inFlight.add(action, journal.end());
+        return true;
+    }
+
+    /** Starts the disk read that an attempt will need, so that those of one session overlap. */
+    void prefetch(Action action) {
+        history.lookUp(action.account, action.instrument, action.clientId);
+    }
+
+    /** Appends what has been sequenced as one batch. */
+    void seal() {
+        if (out.offset() > Batch.HEADER_LENGTH && leadsStill()) {
+            journal.stampAndAppend(batch, out.offset(), epoch, loop.wallMicros());
+        }
+        out.wrap(batch, Batch.HEADER_LENGTH);
+    }
+
+    private boolean leadsStill() {
+        return replication.isPrimary() && replication.epoch() == epoch;
+    }
+
+    private IdState lookUpRef(Action cancel) {
+        boolean seen = cancel.refId.equals(cancel.clientId)
+                || inFlight.batchOf(cancel, cancel.refId) != InFlightIds.ABSENT
+                || matcher.state().books.isOpen(cancel.account, cancel.instrument, cancel.refId);
+        return seen ? IdState.SEQUENCED : history.lookUp(cancel.account, cancel.instrument, cancel.refId);
+    }
+
+    /** What is final reaches the history by being matched. The rest, which is bounded, is read here. */
+    private void learnInheritedIds() {
+        if (matcher.offset() < journal.knownFinal() || !matcher.hasWholeHistory()) {
+            return;
+        }
+        idsKnownUpTo = Math.max(idsKnownUpTo, matcher.offset());
+        while (idsKnownUpTo < journal.end()) {
+            int at = tail.find(idsKnownUpTo);
+            int length = at < 0 ? 0 : Batch.length(tail.buffer(), at);
+            if (at < 0 || inFlight.free() < 2 * length / SHORTEST_ENTRY) {
+                return;
+            }
+            inherited.wrap(tail.buffer(), at + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
+            while (inherited.hasMore()) {
+                inheritedAction.read(inherited);
+                inFlight.add(inheritedAction, idsKnownUpTo);
+            }
+            idsKnownUpTo += length;
+        }
+        ready = true;
+    }
+}

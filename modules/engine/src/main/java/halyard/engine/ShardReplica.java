@@ -1,0 +1,177 @@
+package halyard.engine;
+
+import halyard.orders.Site;
+import halyard.replication.Replication;
+import halyard.runtime.Disk;
+import halyard.runtime.Duty;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
+import halyard.runtime.Worker;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.venue.Venue;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One shard's replica in one site, on one thread. An action's way through it: {@link Caller} reads it, {@link
+ * Admission} lets it in, {@link Sequencer} journals it, {@link Replication} makes it final, {@link ShardMatcher} matches
+ * it, and {@link EventStream} sends the events to the gateways.
+ */
+public final class ShardReplica implements Duty {
+    private static final int MAX_FRAME = 1 << 20;
+    private static final int MAX_CALLERS = 1024;
+
+    private final ReplicaParts parts;
+    private final Replication replication;
+    private final ShardMatcher matcher;
+    private final Repeats repeats;
+    private final Sequencer sequencer;
+    private final DiskSpace space;
+    private final Admission admission;
+    private final Checkpoints checkpoints;
+    private final Catchup catchup;
+    private final List<Caller> callers = new ArrayList<>();
+    private final long statusIntervalNs;
+    private Phase announcedPhase = Phase.RECOVERING;
+    private int announcedEpoch;
+    private long nextStatusNs;
+    private long lastTurnNs;
+
+    /** Opens the folder and starts to listen. Blocks, and throws if the folder is another replica's. */
+    public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
+        parts = ReplicaParts.open(venue, site, shard, loop, disk, settings);
+        replication = parts.replication();
+        matcher = parts.matcher();
+        Worker files = loop.worker("checkpoints");
+        repeats = new Repeats(parts.history(), settings.maxWaiting());
+        sequencer = new Sequencer(parts, repeats);
+        space = new DiskSpace(parts, files);
+        admission = new Admission(parts, sequencer, repeats, space);
+        checkpoints = new Checkpoints(parts, files);
+        catchup = new Catchup(parts, checkpoints);
+        statusIntervalNs = venue.tuning().takeoverTimeoutNs() / 4;
+        lastTurnNs = loop.nanoTime();
+        loop.listen(venue.replicaAddress(shard, site), MAX_FRAME, this::accept);
+    }
+
+    @Override
+    public long work(long nowNs) {
+        sequencer.seal();
+        replication.decide(nowNs, matcher.offset());
+        sequencer.work();
+        long deadline = admission.work(nowNs);
+        sequencer.seal();
+        deadline = Math.min(deadline, replication.act(nowNs));
+
+        long matchedBefore = matcher.offset();
+        boolean more = matcher.work();
+        more |= repeats.work(matcher.offset());
+        // Matching frees room, and may be all that a new primary was waiting for.
+        more |= matcher.offset() != matchedBefore && replication.isPrimary() && admission.isHeldUp();
+        deadline = Math.min(deadline, serveCallers(nowNs));
+        deadline = Math.min(deadline, keepHouse(nowNs));
+        lastTurnNs = nowNs;
+        return more ? nowNs : deadline;
+    }
+
+    /** Passes the shard to a peer if this replica leads it and one is fit. */
+    public void handOver() {
+        replication.handOver(null, parts.loop().nanoTime());
+    }
+
+    public Phase phase() {
+        return announcedPhase;
+    }
+
+    public int epoch() {
+        return announcedEpoch;
+    }
+
+    /** The last position that was matched. */
+    public long position() {
+        return matcher.state().position;
+    }
+
+    /** Covers the books and every event up to {@link #position}. */
+    public long stateDigest() {
+        return matcher.state().digest();
+    }
+
+    private LinkHandler accept(Link link) {
+        var caller = new Caller(parts, admission, checkpoints, link);
+        callers.add(caller);
+        if (callers.size() > MAX_CALLERS) {
+            link.close();
+        }
+        return caller;
+    }
+
+    private long serveCallers(long nowNs) {
+        Phase phase = currentPhase(nowNs);
+        boolean announce = nowNs >= nextStatusNs || phase != announcedPhase || replication.epoch() != announcedEpoch;
+        if (announce) {
+            nextStatusNs = nowNs + statusIntervalNs;
+            announcedPhase = phase;
+            announcedEpoch = replication.epoch();
+        }
+        long deadline = nextStatusNs;
+        boolean serving = parts.isServing();
+        for (int i = callers.size() - 1; i >= 0; i--) {
+            Caller caller = callers.get(i);
+            if (caller.isFinished()) {
+                callers.remove(i);
+                continue;
+            }
+            deadline = Math.min(deadline, caller.publish(nowNs, serving));
+            if (announce || caller.isStatusDue()) {
+                caller.sendStatus(phase, note(nowNs));
+            }
+        }
+        return deadline;
+    }
+
+    private long keepHouse(long nowNs) {
+        long deadline = Math.min(checkpoints.work(nowNs), catchup.work(nowNs));
+        long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * statusIntervalNs);
+        long neededByPeers = replication.neededByPeersFrom();
+        for (int i = 0; i < callers.size(); i++) {
+            deadline = callers.get(i).work(nowNs, ownPauseNs) ? nowNs : deadline;
+            neededByPeers = Math.min(neededByPeers, callers.get(i).neededFrom());
+        }
+        ReplicaSettings settings = parts.settings();
+        long replayFrom = checkpoints.journalOffset();
+        long keepFrom = Math.max(
+                replayFrom - settings.maxKeptBytes(), Math.min(neededByPeers, replayFrom - settings.checkpointBytes() / 2));
+        space.work(nowNs);
+        deadline = Math.min(deadline, parts.journal().work(nowNs, Math.max(0, keepFrom)));
+        return Math.min(deadline, parts.history().work(nowNs));
+    }
+
+    private Phase currentPhase(long nowNs) {
+        if (replication.isDiverged()) {
+            return Phase.DIVERGED;
+        }
+        if (!parts.isServing()) {
+            return Phase.RECOVERING;
+        }
+        if (admission.isOpen()) {
+            return Phase.PRIMARY;
+        }
+        return replication.hearsPrimary(nowNs) ? Phase.BACKUP : Phase.SEEKING;
+    }
+
+    private String note(long nowNs) {
+        String note = replication.note(nowNs);
+        if (!note.isEmpty()) {
+            return note;
+        }
+        if (space.isLow()) {
+            return "its disk is nearly full";
+        }
+        if (replication.furthestEnd() - matcher.offset() > 4L * parts.settings().maxInFlightBytes()) {
+            return "so far behind that a takeover might need over 2 seconds";
+        }
+        return admission.isShedding() ? "overloaded, and rejecting new orders" : "";
+    }
+}
