@@ -178,7 +178,7 @@
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:EnumOrdinal:OFF -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=halyard -XepOpt:NullAway:UnannotatedSubPackages=halyard.*.sbe</arg>
+                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:EnumOrdinal:OFF -Xep:UnnecessaryLambda:OFF -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=halyard -XepOpt:NullAway:UnannotatedSubPackages=halyard.*.sbe</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>
@@ -236,6 +236,7 @@
                     <argument>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED</argument>
                     <argument>-Dsbe.output.dir=${project.build.directory}/generated-sources/sbe</argument>
                     <argument>-Dsbe.validation.stop.on.error=true</argument>
+                    <argument>-Dsbe.java.generate.interfaces=true</argument>
                     <argument>-classpath</argument>
                     <classpath/>
                     <argument>uk.co.real_logic.sbe.SbeTool</argument>

@@ -1,5 +1,6 @@
 package halyard.cli;
 
+import halyard.engine.EngineProcess;
 import halyard.gateway.GatewayProcess;
 import halyard.relay.RelayProcess;
 import halyard.testbed.ClusterPaths;
@@ -72,9 +73,7 @@ final class NodeCommand implements Runnable {
         Map<String, Runner> runners = new LinkedHashMap<>();
         Path folder = data == null ? paths.data(name) : data;
         for (EngineNode engine : venue.engines()) {
-            runners.put(engine.name(), new Runner(NodeKind.ENGINE, () -> {
-                throw new UnsupportedOperationException("the engine is not in this build, so " + folder + " is unused");
-            }));
+            runners.put(engine.name(), new Runner(NodeKind.ENGINE, () -> EngineProcess.run(venue, engine, folder)));
         }
         for (GatewayNode gateway : venue.gateways()) {
             runners.put(gateway.name(), new Runner(NodeKind.GATEWAY, () -> GatewayProcess.run(venue, gateway)));

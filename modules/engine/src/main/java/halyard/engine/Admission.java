@@ -51,11 +51,11 @@ final class Admission {
     }
 
     /** Whether something waits, or nothing is let in yet. */
-boolean isHeldUp() {
-    return !isOpen() || pool.inUse() > 0;
-}
+    boolean isHeldUp() {
+        return !isOpen() || pool.inUse() > 0;
+    }
 
-boolean isShedding() {
+    boolean isShedding() {
         return share.isShedding();
     }
 

@@ -7,7 +7,6 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.replication.Replication;
-import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
@@ -16,6 +15,7 @@ import halyard.shardprotocol.sbe.EndQueryDecoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.HandoverDecoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
@@ -163,9 +163,17 @@ final class Caller implements LinkHandler {
         }
         var hello = new HelloDecoder().wrapAndApplyHeader(frame, 0, header);
         Venue venue = parts.venue();
-        if (hello.venueId() != venue.id() || hello.shardCount() != venue.shardCount() || hello.shard() != parts.shard()) {
+        if (hello.venueId() != venue.id()
+                || hello.shardCount() != venue.shardCount()
+                || hello.shard() != parts.shard()) {
             throw new MalformedDataException("this is shard %d of %d in venue %016x, not shard %d of %d in venue %016x"
-                    .formatted(parts.shard(), venue.shardCount(), venue.id(), hello.shard(), hello.shardCount(), hello.venueId()));
+                    .formatted(
+                            parts.shard(),
+                            venue.shardCount(),
+                            venue.id(),
+                            hello.shard(),
+                            hello.shardCount(),
+                            hello.venueId()));
         }
         greeted = true;
         statusDue = true;
@@ -174,13 +182,17 @@ final class Caller implements LinkHandler {
     private void serve(DirectBuffer frame, int length) {
         switch (header.templateId()) {
             case PingDecoder.TEMPLATE_ID -> {}
-            case FollowDecoder.TEMPLATE_ID -> events.follow(open(new FollowDecoder(), frame).historyOffset());
+            case FollowDecoder.TEMPLATE_ID ->
+                events.follow(open(new FollowDecoder(), frame).historyOffset());
             case UnfollowDecoder.TEMPLATE_ID -> events.stop();
             case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(open(new ReadHistoryDecoder(), frame));
             case QueryOrdersDecoder.TEMPLATE_ID -> queries.openView(open(new QueryOrdersDecoder(), frame));
-            case NextPageDecoder.TEMPLATE_ID -> queries.nextPage(open(new NextPageDecoder(), frame).request());
-            case EndQueryDecoder.TEMPLATE_ID -> queries.endView(open(new EndQueryDecoder(), frame).request());
-            case CopyCheckpointDecoder.TEMPLATE_ID -> checkpoint.sendUpTo(open(new CopyCheckpointDecoder(), frame).upTo());
+            case NextPageDecoder.TEMPLATE_ID ->
+                queries.nextPage(open(new NextPageDecoder(), frame).request());
+            case EndQueryDecoder.TEMPLATE_ID ->
+                queries.endView(open(new EndQueryDecoder(), frame).request());
+            case CopyCheckpointDecoder.TEMPLATE_ID ->
+                checkpoint.sendUpTo(open(new CopyCheckpointDecoder(), frame).upTo());
             case QueryOrderDecoder.TEMPLATE_ID -> {
                 QueryOrderDecoder query = open(new QueryOrderDecoder(), frame);
                 var id = new ClientId();

@@ -46,7 +46,9 @@ final class Catchup {
         /** The nearest first, and then each in turn. */
         Site nextPeer() {
             Site nearest = parts.site().nearest();
-            return calls++ % 2 == 0 ? nearest : Site.at(Site.COUNT - parts.site().ordinal() - nearest.ordinal());
+            return calls++ % 2 == 0
+                    ? nearest
+                    : Site.at(Site.COUNT - parts.site().ordinal() - nearest.ordinal());
         }
 
         long work(long nowNs) {

@@ -19,7 +19,7 @@ final class CheckpointCopy extends HistoryCopy {
     private final Checkpoints checkpoints;
     private long fileLength = Long.MAX_VALUE;
     private long historyOffset = Long.MAX_VALUE;
-    
+
     private long requested;
     private long received;
     private long written;
@@ -57,7 +57,10 @@ final class CheckpointCopy extends HistoryCopy {
     void proceed(long nowNs) {
         if (requested < fileLength && requested <= written + window / 2) {
             requested = written + window;
-            send(new CopyCheckpointEncoder().wrapAndApplyHeader(claim(), 0, header).upTo(requested).limit());
+            send(new CopyCheckpointEncoder()
+                    .wrapAndApplyHeader(claim(), 0, header)
+                    .upTo(requested)
+                    .limit());
         }
         super.proceed(nowNs);
     }
@@ -122,7 +125,8 @@ final class CheckpointCopy extends HistoryCopy {
 
     private void load() {
         try {
-            loaded = CheckpointFile.read(Objects.requireNonNull(file), parts.venue().id());
+            loaded = CheckpointFile.read(
+                    Objects.requireNonNull(file), parts.venue().id());
         } catch (MalformedDataException e) {
             loaded = null; // The next try has the peer write a fresh one.
         }

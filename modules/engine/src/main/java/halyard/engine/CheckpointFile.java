@@ -43,7 +43,12 @@ final class CheckpointFile {
     static void writeStart(MatchedState state, ByteWriter out) {
         out.writeByte(HEADER);
         for (long field : new long[] {
-            state.journalOffset, state.journalChecksum, state.journalEpoch, state.position, state.historyOffset, state.eventDigest
+            state.journalOffset,
+            state.journalChecksum,
+            state.journalEpoch,
+            state.position,
+            state.historyOffset,
+            state.eventDigest
         }) {
             out.writeWord(field, Long.BYTES);
         }

@@ -45,10 +45,10 @@ final class Checkpoints {
     }
 
     boolean isInstalling() {
-    return installing;
-}
+        return installing;
+    }
 
-void request() {
+    void request() {
         requested = true;
     }
 
@@ -64,7 +64,8 @@ void request() {
                 return Long.MAX_VALUE;
             }
             requested = false;
-            writer = new CheckpointWriter(matcher.state(), parts.disk(), worker, parts.settings().chunkBytes());
+            writer = new CheckpointWriter(
+                    matcher.state(), parts.disk(), worker, parts.settings().chunkBytes());
         }
         if (!writer.isWritten()) {
             return writer.work(nowNs);
@@ -81,10 +82,11 @@ void request() {
             parts.disk().rename(name, CheckpointFile.NAME);
             parts.disk().syncFolder();
         };
-        parts.history().sync(() -> worker.run(rename, () -> {
-            onInstalled(atJournalOffset, atHistoryOffset, length);
-            then.run();
-        }));
+        parts.history()
+                .sync(() -> worker.run(rename, () -> {
+                    onInstalled(atJournalOffset, atHistoryOffset, length);
+                    then.run();
+                }));
     }
 
     /** A large checkpoint waits for as much journal, and a random part keeps the replicas from writing together. */

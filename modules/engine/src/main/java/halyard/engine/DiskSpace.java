@@ -19,7 +19,8 @@ final class DiskSpace {
         onMeasured = () -> {
             if (low != (freeBytes < parts.settings().reservedDiskBytes())) {
                 low = !low;
-                parts.loop().log(low ? "the disk is nearly full, so new orders are rejected" : "the disk has room again");
+                parts.loop()
+                        .log(low ? "the disk is nearly full, so new orders are rejected" : "the disk has room again");
             }
             dueNs = parts.loop().nanoTime() + INTERVAL_NS;
         };

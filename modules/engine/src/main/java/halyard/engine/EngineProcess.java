@@ -23,7 +23,7 @@ public final class EngineProcess {
     private EngineProcess() {}
 
     /** Runs until the process is told to end. A replica that fails ends it at once, with nothing half done. */
-    public static void run(Venue venue, EngineNode node, Path dataDir) throws Exception {
+    public static void run(Venue venue, EngineNode node, Path dataDir) {
         var disk = new FileDisk(dataDir);
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
             List<Running> running = node.shards().parallelStream()
@@ -31,6 +31,10 @@ public final class EngineProcess {
                     .toList();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(running)));
             Thread.currentThread().join();
+        } catch (RuntimeException e) {
+            throw e;
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
         }
     }
 
@@ -44,7 +48,8 @@ public final class EngineProcess {
             }
         });
         loop.start(self -> {
-            started.complete(new ShardReplica(venue, node.site(), shard, self, disk, ReplicaSettings.of(venue.tuning())));
+            started.complete(
+                    new ShardReplica(venue, node.site(), shard, self, disk, ReplicaSettings.of(venue.tuning())));
             return started.join();
         });
         return new Running(loop, started.join());
@@ -67,6 +72,7 @@ public final class EngineProcess {
             phase.complete(running.replica.phase());
             running.replica.handOver();
         });
-        return phase.completeOnTimeout(Phase.SEEKING, HANDOVER_WAIT_NS, TimeUnit.NANOSECONDS).join();
+        return phase.completeOnTimeout(Phase.SEEKING, HANDOVER_WAIT_NS, TimeUnit.NANOSECONDS)
+                .join();
     }
 }

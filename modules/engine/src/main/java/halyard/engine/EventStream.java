@@ -1,5 +1,7 @@
 package halyard.engine;
 
+import halyard.history.History;
+import halyard.history.PageCallback;
 import halyard.runtime.Link;
 import org.agrona.DirectBuffer;
 

@@ -1,6 +1,5 @@
 package halyard.engine;
 
-
 /**
  * Decides how many new orders one session, or one instrument, may have waiting. There is no limit until a backlog has
  * stood for longer than any burst. Then the limit moves to keep the longest wait near a target, so the loudest take the

@@ -1,6 +1,7 @@
 package halyard.engine;
 
 import halyard.events.EventBlock;
+import halyard.history.History;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.CopyHistoryEncoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
@@ -44,13 +45,18 @@ class HistoryCopy extends PeerCall {
         if (wanted > granted && nowNs >= nextGrantNs && !history.isBackedUp()) {
             nextGrantNs = nowNs + (wanted - granted) * 1_000_000 / BYTES_PER_MS;
             upTo = wanted;
-            send(new CopyHistoryEncoder().wrapAndApplyHeader(claim(), 0, header).historyOffset(history.end()).upTo(upTo).limit());
+            send(new CopyHistoryEncoder()
+                    .wrapAndApplyHeader(claim(), 0, header)
+                    .historyOffset(history.end())
+                    .upTo(upTo)
+                    .limit());
         }
     }
 
     @Override
     boolean isServedBy(ReplicaStatusDecoder status) {
-        return super.isServedBy(status) && status.historyOffset() + status.lagBytes() > parts.history().end();
+        return super.isServedBy(status)
+                && status.historyOffset() + status.lagBytes() > parts.history().end();
     }
 
     @Override

@@ -19,14 +19,22 @@ final class HistoryRepair extends PeerCall {
     void proceed(long nowNs) {
         if (!asked) {
             asked = true;
-            send(new ReadHistoryEncoder().wrapAndApplyHeader(claim(), 0, header).request(0).position(0).historyOffset(offset).limit());
+            send(new ReadHistoryEncoder()
+                    .wrapAndApplyHeader(claim(), 0, header)
+                    .request(0)
+                    .position(0)
+                    .historyOffset(offset)
+                    .limit());
         }
     }
 
     @Override
     void onMessage(int templateId, DirectBuffer frame) {
         if (templateId == HistoryPageDecoder.TEMPLATE_ID) {
-            int blocks = new HistoryPageDecoder().wrapAndApplyHeader(frame, 0, headerIn).limit() + Integer.BYTES;
+            int blocks = new HistoryPageDecoder()
+                            .wrapAndApplyHeader(frame, 0, headerIn)
+                            .limit()
+                    + Integer.BYTES;
             if (holdsIntactBlocks(frame, blocks)) {
                 parts.loop().log("repairs its history at byte " + offset + " from " + peer);
                 parts.history().repair(offset, frame, blocks, frame.capacity() - blocks);

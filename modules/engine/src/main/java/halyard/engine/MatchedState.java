@@ -32,10 +32,10 @@ final class MatchedState {
     }
 
     long digest() {
-    return eventDigest ^ books.stateHash();
-}
+        return eventDigest ^ books.stateHash();
+    }
 
-long nextReportNumber(int session) {
+    long nextReportNumber(int session) {
         long number = reportNumbers.get(session) + 1;
         reportNumbers.put(session, number);
         return number;

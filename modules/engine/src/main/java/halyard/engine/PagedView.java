@@ -5,6 +5,7 @@ import halyard.book.OrderFilter;
 import halyard.book.OrderView;
 import halyard.orders.ByteWriter;
 import halyard.orders.OpenOrder;
+import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.agrona.ExpandableArrayBuffer;
@@ -29,15 +30,16 @@ final class PagedView {
     private boolean scanned;
     private long activeNs;
 
-    PagedView(long request, OrderFilter filter, ReplicaParts parts, Replies replies) {
-        this.request = request;
+    PagedView(QueryOrdersDecoder query, ReplicaParts parts, Replies replies) {
+        request = query.request();
         this.replies = replies;
         MatchedState state = parts.matcher().state();
         books = state.books;
         pageBytes = parts.settings().chunkBytes();
         activeNs = parts.loop().nanoTime();
         var wanted = new IntHashSet();
-        Arrays.stream(filter.instruments()).forEach(wanted::add);
+        query.instruments().forEach(each -> wanted.add(each.instrument()));
+        int[] instruments = wanted.stream().mapToInt(Integer::intValue).sorted().toArray();
         books.forEachSequence((instrument, sequence) -> {
             if (wanted.isEmpty() || wanted.contains(instrument)) {
                 out.writeVarLong(instrument);
@@ -46,8 +48,8 @@ final class PagedView {
         });
         replies.viewStart(request, state, filling, out.offset());
         out.wrap(filling, 0);
-        view = books.view(filter, this::add);
-        scanned = filter.firstAccount() > filter.lastAccount();
+        view = books.view(new OrderFilter(query.firstAccount(), query.lastAccount(), instruments), this::add);
+        scanned = query.firstAccount() > query.lastAccount();
     }
 
     void wantPage() {

@@ -2,11 +2,11 @@ package halyard.engine;
 
 import halyard.events.EventBlock;
 import halyard.orders.Site;
-import halyard.replication.sbe.MessageHeaderDecoder;
-import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.sbe.HelloEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
@@ -56,7 +56,8 @@ abstract class PeerCall implements LinkHandler {
     final void work(long nowNs) {
         if (link == null) {
             Venue venue = parts.venue();
-            link = parts.loop().connect(venue.route(parts.site(), venue.replicaAddress(parts.shard(), peer)), MAX_FRAME, this);
+            link = parts.loop()
+                    .connect(venue.route(parts.site(), venue.replicaAddress(parts.shard(), peer)), MAX_FRAME, this);
             heardNs = nowNs;
             usefulNs = nowNs;
         }

@@ -1,6 +1,7 @@
 package halyard.engine;
 
-import halyard.book.OrderFilter;
+import halyard.history.OrderEnding;
+import halyard.history.PageCallback;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
@@ -8,7 +9,6 @@ import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.IntArrayList;
 
 /** Answers one link's questions about orders and history, from matched state only. */
 final class Queries {
@@ -67,16 +67,11 @@ final class Queries {
     }
 
     void openView(QueryOrdersDecoder message) {
-        var instruments = new IntArrayList();
-        for (QueryOrdersDecoder.InstrumentsDecoder each : message.instruments()) {
-            instruments.addInt(each.instrument());
-        }
         if (views.size() == MAX_VIEWS || !parts.isServing()) {
             replies.queryFailed(message.request());
             return;
         }
-        var filter = new OrderFilter(message.firstAccount(), message.lastAccount(), instruments.toIntArray());
-        views.addLast(new PagedView(message.request(), filter, parts, replies));
+        views.addLast(new PagedView(message, parts, replies));
     }
 
     void nextPage(long request) {

@@ -1,5 +1,8 @@
 package halyard.engine;
 
+import halyard.history.History;
+import halyard.history.IdState;
+import halyard.history.StoredAction;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;

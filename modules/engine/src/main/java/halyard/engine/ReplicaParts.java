@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.history.History;
 import halyard.journal.Journal;
 import halyard.journal.ReplicaIdentity;
 import halyard.orders.Site;

@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.history.HistorySettings;
 import halyard.journal.JournalSettings;
 import halyard.venue.Tuning;
 
@@ -31,7 +32,7 @@ public record ReplicaSettings(
                 HistorySettings.forMemory((long) tuning.idMemoryMb() << 20),
                 4 << 20,
                 1 << 17,
-                2L * tuning.journalSegmentMb() << 20,
+                (2L * tuning.journalSegmentMb()) << 20,
                 512 << 20,
                 128 << 10,
                 1 << 14,

@@ -1,17 +1,20 @@
 package halyard.engine;
 
 import halyard.events.EventReader;
+import halyard.history.History;
+import halyard.history.OrderEnding;
+import halyard.history.StoredAction;
 import halyard.orders.ByteWriter;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
-import halyard.replication.sbe.Bool;
-import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.runtime.Link;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CheckpointPartEncoder;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
@@ -64,7 +67,9 @@ final class Replies {
     /** Sends blocks straight from the history's memory. Returns their length, or -1 if they are only on disk. */
     int recentEvents(History history, long offset, int maxLength) {
         MutableDirectBuffer frame = claim(maxLength);
-        int lengthAt = events.wrapAndApplyHeader(frame, 0, header).historyOffset(offset).limit();
+        int lengthAt = events.wrapAndApplyHeader(frame, 0, header)
+                .historyOffset(offset)
+                .limit();
         int length = history.readRecent(offset, frame, lengthAt + Integer.BYTES, maxLength);
         if (length > 0) {
             frame.putInt(lengthAt, length);
@@ -74,7 +79,9 @@ final class Replies {
     }
 
     void events(long offset, DirectBuffer blocks, int length) {
-        events.wrapAndApplyHeader(claim(length), 0, header).historyOffset(offset).putBlocks(blocks, 0, length);
+        events.wrapAndApplyHeader(claim(length), 0, header)
+                .historyOffset(offset)
+                .putBlocks(blocks, 0, length);
         link.commit(events.limit());
     }
 
@@ -135,7 +142,10 @@ final class Replies {
     }
 
     void queryFailed(long request) {
-        link.commit(new QueryFailedEncoder().wrapAndApplyHeader(claim(0), 0, header).request(request).limit());
+        link.commit(new QueryFailedEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .request(request)
+                .limit());
     }
 
     void checkpointPart(long fileLength, long historyOffset, byte[] bytes, int length) {
@@ -158,7 +168,10 @@ final class Replies {
     }
 
     void refuseAndClose(String reason) {
-        link.commit(new RefusalEncoder().wrapAndApplyHeader(claim(reason.length() * 3), 0, header).reason(reason).limit());
+        link.commit(new RefusalEncoder()
+                .wrapAndApplyHeader(claim(reason.length() * 3), 0, header)
+                .reason(reason)
+                .limit());
         link.close();
     }
 

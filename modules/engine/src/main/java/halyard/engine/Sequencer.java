@@ -1,5 +1,7 @@
 package halyard.engine;
 
+import halyard.history.History;
+import halyard.history.IdState;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
@@ -53,8 +55,8 @@ final class Sequencer {
     }
 
     /** Follows the replica's role. */
-void work() {
-    if (epoch != 0 && !leadsStill()) {
+    void work() {
+        if (epoch != 0 && !leadsStill()) {
             epoch = 0;
             ready = false;
             out.wrap(batch, Batch.HEADER_LENGTH);
@@ -69,7 +71,6 @@ void work() {
         if (epoch != 0 && !ready) {
             learnInheritedIds();
         }
-        
     }
 
     /** The last eighth of the room is kept for cancels and reduces. */

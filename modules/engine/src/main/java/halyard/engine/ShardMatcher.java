@@ -3,6 +3,7 @@ package halyard.engine;
 import halyard.book.FillListener;
 import halyard.events.EventBlock;
 import halyard.events.EventWriter;
+import halyard.history.History;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;

@@ -142,7 +142,8 @@ public final class ShardReplica implements Duty {
         ReplicaSettings settings = parts.settings();
         long replayFrom = checkpoints.journalOffset();
         long keepFrom = Math.max(
-                replayFrom - settings.maxKeptBytes(), Math.min(neededByPeers, replayFrom - settings.checkpointBytes() / 2));
+                replayFrom - settings.maxKeptBytes(),
+                Math.min(neededByPeers, replayFrom - settings.checkpointBytes() / 2));
         space.work(nowNs);
         deadline = Math.min(deadline, parts.journal().work(nowNs, Math.max(0, keepFrom)));
         return Math.min(deadline, parts.history().work(nowNs));

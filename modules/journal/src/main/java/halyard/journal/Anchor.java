@@ -1,6 +1,5 @@
 package halyard.journal;
 
-
 /**
  * A place between two batches, with all that is needed to go on from there.
  *

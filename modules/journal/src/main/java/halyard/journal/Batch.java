@@ -71,7 +71,14 @@ public final class Batch {
                 && compute(buffer, batch, offset) == checksum(buffer, batch);
     }
 
-    void stamp(MutableDirectBuffer batch, int length, long offset, int previous, int epoch, long timeMicros, long knownFinal) {
+    void stamp(
+            MutableDirectBuffer batch,
+            int length,
+            long offset,
+            int previous,
+            int epoch,
+            long timeMicros,
+            long knownFinal) {
         batch.putInt(PREVIOUS, previous);
         batch.putInt(LENGTH, length);
         batch.putInt(EPOCH, epoch);

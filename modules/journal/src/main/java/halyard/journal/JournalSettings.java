@@ -1,6 +1,5 @@
 package halyard.journal;
 
-
 /**
  * Sizes, in bytes. All but the first are multiples of {@link Disk#BLOCK_SIZE}.
  *

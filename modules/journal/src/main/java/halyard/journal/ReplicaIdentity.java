@@ -1,6 +1,5 @@
 package halyard.journal;
 
-
 /** Whose data a folder holds. */
 public record ReplicaIdentity(long venueId, int shardCount, int shard, int site) {
     @Override

@@ -216,7 +216,7 @@ final class Campaign {
             var record = new UnsafeBuffer(new byte[Batch.HEADER_LENGTH]);
             journal.stampAndAppend(record, Batch.HEADER_LENGTH, self.epoch, loop.wallMicros());
             self.startRecordEnd = journal.end();
-journal.state().setIncomplete(false);
+            journal.state().setIncomplete(false);
         }
         // A recovering winner is sound only once the journal that won is on its disk.
         if (self.startRecordEnd > 0 && (self.isSound() || journal.isDurable())) {

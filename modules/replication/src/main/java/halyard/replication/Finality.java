@@ -1,6 +1,5 @@
 package halyard.replication;
 
-
 /** The rule of the whole design: an entry is final once two sites have it on disk in the current epoch. */
 final class Finality {
     private Finality() {}

@@ -19,7 +19,14 @@ final class Outbox {
     private final StatusSender[] statuses = new StatusSender[Site.COUNT];
     private final Shipper[] shippers = new Shipper[Site.COUNT];
 
-    Outbox(Standing self, Peer[] peers, Timeouts timeouts, Intake intake, Ballot ballot, Campaign campaign, Leadership leadership) {
+    Outbox(
+            Standing self,
+            Peer[] peers,
+            Timeouts timeouts,
+            Intake intake,
+            Ballot ballot,
+            Campaign campaign,
+            Leadership leadership) {
         this.self = self;
         this.peers = peers;
         this.intake = intake;

@@ -285,13 +285,13 @@ public final class Replication {
             Finality.advanceAsBackup(self, primary, intake.received());
         }
         if (self.recovering && recovery.work()) {
-    journal.state().setIncomplete(false);
-    if (journal.state().isDurable()) {
-        loop.log("has caught up, and backs epoch " + self.epoch);
-        finishRecovery();
+            journal.state().setIncomplete(false);
+            if (journal.state().isDurable()) {
+                loop.log("has caught up, and backs epoch " + self.epoch);
+                finishRecovery();
+            }
+        }
     }
-}
-}
 
     /** The primary if it can be heard and still has what is needed, and otherwise any peer that is further on. */
     private void chooseSource(@Nullable Peer primary, long nowNs) {
@@ -302,22 +302,22 @@ public final class Replication {
             return;
         }
         Peer current = null;
-for (Peer peer : peers) {
-    if (!peer.heardWithin(nowNs, timeouts.takeoverNs())) {
-        continue;
+        for (Peer peer : peers) {
+            if (!peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+                continue;
+            }
+            if (peer.said.journalStart() > journal.knownFinal()) {
+                checkpointSource = checkpointSource == null ? peer.site : checkpointSource;
+            } else if (peer.said.knownFinal() > journal.knownFinal()) {
+                checkpointSource = null;
+                intake.want(Stream.FINAL, peer);
+                return;
+            } else if (intake.wantedFrom(peer) == Stream.FINAL) {
+                current = peer;
+            }
+        }
+        intake.want(current == null ? Stream.NONE : Stream.FINAL, current);
     }
-    if (peer.said.journalStart() > journal.knownFinal()) {
-        checkpointSource = checkpointSource == null ? peer.site : checkpointSource;
-    } else if (peer.said.knownFinal() > journal.knownFinal()) {
-        checkpointSource = null;
-        intake.want(Stream.FINAL, peer);
-        return;
-    } else if (intake.wantedFrom(peer) == Stream.FINAL) {
-        current = peer;
-    }
-}
-intake.want(current == null ? Stream.NONE : Stream.FINAL, current);
-}
 
     private long neededFrom(Peer primary) {
         return intake.wantedFrom(primary) == Stream.LEAD ? intake.received() : journal.knownFinal();

@@ -20,18 +20,18 @@ final class Shipper {
     private final Journal journal;
     private final JournalReader reader;
     private final Peer peer;
-private final Timeouts timeouts;
+    private final Timeouts timeouts;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final EntriesEncoder entries = new EntriesEncoder();
     private Stream stream = Stream.NONE;
     private int epoch;
     private int rewinds;
     private long cursor;
-private long lastKnown;
-private long knownMovedNs;
+    private long lastKnown;
+    private long knownMovedNs;
 
-Shipper(Journal journal, Peer peer, Timeouts timeouts) {
-    this.timeouts = timeouts;
+    Shipper(Journal journal, Peer peer, Timeouts timeouts) {
+        this.timeouts = timeouts;
         this.journal = journal;
         this.peer = peer;
         reader = journal.newReader();
@@ -46,7 +46,8 @@ Shipper(Journal journal, Peer peer, Timeouts timeouts) {
     }
 
     /** Sends batches that end by {@code limit}. Returns whether more could be sent at once. */
-    boolean ship(Link link, Stream kind, int forEpoch, long limit, long nowNs) { aim(kind, forEpoch, nowNs);
+    boolean ship(Link link, Stream kind, int forEpoch, long limit, long nowNs) {
+        aim(kind, forEpoch, nowNs);
         for (int i = 0; i < FRAMES_A_TURN; i++) {
             if (link.backlog() > MAX_BACKLOG || !sendFrame(link, limit)) {
                 return false;
@@ -68,13 +69,13 @@ Shipper(Journal journal, Peer peer, Timeouts timeouts) {
         // Its first request only confirms a stream that is already on its way.
         boolean rewound = asked && rewinds != 0 && rewinds != peer.said.rewinds();
         if (!same || rewound || known != lastKnown || known >= cursor) {
-    lastKnown = known;
-    knownMovedNs = nowNs;
-} else if (nowNs - knownMovedNs > timeouts.patienceNs() && peer.heardWithin(nowNs, timeouts.takeoverNs())) {
-    rewound = true; // It dropped what came before it was listening, and nothing since has shown it the gap.
-    knownMovedNs = nowNs;
-}
-cursor = same && !rewound ? Math.max(cursor, known) : known;
+            lastKnown = known;
+            knownMovedNs = nowNs;
+        } else if (nowNs - knownMovedNs > timeouts.patienceNs() && peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+            rewound = true; // It dropped what came before it was listening, and nothing since has shown it the gap.
+            knownMovedNs = nowNs;
+        }
+        cursor = same && !rewound ? Math.max(cursor, known) : known;
         rewinds = asked ? peer.said.rewinds() : 0;
         stream = kind;
         epoch = forEpoch;
@@ -87,7 +88,10 @@ cursor = same && !rewound ? Math.max(cursor, known) : known;
         }
         int maxLength = maxFrameLength(journal.maxBatch());
         MutableDirectBuffer frame = link.claim((int) Math.min(maxLength, HEADER_LENGTH + limit - cursor));
-        entries.wrapAndApplyHeader(frame, 0, header).stream(stream).epoch(epoch).rewinds(rewinds).journalOffset(cursor);
+        entries.wrapAndApplyHeader(frame, 0, header).stream(stream)
+                .epoch(epoch)
+                .rewinds(rewinds)
+                .journalOffset(cursor);
         int length = HEADER_LENGTH;
         do {
             int batchLength = Batch.length(reader.buffer(), batch);

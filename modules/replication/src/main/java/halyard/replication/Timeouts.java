@@ -1,6 +1,5 @@
 package halyard.replication;
 
-
 /** Every wait in replication, as a multiple of the takeover timeout. Safety depends on none of them. */
 public record Timeouts(long takeoverNs) {
     /** Stands for a silence that needs no more waiting. Safe to add to a time. */
