@@ -31,8 +31,8 @@ public record ClientSettings(
     /** A patience that never runs out. */
     public static final long FOREVER = Long.MAX_VALUE / 4;
 
-    private static final long DEFAULT_PATIENCE_NS = 30_000_000_000L;
-    private static final long DEFAULT_SILENCE_NS = 300_000_000;
+    static final long DEFAULT_PATIENCE_NS = 30_000_000_000L;
+    static final long DEFAULT_SILENCE_NS = 300_000_000;
     private static final long HEARTBEAT_NS = 100_000_000;
     private static final int MAX_KEY_LENGTH = 1024;
 

@@ -26,7 +26,7 @@ final class Submission {
     /** The latest attempt's request number. */
     long request;
 
-    long submittedNs;
+    long expiryNs;
     long notBeforeNs;
     int attempts;
     int setbacks;

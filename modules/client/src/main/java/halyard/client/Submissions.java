@@ -84,7 +84,8 @@ final class Submissions {
         Submission submission = table.open(action);
         submission.tag = tag;
         submission.serial = ++serial;
-        submission.submittedNs = settings.patienceNs() == ClientSettings.FOREVER ? 0 : loop.nanoTime();
+        long patienceNs = settings.patienceNs();
+        submission.expiryNs = patienceNs == ClientSettings.FOREVER ? Long.MAX_VALUE : loop.nanoTime() + patienceNs;
         submission.attempts = 0;
         submission.setbacks = 0;
         submission.inDoubt = false;
@@ -200,7 +201,7 @@ final class Submissions {
 
     private long drain(Lane lane, int shard, long nowNs) {
         for (Submission head = lane.head(); head != null; head = lane.head()) {
-            long expiryNs = head.submittedNs + settings.patienceNs();
+            long expiryNs = head.expiryNs;
             boolean over = head.state == Submission.State.DONE || nowNs >= expiryNs;
             Connection open = connection;
             if (over) {

@@ -1,0 +1,114 @@
+package halyard.client;
+
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sets up a {@link HalyardClient}. It needs at least one gateway and a key, and a session in order to trade. */
+public final class ClientBuilder {
+    Consumer<Execution> onFill = fill -> {};
+    Consumer<String> onNotice = line -> {};
+    Duration connectTimeout = Duration.ofSeconds(10);
+
+    private final List<GatewayAddress> gateways = new ArrayList<>();
+    private @Nullable Site home;
+    private String key = "";
+    private int session;
+    private int window = ClientSettings.DEFAULT_WINDOW;
+    private Retries retries = Retries.ALL;
+    private long patienceNs = ClientSettings.DEFAULT_PATIENCE_NS;
+    private long silenceNs = ClientSettings.DEFAULT_SILENCE_NS;
+    private Cursors cursors = Cursors.NONE;
+
+    ClientBuilder() {}
+
+    /** Adds a gateway at {@code host:port}. Add them all, in every site. */
+    public ClientBuilder gateway(Site site, String address) {
+        gateways.add(new GatewayAddress(site, Address.parse(address)));
+        return this;
+    }
+
+    /** The site to use whenever it works. The default is the first gateway's. */
+    public ClientBuilder home(Site home) {
+        this.home = home;
+        return this;
+    }
+
+    public ClientBuilder key(String key) {
+        this.key = key;
+        return this;
+    }
+
+    /** The session's durable name within the firm, 1 to 65535. An order's fills go to the session that sent it. */
+    public ClientBuilder session(int session) {
+        this.session = session;
+        return this;
+    }
+
+    /** The most requests without a final answer. Past it, a request fails at once. */
+    public ClientBuilder window(int window) {
+        this.window = window;
+        return this;
+    }
+
+    public ClientBuilder retries(Retries retries) {
+        this.retries = retries;
+        return this;
+    }
+
+    /** How long after its submission a request may still be sent. The default is 30 seconds. */
+    public ClientBuilder patience(Duration patience) {
+        patienceNs = TimeUnit.NANOSECONDS.convert(patience);
+        return this;
+    }
+
+    /** The silence after which a gateway counts as lost. The default is 300 ms. */
+    public ClientBuilder silence(Duration silence) {
+        silenceNs = TimeUnit.NANOSECONDS.convert(silence);
+        return this;
+    }
+
+    public ClientBuilder connectTimeout(Duration timeout) {
+        connectTimeout = timeout;
+        return this;
+    }
+
+    /** Resumes the session's reports where an earlier client's {@link HalyardClient#reportCursors} left off. */
+    public ClientBuilder resumeFrom(Cursors cursors) {
+        this.cursors = cursors;
+        return this;
+    }
+
+    /** Hears every fill of the session's orders, as maker or taker, once and in order. */
+    public ClientBuilder onFill(Consumer<Execution> listener) {
+        onFill = listener;
+        return this;
+    }
+
+    /** Hears a line for the log whenever the client connects, loses its gateway or stops by itself. */
+    public ClientBuilder onNotice(Consumer<String> listener) {
+        onNotice = listener;
+        return this;
+    }
+
+    /**
+     * Logs on, and waits until some gateway has accepted.
+     *
+     * @throws HalyardException if none does in time, or the key or the cursors are refused
+     */
+    public HalyardClient connect() {
+        Site site = home != null
+                ? home
+                : gateways.isEmpty() ? Site.NORTH : gateways.get(0).site();
+        var client = new HalyardClient(
+                new ClientSettings(gateways, site, key, session, window, retries, patienceNs, silenceNs, cursors),
+                this);
+        client.start(connectTimeout);
+        return client;
+    }
+}

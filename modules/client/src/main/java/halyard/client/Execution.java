@@ -1,0 +1,42 @@
+package halyard.client;
+
+import halyard.orders.Side;
+
+/**
+ * One order's side of a final trade. Within an instrument, the sequence, the fill index and the maker flag name it.
+ *
+ * @param clientId the order's name: the ID of its new
+ * @param openQuantity what the order had left to fill just after this trade
+ */
+public record Execution(
+        int account,
+        String symbol,
+        String clientId,
+        long orderId,
+        Side side,
+        long quantity,
+        long price,
+        long openQuantity,
+        boolean maker,
+        int epoch,
+        long sequence,
+        int fillIndex,
+        long timeMicros) {
+
+    static Execution of(FillReport fill, Listing listing) {
+        return new Execution(
+                fill.account,
+                listing.symbolOf(fill.instrument),
+                fill.clientId.toString(),
+                fill.orderId,
+                fill.side,
+                fill.quantity,
+                fill.price,
+                fill.openQuantity,
+                fill.maker,
+                fill.epoch,
+                fill.sequence,
+                fill.fillIndex,
+                fill.timeMicros);
+    }
+}

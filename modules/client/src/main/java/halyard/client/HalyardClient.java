@@ -1,0 +1,305 @@
+package halyard.client;
+
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.RejectCause;
+import halyard.runtime.NettyLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session with a Halyard venue that lives through the loss of gateways and sites. Safe for many threads.
+ *
+ * <p>Listeners run and futures complete on the client's own thread, so they must not block. A listener that throws stops
+ * the client. A future that ends without an answer fails with {@link HalyardException}.
+ */
+public final class HalyardClient implements AutoCloseable {
+    private static final Failure CLOSED =
+            new Failure(Failure.Kind.REJECTED, RejectCause.UNREACHABLE, "the client is closed");
+
+    private final ClientSettings settings;
+    private final Consumer<Execution> onFill;
+    private final Consumer<String> onNotice;
+    private final NettyLoop loop;
+    private final ClientCore core;
+    private final Failure windowFull;
+    private final CompletableFuture<Boolean> loggedOn = new CompletableFuture<>();
+    private final Map<Long, Call<?>> calls = new ConcurrentHashMap<>();
+    private final AtomicInteger callCount = new AtomicInteger();
+    private final AtomicLong lastTag = new AtomicLong();
+    private volatile @Nullable Listing listing;
+    private volatile @Nullable Thread thread;
+    private volatile @Nullable Failure stopped;
+
+    HalyardClient(ClientSettings settings, ClientBuilder builder) {
+        this.settings = settings;
+        onFill = builder.onFill;
+        onNotice = builder.onNotice;
+        windowFull = new Failure(
+                Failure.Kind.REJECTED,
+                RejectCause.OVERLOAD,
+                "the client's window of " + settings.window() + " is full");
+        loop = new NettyLoop("halyard-client-" + settings.session(), 0, this::onCrash);
+        core = new ClientCore(loop, settings, new Events());
+    }
+
+    public static ClientBuilder builder() {
+        return new ClientBuilder();
+    }
+
+    /**
+     * Sends an action whose ID is new, without waiting for earlier ones. Actions from one thread leave in their order.
+     *
+     * @throws IllegalArgumentException if the request is malformed or its symbol isn't listed
+     */
+    public CompletableFuture<Receipt> submit(Request request) {
+        return submit(request, false);
+    }
+
+    /** Like {@link #submit}, for an ID that may have been used before: after a restart, or an unknown fate. */
+    public CompletableFuture<Receipt> resubmit(Request request) {
+        return submit(request, true);
+    }
+
+    /** What has become of the order whose new had this ID. */
+    public CompletableFuture<OrderState> orderStatus(int account, String symbol, String clientId) {
+        int instrument = listing().instrumentOf(symbol);
+        ClientId id = ClientId.of(clientId);
+        return call(settings.window(), (Call<OrderState> call) -> core.orderStatus(account, instrument, id, call));
+    }
+
+    /** All of the firm's open orders. */
+    public CompletableFuture<List<RestingOrder>> openOrders() {
+        return openOrders(0, 0);
+    }
+
+    public CompletableFuture<List<RestingOrder>> openOrders(int account) {
+        return openOrders(account, 0);
+    }
+
+    public CompletableFuture<List<RestingOrder>> openOrders(int account, String symbol) {
+        return openOrders(account, listing().instrumentOf(symbol));
+    }
+
+    /** Starts the feed with a snapshot, in place of any earlier subscription. No symbols means all. */
+    public void subscribe(List<String> symbols, MarketListener listener) {
+        subscribe(symbols, Cursors.NONE, listener);
+    }
+
+    /** Resumes the feed of the same symbols where {@link #feedCursors} left off. */
+    public void subscribe(List<String> symbols, Cursors from, MarketListener listener) {
+        var subscription = new Subscription(
+                symbols.stream().map(listing()::instrumentOf).distinct().toList(), true, from);
+        var feed = new MarketFeed(listing(), subscription, listener);
+        tell(() -> core.subscribe(subscription, feed));
+    }
+
+    public void unsubscribe() {
+        tell(() -> core.unsubscribe());
+    }
+
+    /** In a listener, they cover the fill that it is hearing. They can still be read after {@link #close}. */
+    public Cursors reportCursors() {
+        return ask(core::reportCursors);
+    }
+
+    public Cursors feedCursors() {
+        return ask(core::feedCursors);
+    }
+
+    /** The gateway in use, or none while the client looks for one. */
+    public Optional<GatewayAddress> gateway() {
+        return ask(() -> Optional.ofNullable(core.gateway()));
+    }
+
+    public Listing listing() {
+        return Objects.requireNonNull(listing);
+    }
+
+    /** Disconnects and fails whatever is outstanding, as unknown if it was sent. Orders in the book stay there. */
+    @Override
+    public void close() {
+        stop(CLOSED);
+    }
+
+    void start(Duration timeout) {
+        loop.start(started -> {
+            thread = Thread.currentThread();
+            return core;
+        });
+        if (!loggedOn.completeOnTimeout(false, TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)
+                .join()) {
+            String problem = "no gateway accepted the logon in time (" + ask(core::lastProblem) + ")";
+            stop(new Failure(Failure.Kind.REJECTED, RejectCause.UNREACHABLE, problem));
+            throw new HalyardException(Objects.requireNonNull(stopped));
+        }
+    }
+
+    private CompletableFuture<Receipt> submit(Request request, boolean reused) {
+        if (settings.session() == 0) {
+            throw new IllegalStateException("only a client with a session can submit; set one in the builder");
+        }
+        Action action = request.toAction(listing());
+        return call(Submissions.limitFor(action.kind, settings.window()), (Call<Receipt> call) -> {
+            if (!(reused ? core.resubmit(action, call.tag) : core.submit(action, call.tag))) {
+                call.onFailure(windowFull);
+            }
+        });
+    }
+
+    private CompletableFuture<List<RestingOrder>> openOrders(int account, int instrument) {
+        return call(settings.window(), (Call<List<RestingOrder>> call) -> core.openOrders(account, instrument, call));
+    }
+
+    /** Counting here bounds the loop's queue too. */
+    private <T> CompletableFuture<T> call(int limit, Consumer<Call<T>> start) {
+        var call = new Call<T>();
+        calls.put(call.tag, call);
+        boolean fits = callCount.incrementAndGet() <= limit;
+        Failure refusal = stopped != null ? stopped : fits ? null : windowFull;
+        if (refusal != null) {
+            call.onFailure(refusal);
+        } else {
+            loop.execute(() -> {
+                Failure reason = stopped;
+                if (reason != null) {
+                    call.onFailure(reason);
+                } else {
+                    start.accept(call);
+                }
+            });
+        }
+        return call.future;
+    }
+
+    private void tell(Runnable command) {
+        boolean done = ask(() -> {
+            boolean running = stopped == null;
+            if (running) {
+                command.run();
+            }
+            return running;
+        });
+        if (!done) {
+            throw new HalyardException(Objects.requireNonNull(stopped));
+        }
+    }
+
+    /** Uses the core on its thread or, once that has ended, on this one. */
+    private <T> T ask(Supplier<T> question) {
+        if (Thread.currentThread() == thread) {
+            return question.get();
+        }
+        Optional<T> answer = call(Integer.MAX_VALUE, (Call<T> call) -> call.onAnswer(question.get()))
+                .handle((value, failure) -> Optional.ofNullable(value))
+                .join();
+        return answer.orElseGet(() -> {
+            close();
+            return question.get();
+        });
+    }
+
+    private void stop(Failure reason) {
+        if (stopped == null) {
+            stopped = reason;
+        }
+        if (Thread.currentThread() == thread) {
+            core.close();
+        } else {
+            loop.execute(core::close);
+        }
+        loop.close();
+        failCalls();
+    }
+
+    private void onCrash(Throwable cause) {
+        stopped = new Failure(Failure.Kind.REJECTED, RejectCause.UNREACHABLE, "the client stopped on " + cause);
+        failCalls();
+        onNotice.accept("stopped on " + cause);
+        Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
+    }
+
+    /** Whatever the core didn't fail itself. Nothing is known of those, so they count as in doubt. */
+    private void failCalls() {
+        var failure = new Failure(
+                Failure.Kind.UNKNOWN, null, Objects.requireNonNull(stopped).reason());
+        calls.values().forEach(call -> call.onFailure(failure));
+        loggedOn.complete(false);
+    }
+
+    private final class Call<T> implements Reply<T> {
+        final long tag = lastTag.incrementAndGet();
+        final CompletableFuture<T> future = new CompletableFuture<>();
+
+        @Override
+        public void onAnswer(T answer) {
+            forget();
+            future.complete(answer);
+        }
+
+        @Override
+        public void onFailure(Failure failure) {
+            forget();
+            future.completeExceptionally(new HalyardException(failure));
+        }
+
+        private void forget() {
+            if (calls.remove(tag) != null) {
+                callCount.decrementAndGet();
+            }
+        }
+    }
+
+    private final class Events implements ClientListener {
+        @Override
+        @SuppressWarnings("unchecked") // Only a submission's tag is ever acked.
+        public void onAcked(long tag, Ack ack) {
+            var call = (Call<Receipt>) calls.get(tag);
+            if (call != null) {
+                call.onAnswer(Receipt.of(ack, listing()));
+            }
+        }
+
+        @Override
+        public void onFailed(long tag, Action action, Failure failure) {
+            Call<?> call = calls.get(tag);
+            if (call != null) {
+                call.onFailure(failure);
+            }
+        }
+
+        @Override
+        public void onFill(FillReport fill) {
+            onFill.accept(Execution.of(fill, listing()));
+        }
+
+        @Override
+        public void onConnected(GatewayAddress gateway, Listing latest) {
+            listing = latest;
+            onNotice.accept("connected to " + gateway);
+            loggedOn.complete(true);
+        }
+
+        @Override
+        public void onDisconnected(GatewayAddress gateway, Disconnect disconnect) {
+            onNotice.accept("left " + gateway + ": " + disconnect.reason());
+        }
+
+        @Override
+        public void onRefused(String reason) {
+            onNotice.accept("refused: " + reason);
+            stop(Failure.invalid("the venue refused the logon: " + reason));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package halyard.client;
+
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An order action, for {@link HalyardClient}. Prices are in ticks and quantities in lots. The client ID names this
+ * action for good within its account and instrument.
+ *
+ * @param refId for all but a new order, the client ID of the new that made the order
+ */
+public record Request(
+        ActionKind kind,
+        int account,
+        String symbol,
+        String clientId,
+        @Nullable String refId,
+        Side side,
+        TimeInForce timeInForce,
+        long price,
+        long quantity) {
+
+    /** A good-till-cancelled limit order. */
+    public static Request limit(int account, String symbol, String clientId, Side side, long quantity, long price) {
+        if (price == Action.MARKET_PRICE) {
+            throw new IllegalArgumentException("a limit order's price must be at least 1 tick");
+        }
+        return new Request(ActionKind.NEW, account, symbol, clientId, null, side, TimeInForce.GTC, price, quantity);
+    }
+
+    /** An order that trades at any price and never rests. */
+    public static Request market(int account, String symbol, String clientId, Side side, long quantity) {
+        return new Request(
+                ActionKind.NEW, account, symbol, clientId, null, side, TimeInForce.IOC, Action.MARKET_PRICE, quantity);
+    }
+
+    /** May be sent before the order's ack, or instead of learning its fate. */
+    public static Request cancel(int account, String symbol, String clientId, String refId) {
+        return new Request(ActionKind.CANCEL, account, symbol, clientId, refId, Side.BUY, TimeInForce.GTC, 0, 0);
+    }
+
+    /** Takes {@code quantity} off the order's open quantity, and keeps its priority. */
+    public static Request reduce(int account, String symbol, String clientId, String refId, long quantity) {
+        return new Request(ActionKind.REDUCE, account, symbol, clientId, refId, Side.BUY, TimeInForce.GTC, 0, quantity);
+    }
+
+    /** Sets the order's total quantity, counting what has filled, and its price. */
+    public static Request replace(
+            int account, String symbol, String clientId, String refId, long quantity, long price) {
+        return new Request(
+                ActionKind.REPLACE, account, symbol, clientId, refId, Side.BUY, TimeInForce.GTC, price, quantity);
+    }
+
+    public Request with(TimeInForce timeInForce) {
+        return new Request(kind, account, symbol, clientId, refId, side, timeInForce, price, quantity);
+    }
+
+    /** Throws {@link IllegalArgumentException} if it is malformed. */
+    Action toAction(Listing listing) {
+        var action = new Action();
+        action.kind = Objects.requireNonNull(kind, "kind");
+        action.account = account;
+        action.instrument = listing.instrumentOf(symbol);
+        action.clientId.setText(clientId);
+        action.refId.setText(refId == null ? "" : refId);
+        action.side = Objects.requireNonNull(side, "side");
+        action.timeInForce = Objects.requireNonNull(timeInForce, "timeInForce");
+        action.price = price;
+        action.quantity = quantity;
+        String problem = action.problem();
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        return action;
+    }
+}

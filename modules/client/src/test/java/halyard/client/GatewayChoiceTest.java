@@ -1,0 +1,134 @@
+package halyard.client;
+
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+import static halyard.orders.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.clientprotocol.sbe.SiteCode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GatewayChoiceTest {
+    private final Scene scene = new Scene();
+
+    @Test
+    void aHealthyClientStaysAtHome() {
+        scene.start().run(60_000);
+
+        assertThat(scene.visits).containsExactly(NORTH);
+    }
+
+    @Test
+    void aSilentGatewayIsLeftForTheNearestAndTheClientComesHomeAgain() {
+        scene.start().silence(NORTH);
+        scene.run(320);
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+        scene.silence(SOUTH);
+        scene.run(500);
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH, WEST);
+
+        scene.world.network().unblock(3, NORTH.ordinal());
+        scene.world.network().unblock(NORTH.ordinal(), 3);
+        scene.run(5000);
+
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH, WEST, NORTH);
+        assertThat(scene.disconnects)
+                .containsExactly(Disconnect.Cause.SILENT, Disconnect.Cause.SILENT, Disconnect.Cause.MOVED);
+    }
+
+    @Test
+    void aHomeThatAnswersButReachesLessIsNotGoneBackTo() {
+        scene.start();
+        scene.north.reachable[0] = false;
+        scene.run(30_000);
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+
+        scene.north.reachable[0] = true;
+        scene.run(3000);
+
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH, NORTH);
+    }
+
+    @Test
+    void aRejectsSiteIsFollowed() {
+        scene.north.onAttempt = attempt -> scene.north.reject(attempt.request(), 20, SiteCode.WEST);
+        scene.west.onAttempt = scene.west::ack;
+        scene.north.reachable[0] = false;
+        scene.start().order("a");
+        scene.run(300);
+
+        assertThat(scene.visits).containsExactly(NORTH, WEST);
+        assertThat(scene.answers).containsExactly("1 a acked");
+    }
+
+    @Test
+    void twoSitesThatNameEachOtherCauseNoFlapping() {
+        scene.north.onAttempt = attempt -> scene.north.reject(attempt.request(), 20, SiteCode.SOUTH);
+        scene.north.reachable[0] = false;
+        scene.south.reachable[1] = false;
+        scene.west.reachable[1] = false;
+        scene.start().order("a");
+        scene.run(20_000);
+
+        assertThat(scene.visits).containsExactly(NORTH);
+    }
+
+    @Test
+    void aTakeoverMovesNobody() {
+        scene.start();
+        scene.north.reachable[0] = false;
+        scene.run(300);
+        scene.north.reachable[0] = true;
+        scene.run(5000);
+
+        assertThat(scene.visits).containsExactly(NORTH);
+    }
+
+    @Test
+    void aGatewayThatTalksNonsenseIsLeft() {
+        scene.start().north.garbage();
+        scene.run(10);
+
+        assertThat(scene.disconnects).containsExactly(Disconnect.Cause.FAULTY);
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+    }
+
+    @Test
+    void aBadKeyClosesTheClient() {
+        scene.start(settings -> ClientSettings.of(settings.gateways(), NORTH, "wrong", 1))
+                .run(1000);
+
+        assertThat(scene.refusal).isEqualTo("no firm has this key");
+        assertThat(scene.client.isClosed()).isTrue();
+    }
+
+    @Test
+    void aQueryOutlivesARejectAndABrokenConnection() {
+        var answers = new ArrayList<String>();
+        scene.start().client.openOrders(0, 0, new Reply<>() {
+            @Override
+            public void onAnswer(List<RestingOrder> orders) {
+                orders.forEach(order -> answers.add(order.symbol() + " " + order.clientId()));
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                answers.add(failure.reason());
+            }
+        });
+        scene.run(1);
+        scene.north.reject(scene.north.queries.get(0), 0, SiteCode.NONE);
+        scene.run(50);
+        scene.north.openOrder(scene.north.queries.get(1), 1, "stale", false);
+        scene.north.drop();
+        scene.run(10);
+
+        scene.south.openOrder(scene.south.queries.get(0), 2, "b", false);
+        scene.south.openOrder(scene.south.queries.get(0), 1, "a", true);
+        scene.run(1);
+
+        assertThat(answers).containsExactly("AAA a", "BBB b");
+    }
+}

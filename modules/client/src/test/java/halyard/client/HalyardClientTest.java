@@ -1,0 +1,172 @@
+package halyard.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.clientprotocol.sbe.StatusCode;
+import halyard.orders.OrderStatus;
+import halyard.orders.Outcome;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.NettyLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Over real sockets. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HalyardClientTest {
+    private final NettyLoop loop = new NettyLoop("gateway", 0, cause -> {});
+    private final ScriptedGateway gateway = new ScriptedGateway();
+    private ClientBuilder builder;
+
+    @BeforeEach
+    void startGateway() throws IOException {
+        Address address;
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
+        }
+        loop.start(started -> gateway.listen(started, address));
+        builder = HalyardClient.builder()
+                .gateway(Site.SOUTH, address.toString())
+                .key(ScriptedGateway.KEY)
+                .session(1)
+                .silence(Duration.ofSeconds(20));
+    }
+
+    @AfterEach
+    void stopGateway() {
+        loop.close();
+    }
+
+    @Test
+    void aReceiptCarriesItsFillsAndTheListenerHearsThemToo() {
+        loop.execute(() -> gateway.onAttempt = attempt -> {
+            gateway.ack(attempt, 1, false);
+            gateway.fill(attempt.clientId(), 99, false, false);
+        });
+        var fills = new LinkedBlockingQueue<Execution>();
+        HalyardClient client = builder.onFill(fills::add).connect();
+
+        Receipt receipt = client.submit(order("a-1")).join();
+        client.close();
+
+        assertThat(receipt.outcome()).isEqualTo(Outcome.TRADED);
+        assertThat(receipt.symbol()).isEqualTo("AAA");
+        assertThat(receipt.fills())
+                .containsExactlyElementsOf(fills)
+                .map(Execution::price)
+                .containsExactly(99L);
+        assertThat(client.reportCursors().shards().get(0).number()).isEqualTo(2);
+    }
+
+    @Test
+    void manyThreadsMaySubmitAtOnce() {
+        loop.execute(() -> gateway.onAttempt = gateway::ack);
+        try (HalyardClient client = builder.connect()) {
+            List<CompletableFuture<Receipt>> receipts = IntStream.range(0, 20_000)
+                    .parallel()
+                    .mapToObj(i -> client.submit(order("a-" + i)))
+                    .toList();
+
+            for (int i = 0; i < receipts.size(); i++) {
+                assertThat(receipts.get(i).join().clientId()).isEqualTo("a-" + i);
+            }
+        }
+    }
+
+    @Test
+    void queriesAndTheFeedSpeakInSymbols() throws InterruptedException {
+        loop.execute(() -> {
+            gateway.onQuery = request -> gateway.status(request, StatusCode.OPEN);
+            gateway.onSubscribed = () -> {
+                gateway.snapshot(9, true, true, new long[] {1, 1, -100});
+                gateway.update(10, 1, 6, true, 1);
+            };
+        });
+        BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+        try (HalyardClient client = builder.connect()) {
+            client.subscribe(List.of("AAA", "CCC"), new MarketListener() {
+                @Override
+                public void onSnapshot(String symbol, BookSnapshot book) {
+                    heard.add(symbol + " has " + book.asks().size());
+                }
+
+                @Override
+                public void onUpdate(MarketUpdate update) {
+                    heard.add(update);
+                }
+            });
+
+            assertThat(client.orderStatus(1, "AAA", "a-1").join().status()).isEqualTo(OrderStatus.OPEN);
+            var trade = new MarketUpdate.Event(FeedEventKind.TRADE, 1, Side.SELL, 2, 100);
+            assertThat(List.of(heard.take(), heard.take(), heard.take()))
+                    .containsExactly("AAA has 1", "CCC has 0", new MarketUpdate("AAA", 3, 6, 1, List.of(trade)));
+        }
+    }
+
+    @Test
+    void aFullWindowAndAClosedClientRefuseAtOnce() {
+        var sent = new CompletableFuture<Object>();
+        loop.execute(() -> gateway.onAttempt = sent::complete);
+        HalyardClient client = builder.window(1).connect();
+        CompletableFuture<Receipt> unanswered = client.submit(order("a-1"));
+        sent.join();
+
+        assertThat(failureOf(client.submit(order("a-2"))).reason()).contains("window of 1 is full");
+        client.close();
+
+        assertThat(failureOf(unanswered).kind()).isEqualTo(Failure.Kind.UNKNOWN);
+        assertThat(failureOf(client.submit(order("a-3"))).reason()).isEqualTo("the client is closed");
+        assertThatThrownBy(() -> client.subscribe(List.of(), update -> {})).hasMessage("the client is closed");
+    }
+
+    @Test
+    void aListenerThatThrowsStopsTheClientAndNoFutureHangs() {
+        loop.execute(() -> gateway.onAttempt = attempt -> gateway.fill("resting", 99, true, false));
+        try (HalyardClient client = builder.onFill(fill -> {
+                    throw new IllegalStateException("a planted bug");
+                })
+                .connect()) {
+            Failure failure = failureOf(client.submit(order("a-1")));
+
+            assertThat(failure.kind()).isEqualTo(Failure.Kind.UNKNOWN);
+            assertThat(failure.reason()).contains("a planted bug");
+        }
+    }
+
+    @Test
+    void mistakesGetClearErrors() {
+        try (HalyardClient client = builder.connect()) {
+            assertThatThrownBy(() -> client.submit(Request.cancel(1, "ZZZ", "c", "a")))
+                    .hasMessageContaining("'ZZZ'");
+            assertThatThrownBy(() -> client.submit(order("x".repeat(37)))).hasMessageContaining("1 to 36");
+            assertThatThrownBy(() -> Request.limit(1, "AAA", "a", Side.BUY, 1, 0))
+                    .hasMessageContaining("price");
+        }
+        assertThatThrownBy(builder.key("wrong")::connect).hasMessageContaining("no firm has this key");
+        loop.close();
+        assertThatThrownBy(builder.connectTimeout(Duration.ofMillis(300))::connect)
+                .hasMessageContaining("no gateway accepted");
+        assertThatThrownBy(HalyardClient.builder()::connect).hasMessageContaining("at least one gateway");
+    }
+
+    private static Request order(String clientId) {
+        return Request.limit(1, "AAA", clientId, Side.BUY, 5, 100);
+    }
+
+    private static Failure failureOf(CompletableFuture<?> future) {
+        return ((HalyardException) future.handle((answer, failure) -> failure).join()).failure();
+    }
+}

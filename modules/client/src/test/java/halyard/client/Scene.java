@@ -1,0 +1,125 @@
+package halyard.client;
+
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** A client at home in North, and a scripted gateway in each site, in simulated time. */
+@SuppressWarnings("NullAway.Init") // Set once the scene runs.
+final class Scene implements ClientListener {
+    private static final int CLIENT_ZONE = 3;
+
+    final FakeWorld world = new FakeWorld(5);
+    final ScriptedGateway north = new ScriptedGateway();
+    final ScriptedGateway south = new ScriptedGateway();
+    final ScriptedGateway west = new ScriptedGateway();
+    /** How each submission ended. */
+    final List<String> answers = new ArrayList<>();
+
+    final List<String> reports = new ArrayList<>();
+    final List<Site> visits = new ArrayList<>();
+    final List<Disconnect.Cause> disconnects = new ArrayList<>();
+    ClientCore client;
+    String refusal;
+
+    private final List<GatewayAddress> gateways = new ArrayList<>();
+    private long lastTag;
+
+    Scene() {
+        for (Site site : List.of(Site.WEST, Site.SOUTH, Site.NORTH)) {
+            var address = new Address(site.toString(), 1);
+            ScriptedGateway gateway = List.of(north, south, west).get(site.ordinal());
+            world.newLoop(site.toString(), site.ordinal()).start(loop -> gateway.listen(loop, address));
+            world.network().setDelay(CLIENT_ZONE, site.ordinal(), 100_000, 0);
+            gateways.add(new GatewayAddress(site, address));
+        }
+    }
+
+    Scene start() {
+        return start(settings -> settings);
+    }
+
+    Scene start(UnaryOperator<ClientSettings> change) {
+        return start(change, AttemptObserver.NONE);
+    }
+
+    Scene start(UnaryOperator<ClientSettings> change, AttemptObserver observer) {
+        ClientSettings settings = change.apply(ClientSettings.of(gateways, Site.NORTH, ScriptedGateway.KEY, 1));
+        world.newLoop("client", CLIENT_ZONE).start(loop -> client = new ClientCore(loop, settings, this, observer));
+        run(10);
+        return this;
+    }
+
+    void run(long ms) {
+        world.runFor(ms * 1_000_000);
+    }
+
+    void silence(Site site) {
+        world.network().cut(CLIENT_ZONE, site.ordinal());
+    }
+
+    /** Submits a new order of account 1 on instrument 1. Tags count from 1. */
+    boolean order(String clientId) {
+        return submit(action(ActionKind.NEW, 1, 1, clientId));
+    }
+
+    boolean submit(Action action) {
+        return client.submit(action, ++lastTag);
+    }
+
+    static Action action(ActionKind kind, int account, int instrument, String clientId) {
+        var action = new Action();
+        action.kind = kind;
+        action.account = account;
+        action.instrument = instrument;
+        action.clientId.setText(clientId);
+        action.refId.setText("ref");
+        action.price = 100;
+        action.quantity = 5;
+        return action;
+    }
+
+    @Override
+    public void onAcked(long tag, Ack ack) {
+        var text = new StringBuilder(tag + " " + ack.clientId + (ack.repeat ? " repeat" : " acked"));
+        for (int i = 0; i < ack.fillCount; i++) {
+            text.append(" @").append(ack.fill(i).price);
+        }
+        answers.add(text.toString());
+    }
+
+    @Override
+    public void onFailed(long tag, Action action, Failure failure) {
+        answers.add(tag + " " + action.clientId + " " + failure.kind());
+    }
+
+    @Override
+    public void onReport(Ack ack) {
+        reports.add(ack.clientId.toString());
+    }
+
+    @Override
+    public void onFill(FillReport fill) {
+        reports.add(fill.clientId + "@" + fill.price);
+    }
+
+    @Override
+    public void onConnected(GatewayAddress gateway, Listing listing) {
+        visits.add(gateway.site());
+    }
+
+    @Override
+    public void onDisconnected(GatewayAddress gateway, Disconnect disconnect) {
+        disconnects.add(disconnect.cause());
+    }
+
+    @Override
+    public void onRefused(String reason) {
+        refusal = reason;
+    }
+}

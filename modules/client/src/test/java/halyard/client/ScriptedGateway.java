@@ -1,0 +1,413 @@
+package halyard.client;
+
+import halyard.clientprotocol.sbe.AckEncoder;
+import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.CauseCode;
+import halyard.clientprotocol.sbe.CloseCode;
+import halyard.clientprotocol.sbe.CloseEncoder;
+import halyard.clientprotocol.sbe.FeedEventCode;
+import halyard.clientprotocol.sbe.FeedHeartbeatEncoder;
+import halyard.clientprotocol.sbe.FeedUpdateEncoder;
+import halyard.clientprotocol.sbe.FillReportEncoder;
+import halyard.clientprotocol.sbe.HeartbeatEncoder;
+import halyard.clientprotocol.sbe.InvalidEncoder;
+import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.ListingEncoder;
+import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
+import halyard.clientprotocol.sbe.LogonDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.OpenOrdersEncoder;
+import halyard.clientprotocol.sbe.OpenOrdersRequestDecoder;
+import halyard.clientprotocol.sbe.OrderStatusReplyEncoder;
+import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
+import halyard.clientprotocol.sbe.OutcomeCode;
+import halyard.clientprotocol.sbe.RejectEncoder;
+import halyard.clientprotocol.sbe.SideCode;
+import halyard.clientprotocol.sbe.SiteCode;
+import halyard.clientprotocol.sbe.SnapshotPartEncoder;
+import halyard.clientprotocol.sbe.StatusCode;
+import halyard.clientprotocol.sbe.SubmitDecoder;
+import halyard.clientprotocol.sbe.SubscribeDecoder;
+import halyard.clientprotocol.sbe.SubscribedEncoder;
+import halyard.clientprotocol.sbe.UnknownEncoder;
+import halyard.orders.Sharding;
+import halyard.runtime.Address;
+import halyard.runtime.Duty;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** A gateway of two shards that logs clients on and sends heartbeats. Everything else it says only when told to. */
+@SuppressWarnings("NullAway.Init") // Set once the scene runs.
+final class ScriptedGateway implements Duty {
+    static final String KEY = "secret";
+    static final long VENUE_ID = 77;
+    static final int SHARDS = 2;
+
+    record Attempt(
+            long request,
+            long atNs,
+            int account,
+            int instrument,
+            KindCode kind,
+            String clientId,
+            boolean resubmission) {}
+
+    final List<Attempt> attempts = new ArrayList<>();
+    /** The cursors of each logon but a probe's, as "shard:position:number". */
+    final List<List<String>> logons = new ArrayList<>();
+
+    final List<List<String>> subscriptions = new ArrayList<>();
+    final List<Long> queries = new ArrayList<>();
+    final boolean[] reachable = {true, true};
+    /** -1 leaves the shard out of heartbeats. */
+    final long[] positions = {0, 0};
+
+    final long[] reportNumbers = {0, 0};
+    final long[] feedPositions = {-1, -1};
+    Consumer<Attempt> onAttempt = attempt -> {};
+    Runnable onSubscribed = () -> {};
+    LongConsumer onQuery = request -> {};
+    boolean confirmsSubscriptions = true;
+    long subscribeRequest;
+
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
+    private final List<Link> links = new ArrayList<>();
+    private Loop loop;
+    private Link session;
+    private long nextHeartbeatNs;
+
+    ScriptedGateway listen(Loop loop, Address address) {
+        this.loop = loop;
+        loop.listen(address, 1 << 16, link -> new Peer());
+        return this;
+    }
+
+    @Override
+    public long work(long nowNs) {
+        if (nowNs >= nextHeartbeatNs) {
+            nextHeartbeatNs = nowNs + 100_000_000;
+            links.forEach(this::heartbeat);
+        }
+        return nextHeartbeatNs;
+    }
+
+    List<String> attemptedIds() {
+        return attempts.stream().map(Attempt::clientId).toList();
+    }
+
+    Attempt last() {
+        return attempts.get(attempts.size() - 1);
+    }
+
+    void drop() {
+        links.remove(session);
+        session.close();
+    }
+
+    /** Acks an attempt at the next position, which is also its sequence number. Fills must follow. */
+    void ack(Attempt attempt, int fillCount, boolean repeat) {
+        int shard = Sharding.shardOf(attempt.instrument, SHARDS);
+        long position = repeat ? positions[shard] : ++positions[shard];
+        session.commit(new AckEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .position(position)
+                .reportNumber(repeat ? 0 : ++reportNumbers[shard])
+                .sequence(position)
+                .timeMicros(1)
+                .orderId(position)
+                .openQuantity(0)
+                .filledQuantity(fillCount)
+                .epoch(3)
+                .account(attempt.account)
+                .instrument(attempt.instrument)
+                .fillCount(fillCount)
+                .kind(attempt.kind)
+                .outcome(fillCount > 0 ? OutcomeCode.TRADED : OutcomeCode.RESTED)
+                .repeat(Wire.bool(repeat))
+                .clientId(attempt.clientId)
+                .refId("")
+                .limit());
+    }
+
+    void ack(Attempt attempt) {
+        ack(attempt, 0, false);
+    }
+
+    /** A fill of the latest action on instrument 1. */
+    void fill(String clientId, long price, boolean maker, boolean repeat) {
+        session.commit(new FillReportEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .position(positions[0])
+                .reportNumber(repeat ? 0 : ++reportNumbers[0])
+                .sequence(positions[0])
+                .timeMicros(1)
+                .orderId(1)
+                .price(price)
+                .quantity(1)
+                .openQuantity(0)
+                .epoch(3)
+                .account(1)
+                .instrument(1)
+                .fillIndex(0)
+                .side(SideCode.BUY)
+                .maker(Wire.bool(maker))
+                .repeat(Wire.bool(repeat))
+                .clientId(clientId)
+                .limit());
+    }
+
+    void reject(long request, int retryAfterMs, SiteCode trySite) {
+        session.commit(new RejectEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(request)
+                .retryAfterMs(retryAfterMs)
+                .cause(CauseCode.NO_PRIMARY)
+                .trySite(trySite)
+                .limit());
+    }
+
+    void reject(Attempt attempt) {
+        reject(attempt.request, 0, SiteCode.NONE);
+    }
+
+    void unknown(Attempt attempt) {
+        session.commit(new UnknownEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(attempt.request)
+                .limit());
+    }
+
+    void invalid(long request, String reason) {
+        session.commit(new InvalidEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(request)
+                .reason(reason)
+                .limit());
+    }
+
+    void garbage() {
+        claim().setMemory(0, 12, (byte) 0x55);
+        session.commit(12);
+    }
+
+    void status(long request, StatusCode status) {
+        session.commit(new OrderStatusReplyEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(request)
+                .position(9)
+                .orderId(4)
+                .price(100)
+                .openQuantity(5)
+                .filledQuantity(0)
+                .side(SideCode.SELL)
+                .status(status)
+                .limit());
+    }
+
+    void openOrder(long request, int instrument, String clientId, boolean last) {
+        var out = new OpenOrdersEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(request)
+                .position(9)
+                .shard(Sharding.shardOf(instrument, SHARDS))
+                .last(Wire.bool(last));
+        out.ordersCount(1)
+                .next()
+                .orderId(1)
+                .price(100)
+                .openQuantity(5)
+                .filledQuantity(0)
+                .account(1)
+                .instrument(instrument)
+                .session(1)
+                .side(SideCode.BUY)
+                .clientId(clientId);
+        session.commit(out.limit());
+    }
+
+    void subscribed() {
+        session.commit(new SubscribedEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(subscribeRequest)
+                .limit());
+    }
+
+    /** Part of instrument 1's book at sequence 5. An order is its ID, priority and price; a negative price sells. */
+    void snapshot(long position, boolean first, boolean last, long[]... orders) {
+        var out = new SnapshotPartEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .position(position)
+                .shard(0)
+                .first(Wire.bool(first))
+                .last(Wire.bool(last));
+        out.sequencesCount(1).next().instrument(1).sequence(5);
+        var group = out.ordersCount(orders.length);
+        for (long[] order : orders) {
+            group.next()
+                    .orderId(order[0])
+                    .priority(order[1])
+                    .price(Math.abs(order[2]))
+                    .quantity(1)
+                    .instrument(1)
+                    .side(order[2] < 0 ? SideCode.SELL : SideCode.BUY);
+        }
+        session.commit(out.limit());
+    }
+
+    void update(long position, int instrument, long sequence, boolean last, long... tradedOrderIds) {
+        var out = new FeedUpdateEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .position(position)
+                .sequence(sequence)
+                .timeMicros(1)
+                .epoch(3)
+                .instrument(instrument)
+                .last(Wire.bool(last));
+        var events = out.eventsCount(tradedOrderIds.length);
+        for (long orderId : tradedOrderIds) {
+            events.next()
+                    .orderId(orderId)
+                    .price(100)
+                    .quantity(2)
+                    .kind(FeedEventCode.TRADE)
+                    .side(SideCode.SELL);
+        }
+        session.commit(out.limit());
+    }
+
+    void idle(int instrument, long sequence) {
+        var out = new FeedHeartbeatEncoder().wrapAndApplyHeader(claim(), 0, header);
+        out.instrumentsCount(1).next().instrument(instrument).sequence(sequence);
+        session.commit(out.limit());
+    }
+
+    private MutableDirectBuffer claim() {
+        loop.wake();
+        return session.claim(1024);
+    }
+
+    private void heartbeat(Link link) {
+        var out = new HeartbeatEncoder().wrapAndApplyHeader(link.claim(256), 0, header);
+        var shards = out.shardsCount(
+                (int) Arrays.stream(positions).filter(position -> position >= 0).count());
+        for (int shard = 0; shard < SHARDS; shard++) {
+            if (positions[shard] >= 0) {
+                shards.next()
+                        .shard(shard)
+                        .reportPosition(positions[shard])
+                        .reportNumber(reportNumbers[shard])
+                        .feedPosition(feedPositions[shard])
+                        .reachable(Wire.bool(reachable[shard]));
+            }
+        }
+        link.commit(out.limit());
+    }
+
+    private final class Peer implements LinkHandler {
+        @Override
+        public void onFrame(Link link, DirectBuffer frame, int length) {
+            switch (headerIn.wrap(frame, 0).templateId()) {
+                case LogonDecoder.TEMPLATE_ID ->
+                    onLogon(link, new LogonDecoder().wrapAndApplyHeader(frame, 0, headerIn));
+                case SubmitDecoder.TEMPLATE_ID -> {
+                    var in = new SubmitDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+                    attempts.add(new Attempt(
+                            in.request(),
+                            loop.nanoTime(),
+                            in.account(),
+                            in.instrument(),
+                            in.kind(),
+                            in.clientId(),
+                            in.resubmission() == Bool.YES));
+                    onAttempt.accept(last());
+                }
+                case SubscribeDecoder.TEMPLATE_ID ->
+                    onSubscribe(new SubscribeDecoder().wrapAndApplyHeader(frame, 0, headerIn));
+                case OrderStatusRequestDecoder.TEMPLATE_ID ->
+                    onQuery(new OrderStatusRequestDecoder()
+                            .wrapAndApplyHeader(frame, 0, headerIn)
+                            .request());
+                case OpenOrdersRequestDecoder.TEMPLATE_ID ->
+                    onQuery(new OpenOrdersRequestDecoder()
+                            .wrapAndApplyHeader(frame, 0, headerIn)
+                            .request());
+                default -> {}
+            }
+        }
+
+        @Override
+        public void onClosed(Link link) {
+            links.remove(link);
+        }
+
+        private void onQuery(long request) {
+            queries.add(request);
+            onQuery.accept(request);
+        }
+
+        private void onSubscribe(SubscribeDecoder in) {
+            subscribeRequest = in.request();
+            in.instruments().forEach(instrument -> {});
+            var cursors = new ArrayList<String>();
+            in.cursors().forEach(cursor -> cursors.add(cursor.shard() + ":" + cursor.position()));
+            subscriptions.add(cursors);
+            if (confirmsSubscriptions) {
+                subscribed();
+                onSubscribed.run();
+            }
+        }
+
+        private void onLogon(Link link, LogonDecoder in) {
+            var cursors = new ArrayList<String>();
+            for (var cursor : in.cursors()) {
+                cursors.add(cursor.shard() + ":" + cursor.position() + ":" + cursor.reportNumber());
+                reportNumbers[cursor.shard()] = cursor.reportNumber();
+            }
+            if (!in.key().equals(KEY)) {
+                link.commit(new CloseEncoder()
+                        .wrapAndApplyHeader(link.claim(256), 0, header)
+                        .cause(CloseCode.BAD_KEY)
+                        .reason("no firm has this key")
+                        .limit());
+                link.close();
+                return;
+            }
+            if (in.session() != 0) {
+                session = link;
+                logons.add(cursors);
+            }
+            var listing = new ListingEncoder().wrapAndApplyHeader(link.claim(256), 0, header);
+            listing.instrumentsCount(3)
+                    .next()
+                    .instrument(1)
+                    .symbol("AAA")
+                    .next()
+                    .instrument(2)
+                    .symbol("BBB")
+                    .next()
+                    .instrument(3)
+                    .symbol("CCC");
+            link.commit(listing.limit());
+            link.commit(new LogonAcceptedEncoder()
+                    .wrapAndApplyHeader(link.claim(256), 0, header)
+                    .venueId(VENUE_ID)
+                    .firstAccount(1)
+                    .lastAccount(1_000_000)
+                    .shardCount(SHARDS)
+                    .site(SiteCode.NORTH)
+                    .limit());
+            links.add(link);
+            heartbeat(link);
+        }
+    }
+}

@@ -1,0 +1,296 @@
+package halyard.client;
+
+import static halyard.client.Scene.action;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.client.ScriptedGateway.Attempt;
+import halyard.clientprotocol.sbe.SiteCode;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SubmissionTest {
+    private final Scene scene = new Scene();
+    private final ScriptedGateway north = scene.north;
+
+    @Test
+    void acksAreMatchedByAccountInstrumentAndIdInAnyOrder() {
+        scene.start();
+        scene.submit(action(ActionKind.NEW, 1, 1, "a"));
+        scene.submit(action(ActionKind.NEW, 2, 1, "a"));
+        scene.submit(action(ActionKind.NEW, 1, 2, "a"));
+        scene.run(5);
+        assertThat(north.attempts).hasSize(3).noneMatch(Attempt::resubmission);
+
+        List.of(2, 0, 1).forEach(i -> north.ack(north.attempts.get(i)));
+        scene.run(5);
+
+        assertThat(scene.answers).containsExactly("3 a acked", "1 a acked", "2 a acked");
+        assertThat(scene.client.outstanding()).isZero();
+    }
+
+    @Test
+    void aFullWindowRefusesAllButCancels() {
+        scene.start(settings -> settings.withWindow(8));
+        IntStream.range(0, 8).forEach(i -> assertThat(scene.order("o" + i)).isTrue());
+
+        assertThat(scene.order("more")).isFalse();
+        assertThat(scene.submit(action(ActionKind.CANCEL, 1, 1, "c1"))).isTrue();
+        assertThat(scene.submit(action(ActionKind.CANCEL, 1, 1, "c2"))).isFalse();
+        assertThatThrownBy(() -> scene.order("")).hasMessageContaining("client ID");
+    }
+
+    @Test
+    void nothingGoesToAShardWithoutACursor() {
+        north.positions[1] = -1;
+        scene.start();
+        scene.submit(action(ActionKind.NEW, 1, 2, "held"));
+        scene.order("free");
+        scene.run(200);
+        assertThat(north.attemptedIds()).containsExactly("free");
+
+        north.positions[1] = 40;
+        scene.run(110);
+
+        assertThat(north.attemptedIds()).containsExactly("free", "held");
+    }
+
+    @Test
+    void aRejectIsRetriedAfterItsDelayAndIsNoResubmission() {
+        scene.start().order("a");
+        scene.run(1);
+        north.reject(north.last().request(), 50, SiteCode.NONE);
+        scene.run(49);
+        assertThat(north.attempts).hasSize(1);
+
+        scene.run(10);
+
+        assertThat(north.attempts).hasSize(2).noneMatch(Attempt::resubmission);
+        assertThat(scene.answers).isEmpty();
+    }
+
+    @Test
+    void anIdThatMayHaveBeenUsedIsAlwaysMarked() {
+        north.onAttempt = north::reject;
+        scene.start().client.resubmit(action(ActionKind.NEW, 1, 1, "a"), 1);
+        scene.run(50);
+
+        assertThat(north.attempts).hasSizeGreaterThan(1).allMatch(Attempt::resubmission);
+    }
+
+    @Test
+    void retriesKeepTheirOrderAndOnlyCancelsAndStrangersPassThem() {
+        scene.start().order("first");
+        scene.order("second");
+        scene.run(1);
+        north.reject(north.attempts.get(1).request(), 10, SiteCode.NONE);
+        north.reject(north.attempts.get(0).request(), 30, SiteCode.NONE);
+        scene.run(1);
+        north.attempts.clear();
+
+        scene.submit(action(ActionKind.REPLACE, 1, 1, "replace"));
+        scene.submit(action(ActionKind.CANCEL, 1, 1, "cancel"));
+        scene.submit(action(ActionKind.NEW, 2, 1, "stranger"));
+        scene.run(100);
+
+        assertThat(north.attemptedIds()).containsExactly("cancel", "stranger", "first", "second", "replace");
+    }
+
+    @Test
+    void aShardThatIsDownGetsProbesAndNoStorm() {
+        north.onAttempt = north::reject;
+        scene.start();
+        IntStream.rangeClosed(1, 5000).forEach(account -> scene.submit(action(ActionKind.NEW, account, 1, "a")));
+        scene.run(2000);
+        assertThat(north.attempts.size() - 5000).isBetween(20, 2000);
+
+        north.onAttempt = north::ack;
+        scene.run(150);
+
+        assertThat(scene.answers).hasSize(5000).allMatch(answer -> answer.endsWith("acked"));
+    }
+
+    @Test
+    void withoutRetriesARejectGoesToTheCaller() {
+        north.onAttempt = north::reject;
+        scene.start(settings -> settings.withRetries(Retries.IN_DOUBT)).order("a");
+        scene.run(200);
+
+        assertThat(scene.answers).containsExactly("1 a REJECTED");
+        assertThat(north.attempts).hasSize(1);
+    }
+
+    @Test
+    void aLaterRejectSaysNothingOfAnAttemptInDoubt() {
+        scene.start(settings -> settings.withRetries(Retries.IN_DOUBT).withPatienceNs(500_000_000));
+        north.onAttempt = north::unknown;
+        scene.order("a");
+        scene.run(1);
+        north.onAttempt = north::reject;
+        scene.run(400);
+        assertThat(scene.answers).isEmpty();
+        assertThat(north.attempts.subList(1, north.attempts.size()))
+                .hasSizeGreaterThan(2)
+                .allMatch(Attempt::resubmission);
+
+        scene.run(200);
+
+        assertThat(scene.answers).containsExactly("1 a UNKNOWN");
+    }
+
+    @Test
+    void anOrderThatOutlivesItsPatienceIsNeverSentLate() {
+        scene.start(settings -> settings.withPatienceNs(500_000_000));
+        Arrays.stream(Site.values()).forEach(scene::silence);
+        scene.run(400);
+        scene.order("a");
+        scene.run(510);
+        assertThat(scene.answers).containsExactly("1 a REJECTED");
+
+        scene.world.network().heal();
+        scene.run(5000);
+
+        assertThat(scene.client.gateway()).isNotNull();
+        assertThat(List.of(north, scene.south, scene.west)).allMatch(gateway -> gateway.attempts.isEmpty());
+    }
+
+    @Test
+    void aBrokenConnectionIsSettledOnceThoughTheAckComesTwice() {
+        scene.start().order("a");
+        scene.run(1);
+        north.drop();
+        scene.run(20);
+        Attempt again = scene.south.last();
+        assertThat(again.resubmission()).isTrue();
+
+        scene.south.ack(again, 0, true);
+        scene.south.ack(again);
+        scene.south.reject(again);
+        scene.run(100);
+
+        assertThat(scene.answers).containsExactly("1 a repeat");
+        assertThat(scene.reports).containsExactly("a");
+        assertThat(scene.south.attempts).hasSize(1);
+    }
+
+    @Test
+    void withNoRetriesOnlyTheStreamSettlesADoubt() {
+        scene.start(settings -> settings.withRetries(Retries.NONE)).order("a");
+        scene.order("b");
+        scene.run(1);
+        north.drop();
+        scene.run(20);
+        scene.south.ack(north.attempts.get(0));
+        scene.run(4000);
+
+        assertThat(scene.answers).containsExactly("1 a acked", "2 b UNKNOWN");
+        assertThat(scene.south.attempts).isEmpty();
+    }
+
+    @Test
+    void theSameIdTwiceAtOnceGetsTheSameAck() {
+        scene.start().order("a");
+        scene.order("a");
+        scene.run(1);
+        assertThat(north.attempts).map(Attempt::resubmission).containsExactly(false, true);
+
+        north.ack(north.last());
+        north.ack(north.last(), 0, true);
+        scene.run(1);
+
+        assertThat(scene.answers).containsExactly("1 a acked", "2 a repeat");
+    }
+
+    @Test
+    void closingTellsWhatWasSentFromWhatWasNot() {
+        north.positions[1] = -1;
+        scene.start().order("sent");
+        scene.submit(action(ActionKind.NEW, 1, 2, "unsent"));
+        scene.order("bad");
+        scene.run(1);
+        north.invalid(north.last().request(), "not yours");
+        scene.run(1);
+
+        scene.client.close();
+        scene.run(1000);
+
+        assertThat(scene.answers).containsExactly("3 bad INVALID", "1 sent UNKNOWN", "2 unsent REJECTED");
+        assertThatThrownBy(() -> scene.order("late")).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void theObserverSeesWhatTheListenerIsSpared() {
+        var seen = new ArrayList<String>();
+        scene.start(settings -> settings, new AttemptObserver() {
+            @Override
+            public void onAttempt(long tag, Action action, int attempt, boolean resubmission) {
+                seen.add("attempt " + attempt + (resubmission ? " marked" : ""));
+            }
+
+            @Override
+            public void onReject(long tag, Action action, int attempt, RejectCause cause) {
+                seen.add(cause.name());
+            }
+
+            @Override
+            public void onUnknown(long tag, Action action, int attempt) {
+                seen.add("unknown");
+            }
+
+            @Override
+            public void onAnyAck(Ack ack) {
+                seen.add("ack");
+            }
+        });
+        var script = new ArrayDeque<Consumer<Attempt>>(List.of(north::reject, north::unknown, north::ack));
+        north.onAttempt = attempt -> script.remove().accept(attempt);
+
+        scene.order("a");
+        scene.run(100);
+
+        assertThat(seen).containsExactly("attempt 1", "NO_PRIMARY", "attempt 2", "unknown", "attempt 3 marked", "ack");
+        assertThat(scene.answers).containsExactly("1 a acked");
+    }
+
+    @Test
+    void everySubmissionEndsOnceWhateverTheGatewaysAnswer() {
+        RandomGenerator random = scene.world.random();
+        for (ScriptedGateway gateway : List.of(north, scene.south, scene.west)) {
+            gateway.onAttempt = attempt -> {
+                int dice = random.nextInt(1000);
+                if (dice == 0) {
+                    gateway.drop();
+                } else if (dice < 100) {
+                    gateway.reject(attempt);
+                } else if (dice < 150) {
+                    gateway.unknown(attempt);
+                } else {
+                    gateway.ack(attempt, 0, attempt.resubmission());
+                }
+            };
+        }
+        scene.start();
+        for (int i = 0; i < 20_000; i++) {
+            ActionKind kind = ActionKind.values()[random.nextInt(4)];
+            scene.submit(action(kind, 1 + random.nextInt(20), 1 + random.nextInt(3), "id" + random.nextInt(300)));
+            scene.world.runFor(200_000);
+        }
+        scene.run(20_000);
+
+        assertThat(scene.answers).hasSize(20_000).allMatch(answer -> answer.matches(".* (acked|repeat)"));
+        assertThat(scene.answers.stream()
+                        .map(answer -> answer.split(" ", -1)[0])
+                        .distinct())
+                .hasSize(20_000);
+    }
+}
