@@ -1,0 +1,95 @@
+# The gateway
+
+A gateway must turn one stream of events for each shard into thousands of private streams and feeds, resume any
+of them from any position, and tell each client the fate of each attempt, with no state that can't be rebuilt.
+Only the design below was built. The alternatives were rejected by the arithmetic given, not by measurement.
+
+`halyard.gateway.core` knows no client protocol. An adapter calls `Session` and implements `Client`;
+`halyard.gateway.binary` is the first.
+
+## A reader that is behind costs no memory
+
+A sweep of 100,000 orders is about 10 MB of fill reports for each party and 2.6 MB for each feed. A reader that
+has stopped and a healthy one in a sweep look the same for a while.
+
+| option | why not |
+| --- | --- |
+| Queue for each client, and close it at a limit | The limit must exceed the largest sweep, times thousands of clients. A larger sweep could never be delivered. |
+| Stop readers only between groups | Simpler cursors, but the same unbounded group. |
+| A scan of history for each reconnecting client | A shard's whole flow is decoded 5,000 times to find 5,000 small streams. |
+
+So a reader with 1 MiB unsent leaves the live scan at the end of a block (8 KiB at most) and keeps only its `Place`.
+The same `Scan` code later serves it from the last 8 MiB, which the gateway keeps, or from a replica's pages.
+
+- The recent blocks are needed for more than speed. A page from a replica can always be a little older than the
+  live stream, so without them a reader might chase it for ever.
+- Each piece that is read serves every reader whose place lies in it, and the rearmost goes first, so crowds merge.
+  Readers more than 100,000 positions apart don't wait for each other, and four pages may be in flight.
+- Catch-up never passes the live stream, which alone settles attempts. Otherwise an action would be answered twice.
+- A client that is far back would wait for its new acks until it had caught up. It gets them at once as repeats.
+
+Stopping inside a group showed a hole in the events: a fill report says what the incoming order had left, and for a
+replace that needed the sum of fills not yet read. `Result.filledBefore` now carries it, at one byte for most actions that trade.
+
+## When an attempt is dead
+
+Only two things prove that an attempt was not sequenced: its replica's reject, and a stream read without a gap from
+before it was sent into a later epoch. A broken link proves nothing, so those attempts wait for the stream, or 1.5 s.
+
+The first version held a cancel in doubt until that proof came. But a new primary takes orders before its start record
+is final, 70 ms earlier when West must confirm, and those orders could trade with the quotes being cancelled. Now such
+cancels go to the new primary as soon as it reports. Their IDs make that safe. A reject of the second sending is not
+passed on while the first is still in doubt.
+
+Reduces are rejected, not held: one that was held could swap places with a replace of the same order.
+
+A session may have only as many attempts pending as the table has free. One alone gets half, and no share has to be configured.
+
+## Timeouts
+
+They run on a clock that counts at most 30 ms of any gap between turns. On the real clock, a gateway that wakes from
+a pause would find every replica silent before reading what they had sent. A replica reports every 40 ms and may
+pause for 80, so it counts as silent after 180 ms.
+
+Lag is judged by time, since West is always some positions behind: a replica is left when it takes over 240 ms to reach a
+position that another has reported, and taken back when it takes under 120 ms.
+
+A reject names another site only after that site has heard the primary for 360 ms longer than this gateway. A backup
+needs 120 ms to notice a death, and believing it sooner would send South's clients to West at every takeover.
+
+## Cost
+
+`GatewayBenchmark` (in the module's tests) times the gateway alone, with links that cost nothing. Two runs on a busy
+32-vCPU virtual machine (load average 20):
+
+| sessions | other events for each own action | whole-venue feeds | ns for each own action | garbage, bytes |
+| --- | --- | --- | --- | --- |
+| 1,000 | 1 | 0 | 955, 939 | 0.03 |
+| 1,000 | 9 | 0 | 1,567, 2,599 | 0.15 |
+| 5,000 | 9 | 0 | 1,568, 1,942 | 0.15 |
+| 1,000 | 1 | 10 | 1,147, 727 | 0.03 |
+
+So 200,000 own actions a second among 2 million events take a third to a half of a core before any system call. The
+garbage is one `Place` for each 64 KiB of history.
+
+## How a FIX session will resume in another site
+
+This is decided, not built. FIX resumes by message numbers, which depend on how one gateway happened to interleave
+shards, rejects and heartbeats. Another site could know them only if every message were replicated first, which would
+add a round trip between sites to each report.
+
+- Every logon resets the message numbers (`ResetSeqNumFlag`). Resuming is done with the cursors.
+- A stock initiator keeps no cursors, so the venue keeps them. The gateway sends a `TestRequest` about once a second.
+  The answering `Heartbeat` shows that all reports before it have arrived, and the gateway journals those cursors on their shards.
+- At the next logon, anywhere, reports are replayed from there with `PossResend`. `ExecID` is the shard, position and report
+  number, which are the same at every gateway, so the firm can drop repeats. A firm may instead give its cursors in the logon.
+- `ClOrdID` is the client ID, so an order that is sent again is never a second order.
+- A cancel's `OrigClOrdID` may name a replace. Looking that ID up returns the stored ack, whose `refId` is the order's
+  first name. The gateway may cache this, but needs no table of its own.
+
+## Limits
+
+- Catch-up from a replica reads one 256 KiB page for each round trip. That is quick from the local replica, but only
+  3.7 MB/s from one 70 ms away.
+- If an operator resumes a shard in a way that loses final entries, running gateways are ahead of its history. They refuse
+  the events that don't fit, and must be restarted.

@@ -1,0 +1,18 @@
+package halyard.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class GarbageTest {
+    @Test
+    void actionsAndTheFeedMakeNoGarbage() {
+        var benchmark = new GatewayBenchmark(50, 1, 1);
+        benchmark.run(2000);
+        GatewayBenchmark.Cost cost = benchmark.run(1000);
+
+        // An ack and two updates for each action, and nothing else.
+        assertThat(cost.framesToClients()).isEqualTo(3L * 1000 * GatewayBenchmark.BATCH);
+        assertThat(cost.bytesPerAction()).isLessThan(1);
+    }
+}
