@@ -33,7 +33,7 @@ final class Ladder {
     private static final int TAIL_HALF = 2 * BODY + 1;
     private static final int CHILD_HALVES = 2 * BODY;
     private static final int LEVEL_WORDS = BODY + 1;
-    private static final int FORK_WORDS = BODY + FAN_OUT / 2;
+    private static final int FORK_WORDS = BitUtil.align(BODY + FAN_OUT / 2, LEVEL_WORDS);
 
     private final Slab nodes;
     private final long rankMask;

@@ -41,7 +41,7 @@ final class OrderIndex {
 
     /** Notes the hash of an order's name, ready for {@link #add}. */
     void label(int order, int account, int instrument, ClientId id) {
-        orders.setIndexEntry(order, NONE, hash(account, instrument, id));
+        orders.setHash(order, hash(account, instrument, id));
     }
 
     void add(int order) {
@@ -66,7 +66,7 @@ final class OrderIndex {
         while (orders.chain(before) != order) {
             before = orders.chain(before);
         }
-        orders.setIndexEntry(before, orders.chain(order), orders.hash(before));
+        orders.setChain(before, orders.chain(order));
     }
 
     private void splitOneBucket() {
@@ -87,9 +87,8 @@ final class OrderIndex {
     }
 
     private void push(int order) {
-        int hash = orders.hash(order);
-        int bucket = bucketOf(hash);
-        orders.setIndexEntry(order, head(bucket), hash);
+        int bucket = bucketOf(orders.hash(order));
+        orders.setChain(order, head(bucket));
         setHead(bucket, order);
     }
 

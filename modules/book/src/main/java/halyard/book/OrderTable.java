@@ -51,7 +51,7 @@ final class OrderTable {
         records.set(order, ID, id.word(0));
         records.set(order, ID + 1, id.word(1));
         records.set(order, ID + LAST_INLINE, longId ? createTail(id) : id.word(LAST_INLINE));
-        records.setHalves(order, PLACE, Slab.NONE, terms.session);
+        records.setHalf(order, SESSION_HALF, terms.session);
         records.set(order, ORDER_ID, terms.orderId);
         return order;
     }
@@ -164,10 +164,6 @@ final class OrderTable {
         return records.getHalf(order, NEXT_HALF);
     }
 
-    void setLinks(int order, int previous, int next) {
-        records.setHalves(order, LINKS, previous, next);
-    }
-
     void setPrevious(int order, int previous) {
         records.setHalf(order, PREVIOUS_HALF, previous);
     }
@@ -185,8 +181,12 @@ final class OrderTable {
         return records.getHalf(order, HASH_HALF);
     }
 
-    void setIndexEntry(int order, int chain, int hash) {
-        records.setHalves(order, INDEX, chain, hash);
+    void setChain(int order, int chain) {
+        records.setHalf(order, CHAIN_HALF, chain);
+    }
+
+    void setHash(int order, int hash) {
+        records.setHalf(order, HASH_HALF, hash);
     }
 
     /** See {@link OpenViews}. */

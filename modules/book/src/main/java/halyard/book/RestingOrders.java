@@ -103,7 +103,8 @@ final class RestingOrders {
     void enqueue(Ladder ladder, int order) {
         int level = orders.level(order);
         int last = ladder.tail(level);
-        orders.setLinks(order, last, NONE);
+        orders.setPrevious(order, last);
+        orders.setNext(order, NONE);
         ladder.setTail(level, order);
         if (last == NONE) {
             ladder.setHead(level, order);

@@ -7,9 +7,11 @@ import halyard.orders.OpenOrder;
 import halyard.orders.Result;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.agrona.ExpandableArrayBuffer;
@@ -34,8 +36,9 @@ public final class BookBenchmark {
                 case "one" -> benchmark.rate(1);
                 case "many" -> benchmark.rate(2400);
                 case "deep" -> benchmark.deep();
+                case "start" -> benchmark.start();
                 case "levels" -> benchmark.levels();
-                default -> throw new IllegalArgumentException("the parts are one, many, deep and levels");
+                default -> throw new IllegalArgumentException("the parts are one, many, deep, levels and start");
             }
         }
     }
@@ -66,7 +69,7 @@ public final class BookBenchmark {
 
     private void deep() {
         int count = 10 * MILLION;
-        long before = usedHeap();
+        long before = usedMemory();
         long longestNs = 0;
         for (int i = 0; i < count; i++) {
             int instrument = i % 4 == 0 ? 1 : random.nextInt(2, 2401);
@@ -77,7 +80,7 @@ public final class BookBenchmark {
         }
         System.out.printf(
                 "10 million resting: %d bytes an order, longest insert %.2f ms%n",
-                (usedHeap() - before) / count, longestNs / 1e6);
+                (usedMemory() - before) / count, longestNs / 1e6);
 
         System.out.printf("view of all: %.1f ms%n", millis(() -> view(OrderFilter.ALL, order -> {})));
         var small = new OrderFilter(1, Integer.MAX_VALUE, new int[] {2});
@@ -103,6 +106,18 @@ public final class BookBenchmark {
         System.out.printf("restore of %d orders: %.0f ms%n", loaded, (System.nanoTime() - startNs) / 1e6);
     }
 
+    private void start() {
+        int count = 100_000;
+        double ms = millis(() -> {
+            for (int i = 0; i < count; i++) {
+                books = new Books(1);
+                prepare(1, Side.SELL, TimeInForce.GTC, 1, 1);
+                books.apply(action, result, IGNORE_FILLS);
+            }
+        });
+        System.out.printf("new books and their first order: %.1f us%n", ms * 1e3 / count);
+    }
+
     private void levels() {
         for (int run = 0; run < 2; run++) {
             timeLevels("rising", i -> 1 + i);
@@ -113,14 +128,14 @@ public final class BookBenchmark {
 
     private void timeLevels(String pattern, LongUnaryOperator priceOf) {
         books = new Books(1);
-        long before = usedHeap();
+        long before = usedMemory();
         double insertMs = millis(() -> {
             for (int i = 0; i < MILLION; i++) {
                 prepare(1, Side.SELL, TimeInForce.GTC, priceOf.applyAsLong(i), 1);
                 books.apply(action, result, IGNORE_FILLS);
             }
         });
-        long bytes = (usedHeap() - before) / MILLION;
+        long bytes = (usedMemory() - before) / MILLION;
         prepare(1, Side.BUY, TimeInForce.FOK, Action.MAX_PRICE, MILLION + 1);
         double fokMs = millis(() -> books.apply(action, result, IGNORE_FILLS));
         prepare(1, Side.BUY, TimeInForce.IOC, Action.MAX_PRICE, MILLION);
@@ -154,9 +169,13 @@ public final class BookBenchmark {
         return (System.nanoTime() - startNs) / 1e6;
     }
 
-    private static long usedHeap() {
+    private static long usedMemory() {
         var memory = ManagementFactory.getMemoryMXBean();
         memory.gc();
-        return memory.getHeapMemoryUsage().getUsed();
+        LockSupport.parkNanos(500_000_000); // Another thread frees the direct memory of collected books.
+        return memory.getHeapMemoryUsage().getUsed()
+                + ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                        .mapToLong(BufferPoolMXBean::getMemoryUsed)
+                        .sum();
     }
 }

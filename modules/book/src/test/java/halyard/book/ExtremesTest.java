@@ -98,7 +98,7 @@ class ExtremesTest {
             flow.read(i, action);
             market.books.apply(action, result, fills);
         }
-        // The smallest object takes 16 bytes. The allowance is for a table that still grows by a page.
+        // Less than a byte an action, which allows for the handle of a page that a table still adds.
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(length / 2);
     }
 }
