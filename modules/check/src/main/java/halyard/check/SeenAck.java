@@ -22,6 +22,9 @@ final class SeenAck extends Sighting {
     /** The number, within its firm, of the session that saw it. */
     int session;
 
+    /** The lane whose clock gave {@link #seenAt}. Known only in the pass by ID. */
+    int lane;
+
     void read(AckDecoder ack) {
         stamp.set(ack.instrument(), ack.sequence(), ack.position(), ack.epoch(), ack.timeMicros());
         kind = ByteReader.constant(Wire.KINDS, ack.kindRaw());

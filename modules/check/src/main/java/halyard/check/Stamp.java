@@ -9,7 +9,7 @@ final class Stamp {
     long timeMicros;
 
     void set(int instrument, long sequence, long position, int epoch, long timeMicros) {
-        this.instrument = instrument;
+        this.instrument = Wire.instrument(instrument);
         this.sequence = sequence;
         this.position = position;
         this.epoch = epoch;

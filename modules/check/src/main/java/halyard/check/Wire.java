@@ -29,6 +29,13 @@ final class Wire {
         return offset + 1 + length;
     }
 
+    static int instrument(int number) {
+        if (number < 1 || number > Action.MAX_INSTRUMENT) {
+            throw new MalformedDataException("there is no instrument " + number);
+        }
+        return number;
+    }
+
     static void readAction(SubmitDecoder submit, Action action) {
         action.kind = ByteReader.constant(KINDS, submit.kindRaw());
         action.account = submit.account();

@@ -26,6 +26,7 @@ import picocli.CommandLine.TypeConversionException;
             FlowCommand.class,
             FloorCommand.class,
             LoadCommand.class,
+            CheckCommand.class,
             HelpCommand.class,
         })
 public final class Halyard {

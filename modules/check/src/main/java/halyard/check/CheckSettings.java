@@ -1,0 +1,42 @@
+package halyard.check;
+
+import java.time.Duration;
+
+/**
+ * How to check.
+ *
+ * @param answerLimit how long an attempt may wait for its first answer, or for its connection to end
+ * @param wholeHistory whether the record holds every attempt that the venue ever got, so that nothing in it can be put
+ *     down to another client
+ * @param threads with 1, the caller's thread does all the work
+ * @param memoryBytes how much sorted evidence to keep on the heap; the rest goes to a temporary file beside the record
+ */
+public record CheckSettings(Duration answerLimit, boolean wholeHistory, int threads, long memoryBytes) {
+    /** The promised 2 s, and half a second for the links and for a busy client. */
+    public static final Duration ANSWER_LIMIT = Duration.ofMillis(2500);
+    /** For a small record of all that a simulated venue was sent. */
+    public static final CheckSettings SIMULATION = new CheckSettings(ANSWER_LIMIT, true, 1, Long.MAX_VALUE);
+
+    private static final long HEAP_PER_THREAD = 512L << 20;
+
+    public CheckSettings {
+        if (answerLimit.isNegative() || answerLimit.isZero() || threads < 1 || memoryBytes < 0) {
+            throw new IllegalArgumentException("the answer limit and the number of threads must be above zero");
+        }
+    }
+
+    /** For a real run, sized to this process's cores and heap. */
+    public static CheckSettings standard() {
+        Runtime runtime = Runtime.getRuntime();
+        long threads = Math.min(runtime.availableProcessors(), runtime.maxMemory() / HEAP_PER_THREAD);
+        return new CheckSettings(ANSWER_LIMIT, false, (int) Math.max(1, threads), runtime.maxMemory() / 4);
+    }
+
+    public CheckSettings withAnswerLimit(Duration limit) {
+        return new CheckSettings(limit, wholeHistory, threads, memoryBytes);
+    }
+
+    public CheckSettings withWholeHistory(boolean whole) {
+        return new CheckSettings(answerLimit, whole, threads, memoryBytes);
+    }
+}

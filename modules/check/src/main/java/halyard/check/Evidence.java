@@ -1,0 +1,37 @@
+package halyard.check;
+
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What each pass of a check leaves for the later ones. */
+final class Evidence {
+    private static final long RECORD_BYTES_PER_PILE = 8 << 20;
+    private static final int MAX_GROUPS = 256;
+
+    final CheckSettings settings;
+    final Findings findings = new Findings();
+    /** Attempts, acks and references, by client ID. */
+    final Piles byId;
+    /** All that concerns a sequence number, by group of instruments and range of numbers. */
+    final Piles bySequence;
+
+    final int idPileCount;
+    final int groupCount;
+    final EpochAudit epochs = new EpochAudit();
+    final Coverage coverage = new Coverage();
+    final Queue<Watermark> watermarks = new ConcurrentLinkedQueue<>();
+    final AtomicInteger snapshotCount = new AtomicInteger();
+    /** By instrument, how many IDs may have been sequenced without an ack. */
+    final Map<Integer, Long> inDoubt = new ConcurrentHashMap<>();
+
+    Evidence(CheckSettings settings, Scratch scratch, long recordLength) {
+        this.settings = settings;
+        byId = new Piles(scratch);
+        bySequence = new Piles(scratch);
+        idPileCount = (int) (1 + recordLength / RECORD_BYTES_PER_PILE);
+        groupCount = Math.min(idPileCount, MAX_GROUPS);
+    }
+}
