@@ -112,7 +112,7 @@ final class LoadCommand implements Callable<Integer> {
     @Nullable
     Double patience;
 
-    @Option(names = "--no-warm-up", description = "Skips the rehearsal that comes before a long flow.")
+    @Option(names = "--no-warm-up", description = "Skips the rehearsal that gets the generator's code compiled.")
     boolean noWarmUp;
 
     @Option(names = "--quiet", description = "Shows no progress.")

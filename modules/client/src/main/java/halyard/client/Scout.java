@@ -59,7 +59,7 @@ final class Scout implements Connection.Owner {
 
     long work(Connection current, long nowNs) {
         if (probe == null) {
-            boolean troubled = isTroubled(nowNs);
+            boolean troubled = isTroubled(current, nowNs);
             if (!troubled && current.gateway.site() == settings.home()) {
                 round.clear();
                 return NEVER;
@@ -81,14 +81,15 @@ final class Scout implements Connection.Owner {
         if (current.reach() >= current.listing().shardCount()) {
             shortSinceNs = NEVER;
             suggested = null;
-        } else {
-            shortSinceNs = Math.min(shortSinceNs, nowNs);
+        } else if (shortSinceNs == NEVER) {
+            shortSinceNs = nowNs;
+            nextRoundNs = nowNs;
         }
         Connection other = probe;
         if (other == null || other.reach() < 0) {
             return null;
         }
-        boolean rescues = isTroubled(nowNs) && other.reach() > current.reach();
+        boolean rescues = isTroubled(current, nowNs) && other.reach() > current.reach();
         boolean nearer = isNearer(other.gateway, current.gateway) && other.reach() >= Math.max(1, current.reach());
         if ((!rescues && !nearer)
                 || other.listing().venueId() != current.listing().venueId()) {
@@ -118,8 +119,9 @@ final class Scout implements Connection.Owner {
         dropProbe();
     }
 
-    private boolean isTroubled(long nowNs) {
-        return shortSinceNs != NEVER && (suggested != null || nowNs - shortSinceNs >= TROUBLE_NS);
+    private boolean isTroubled(Connection current, long nowNs) {
+        return shortSinceNs != NEVER
+                && (suggested != null || current.reach() == 0 || nowNs - shortSinceNs >= TROUBLE_NS);
     }
 
     private boolean isNearer(GatewayAddress gateway, GatewayAddress than) {

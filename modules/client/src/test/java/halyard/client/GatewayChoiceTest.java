@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.SiteCode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,15 @@ class GatewayChoiceTest {
         scene.run(3000);
 
         assertThat(scene.visits).containsExactly(NORTH, SOUTH, NORTH);
+    }
+
+    @Test
+    void anIsolatedSiteIsLeftWithoutWaitingOutATakeover() {
+        scene.start();
+        Arrays.fill(scene.north.reachable, false);
+        scene.run(310);
+
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
     }
 
     @Test

@@ -136,9 +136,10 @@ final class Fleet implements AutoCloseable {
     }
 
     private ClientSettings clientSettings(Firm firm, Site site, int session) {
-        return ClientSettings.of(settings.gateways(), site, settings.keys.apply(firm), session)
+        ClientSettings client = ClientSettings.of(settings.gateways(), site, settings.keys.apply(firm), session)
                 .withRetries(settings.retry ? Retries.ALL : Retries.NONE)
                 .withPatienceNs(ClientSettings.FOREVER);
+        return settings.silence == null ? client : client.withSilenceNs(settings.silence.toNanos());
     }
 
     /** Even with every window full, half of the heap stays free. */

@@ -14,8 +14,8 @@ import org.agrona.concurrent.ringbuffer.RingBuffer;
 public final class LoadRun {
     private static final int ROW_QUEUE_BYTES = 1 << 23;
     private static final int SAMPLE_QUEUE_BYTES = 1 << 23;
-    /** A shorter flow isn't worth the wait for a rehearsal. */
-    private static final int MIN_ROWS_TO_WARM_UP = 50_000;
+    /** A shorter flow isn't worth the wait for a full rehearsal. */
+    private static final int LONG_FLOW_ROWS = 5000;
 
     private static final long POLL_NS = 5_000_000;
     private static final long PROGRESS_NS = 100_000_000;
@@ -66,9 +66,9 @@ public final class LoadRun {
         try (fleet) {
             startThread("load-feeder", feeder);
             await(feeder::isPrimed, PRIME_NS);
-            boolean warmsUp = settings.warmUp && !settings.oneAtATime && feeder.queued() >= MIN_ROWS_TO_WARM_UP;
+            boolean warmsUp = settings.warmUp && !settings.oneAtATime;
             if (warmsUp) {
-                Rehearsal.play(settings);
+                Rehearsal.play(settings, feeder.isFinished() && feeder.queued() < LONG_FLOW_ROWS);
             }
             fleet.connect(seats, rows, samples, feeder.queued());
             awaitSessions();

@@ -32,6 +32,9 @@ public final class LoadSettings {
     @Nullable
     Path sessionFile;
 
+    @Nullable
+    Duration silence;
+
     Consumer<String> warnings = line -> {};
 
     /** Takes a venue, and the key that logs on as each of its firms. */
@@ -59,7 +62,7 @@ public final class LoadSettings {
         return this;
     }
 
-    /** Whether a long flow is preceded by a rehearsal against a stand-in, to get the generator's code compiled. */
+    /** Whether the flow is preceded by a rehearsal against a stand-in, to get the generator's code compiled. */
     public LoadSettings warmUp(boolean warmUp) {
         this.warmUp = warmUp;
         return this;
@@ -85,6 +88,12 @@ public final class LoadSettings {
     public LoadSettings patience(Duration patience) {
         require(patience.toMillis() > 0 && patience.toDays() == 0, "the patience must be above zero and under a day");
         this.patienceNs = patience.toNanos();
+        return this;
+    }
+
+    /** The silence after which a client leaves its gateway. The default is the client library's. */
+    public LoadSettings silence(Duration silence) {
+        this.silence = silence;
         return this;
     }
 

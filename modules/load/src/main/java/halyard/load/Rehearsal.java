@@ -26,6 +26,7 @@ final class Rehearsal {
     /** The end of a run takes branches that throw compiled code away, so a second run follows. */
     private static final int RUNS = 2;
 
+    private static final Phase BRIEF = Phase.of(40_000, 0.05);
     private static final double SECONDS = 0.8;
     private static final int RATE_PER_THREAD = 60_000;
     private static final int MAX_RATE = 300_000;
@@ -33,13 +34,16 @@ final class Rehearsal {
 
     private Rehearsal() {}
 
-    /** A rehearsal that fails costs only a warning. */
-    static void play(LoadSettings real) {
+    /** A brief one only gets the classes loaded. One that fails costs only a warning. */
+    static void play(LoadSettings real, boolean brief) {
         try {
             Path record = real.record == null ? null : Files.createTempFile("halyard-rehearsal", ".record");
             try {
-                for (int run = 0; run < RUNS; run++) {
-                    playOnce(real, record);
+                for (int run = 0; run < (brief ? 1 : RUNS); run++) {
+                    playOnce(
+                            real,
+                            brief ? BRIEF : Phase.of(Math.min(MAX_RATE, RATE_PER_THREAD * real.threads), SECONDS),
+                            record);
                 }
             } finally {
                 if (record != null) {
@@ -73,18 +77,17 @@ final class Rehearsal {
         }
     }
 
-    private static void playOnce(LoadSettings real, @Nullable Path record) throws IOException {
+    private static void playOnce(LoadSettings real, Phase phase, @Nullable Path record) throws IOException {
         Address address = freeAddress();
         var settings = new LoadSettings(behind(address, real.venue), firm -> "rehearsal")
                 .warmUp(false)
                 .threads(real.threads)
                 .sessionsPerSite(real.sessionsPerSite)
                 .retry(real.retry)
-                .patience(Duration.ofSeconds(5))
+                .patience(Duration.ofSeconds(10))
+                .silence(Duration.ofSeconds(10))
                 .record(record);
-        Profile profile = Profile.of(
-                        Profile.freshSeed(), Phase.of(Math.min(MAX_RATE, RATE_PER_THREAD * real.threads), SECONDS))
-                .withScope(FlowScope.of(real.venue));
+        Profile profile = Profile.of(Profile.freshSeed(), phase).withScope(FlowScope.of(real.venue));
         try (var loop = new NettyLoop("stand-in", 0, cause -> real.warnings.accept("the warm-up failed: " + cause))) {
             var standIn = new StandInGateway(real.venue);
             loop.start(started -> standIn.listen(started, address));

@@ -7,6 +7,7 @@ import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.clientprotocol.sbe.FeedUpdateEncoder;
 import halyard.clientprotocol.sbe.FillReportEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
+import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
@@ -24,6 +25,7 @@ import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,7 @@ final class StandInGateway implements Duty {
     private static final long HEARTBEAT_NS = 100_000_000;
     private static final int MAX_FRAME_LENGTH = 1 << 16;
     private static final int ROOM = 256;
+    private static final int MAX_LISTED = 300;
     private static final int FILL_EVERY = 16;
     private static final int REJECT_EVERY = 500;
 
@@ -130,6 +133,7 @@ final class StandInGateway implements Duty {
             for (var cursor : logon.cursors()) {
                 reportNumbers[cursor.shard()] = cursor.reportNumber();
             }
+            venue.instruments().stream().limit(MAX_LISTED).forEach(this::sendListing);
             link.commit(new LogonAcceptedEncoder()
                     .wrapAndApplyHeader(link.claim(ROOM), 0, header)
                     .venueId(venue.id())
@@ -140,6 +144,12 @@ final class StandInGateway implements Duty {
                     .limit());
             peers.add(this);
             sendHeartbeat();
+        }
+
+        private void sendListing(Instrument instrument) {
+            var out = new ListingEncoder().wrapAndApplyHeader(link.claim(ROOM), 0, header);
+            out.instrumentsCount(1).next().instrument(instrument.id()).symbol(instrument.symbol());
+            link.commit(out.limit());
         }
 
         private void onSubscribe(SubscribeDecoder subscribe) {

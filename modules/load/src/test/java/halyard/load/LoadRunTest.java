@@ -49,7 +49,11 @@ class LoadRunTest {
                         7, 4, List.of(), List.of(), FlowScope.DEFAULT.instruments(), firms, Map.of(), Tuning.DEFAULT));
         gateway = new StandInGateway(venue);
         gatewayLoop.start(loop -> gateway.listen(loop, address));
-        settings = new LoadSettings(venue, Firm::name).threads(2).warnings(warnings::add);
+        settings = new LoadSettings(venue, Firm::name)
+                .threads(2)
+                .warmUp(false)
+                .silence(Duration.ofSeconds(20))
+                .warnings(warnings::add);
     }
 
     @AfterEach
@@ -98,7 +102,8 @@ class LoadRunTest {
 
     @Test
     void aLongFlowIsRehearsedWithoutTouchingTheVenue() {
-        LoadReport report = new LoadRun(settings.speed(10).retry(false), profile(10_000, 6)).run(progress -> {});
+        LoadReport report =
+                new LoadRun(settings.warmUp(true).speed(10).retry(false), profile(10_000, 6)).run(progress -> {});
 
         assertThat(warnings).isEmpty();
         assertThat(report.offered()).isEqualTo(60_000);
