@@ -1,15 +1,11 @@
 package halyard.history;
 
 import halyard.events.EventBlock;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes runs from the log's files, for new blocks and for rebuilds alike. Its jobs run one at a time. */
 final class BatchIndexer {
-    private static final int INDEX_BITS = Long.SIZE - IdHasher.BITS;
-    private static final int DIGIT_BITS = 11;
-
     private final Storage storage;
     private final IdHasher hasher;
     private final Runs runs;
@@ -17,13 +13,9 @@ final class BatchIndexer {
     private final CounterMarks marks;
     private final LogReader reader;
     private final EntryScanner scanner;
+    private final Batch batch;
+    private final CacheWarmer warmer = new CacheWarmer();
     private @Nullable IoBuffer output;
-    /** Each is a hash, above the index of its place. */
-    private long[] keys = {};
-
-    private long[] spareKeys = {};
-    private long[] places = {};
-    private int count;
 
     BatchIndexer(Storage storage, Segments segments, IdHasher hasher, Runs runs, IdFilter filter, CounterMarks marks) {
         this.storage = storage;
@@ -33,6 +25,7 @@ final class BatchIndexer {
         this.marks = marks;
         reader = new LogReader(storage, segments, storage.settings.chunkBytes());
         scanner = new EntryScanner(hasher, marks::raise);
+        batch = new Batch(storage.settings.batchEntries() + EntryScanner.MAX_ENTRIES);
     }
 
     /** Indexes a batch from the start of a hole. */
@@ -47,9 +40,8 @@ final class BatchIndexer {
                 if (writer == null) {
                     writer = prepare(hole);
                 }
-                while (written < count) {
-                    long key = keys[written++];
-                    if (writer.add(key >>> INDEX_BITS, places[(int) key & ((1 << INDEX_BITS) - 1)])) {
+                while (written < batch.count()) {
+                    if (writer.add(batch.hash(written), batch.place(written++))) {
                         return false;
                     }
                 }
@@ -90,60 +82,38 @@ final class BatchIndexer {
     private RunWriter prepare(Runs.Hole hole) {
         scanner.resume(hole.instrument());
         long end = scan(hole.start(), hole.end());
-        sort();
-        for (int i = 0; i < count; i++) {
-            filter.add(keys[i] >>> INDEX_BITS);
-        }
+        batch.sort();
+        addToFilter();
         if (output == null) {
             output = storage.allocate(storage.settings.chunkBytes());
         }
-        return new RunWriter(storage, hasher, output, hole.start(), end, count, scanner.instrument());
+        return new RunWriter(storage, hasher, output, hole.start(), end, batch.count(), scanner.instrument());
     }
 
     private long scan(long start, long limit) {
         long end = Math.min(limit, start + storage.settings.batchBytes());
         long offset = start;
-        count = 0;
-        while (offset < end && count <= storage.settings.batchEntries()) {
+        batch.clear();
+        while (offset < end && batch.count() <= storage.settings.batchEntries()) {
             int block = reader.load(offset);
             scanner.scan(reader.buffer(), block, offset);
+            batch.add(scanner);
             offset += EventBlock.length(reader.buffer(), block);
-            makeRoom(count + scanner.count);
-            for (int i = 0; i < scanner.count; i++, count++) {
-                keys[count] = scanner.hashes[i] << INDEX_BITS | count;
-                places[count] = scanner.places[i];
-            }
         }
+        marks.flush();
         return offset;
     }
 
-    private void makeRoom(int needed) {
-        if (needed > keys.length) {
-            int length = Math.min(4 * needed, storage.settings.batchEntries() + EntryScanner.MAX_ENTRIES);
-            keys = Arrays.copyOf(keys, length);
-            places = Arrays.copyOf(places, length);
-            spareKeys = new long[length];
-        }
-    }
-
-    /** A radix sort by hash. */
-    private void sort() {
-        int mask = (1 << DIGIT_BITS) - 1;
-        for (int shift = INDEX_BITS; shift < Long.SIZE; shift += DIGIT_BITS) {
-            long[] from = keys;
-            long[] to = spareKeys;
-            int[] starts = new int[mask + 2];
-            for (int i = 0; i < count; i++) {
-                starts[((int) (from[i] >>> shift) & mask) + 1]++;
+    private void addToFilter() {
+        for (int from = 0; from < batch.count(); from += CacheWarmer.CAPACITY) {
+            int to = Math.min(batch.count(), from + CacheWarmer.CAPACITY);
+            for (int i = from; i < to; i++) {
+                filter.warm(batch.hash(i), warmer);
             }
-            for (int digit = 0; digit < mask; digit++) {
-                starts[digit + 1] += starts[digit];
+            warmer.load();
+            for (int i = from; i < to; i++) {
+                filter.add(batch.hash(i));
             }
-            for (int i = 0; i < count; i++) {
-                to[starts[(int) (from[i] >>> shift) & mask]++] = from[i];
-            }
-            keys = to;
-            spareKeys = from;
         }
     }
 }

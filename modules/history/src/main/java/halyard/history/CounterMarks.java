@@ -18,6 +18,7 @@ final class CounterMarks {
     private static final int SLOT_BYTES = 32;
     private static final int NAMES = 2;
     private static final int BOUNDS_OFFSET = 8;
+    private static final int WAITING = 128;
 
     /** The first page is for stems and the rest are for accounts. Each is made on first use. */
     final AtomicReferenceArray<@Nullable IoBuffer> pages;
@@ -28,6 +29,11 @@ final class CounterMarks {
     private final int slotBits;
     private final int slotMask;
     private final int accountPageMask;
+    private final CacheWarmer warmer = new CacheWarmer();
+    private final int[] accounts = new int[WAITING];
+    private final long[] stems = new long[WAITING];
+    private final long[] counters = new long[WAITING];
+    private int waiting;
     private long end;
 
     CounterMarks(Storage storage, long seed) {
@@ -62,14 +68,30 @@ final class CounterMarks {
                 || counter > bound(pageOf(account), account, name(stem, account));
     }
 
-    /** For the indexer's thread. */
+    /** For the indexer's thread. It may not take effect until {@link #flush}. */
     void raise(int account, ClientId id) {
         if (id.isCounter()) {
-            long stem = id.stemHash(seed);
-            long counter = id.counter();
-            raise(0, (int) stem, name(stem, 0), counter);
-            raise(pageOf(account), account, name(stem, account), counter);
+            accounts[waiting] = account;
+            stems[waiting] = id.stemHash(seed);
+            counters[waiting] = id.counter();
+            warmer.add(page(pageOf(account)), slot(account));
+            if (++waiting == WAITING) {
+                flush();
+            }
         }
+    }
+
+    void flush() {
+        warmer.load();
+        for (int i = 0; i < waiting; i++) {
+            raise(page(0), slot((int) stems[i]), name(stems[i], 0), counters[i]);
+            raise(page(pageOf(accounts[i])), slot(accounts[i]), name(stems[i], accounts[i]), counters[i]);
+        }
+        waiting = 0;
+    }
+
+    private int slot(int number) {
+        return (number & slotMask) * SLOT_BYTES;
     }
 
     private int pageOf(int account) {
@@ -85,23 +107,26 @@ final class CounterMarks {
         if (page == null) {
             return 0;
         }
-        int slot = (slotNumber & slotMask) * SLOT_BYTES;
+        int slot = slot(slotNumber);
         return page.view.getLong(slot + BOUNDS_OFFSET + way(page.view, slot, name) * Long.BYTES);
     }
 
-    private void raise(int pageNumber, int slotNumber, int name, long counter) {
-        IoBuffer page = pages.get(pageNumber);
+    private UnsafeBuffer page(int number) {
+        IoBuffer page = pages.get(number);
         if (page == null) {
             page = storage.allocate(storage.settings.slabBytes());
-            pages.set(pageNumber, page);
+            pages.set(number, page);
         }
-        int slot = (slotNumber & slotMask) * SLOT_BYTES;
-        int way = way(page.view, slot, name);
+        return page.view;
+    }
+
+    private static void raise(UnsafeBuffer page, int slot, int name, long counter) {
+        int way = way(page, slot, name);
         if (way < NAMES) {
-            page.view.putInt(slot + way * Integer.BYTES, name);
+            page.putInt(slot + way * Integer.BYTES, name);
         }
         int at = slot + BOUNDS_OFFSET + way * Long.BYTES;
-        page.view.putLong(at, Math.max(counter, page.view.getLong(at)));
+        page.putLong(at, Math.max(counter, page.getLong(at)));
     }
 
     /** The way with this name, or the first free one, or the one for all others. */

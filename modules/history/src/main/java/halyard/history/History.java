@@ -71,7 +71,15 @@ public final class History implements AutoCloseable {
         log.writer.sync(then);
     }
 
-    /** May also be called early, to start a disk read that will be needed. */
+    /**
+     * Says that this ID will soon be looked up. IDs that are announced together share their cache misses, which makes
+     * each lookup several times cheaper. Any disk read that is needed starts by the next lookup or {@link #work}.
+     */
+    public void prefetch(int account, int instrument, ClientId id) {
+        index.prefetch(account, instrument, id);
+    }
+
+    /** Hits are confirmed against the whole ID in the log. */
     public IdState lookUp(int account, int instrument, ClientId id) {
         Findings findings = index.find(account, instrument, id);
         return findings == null ? IdState.PENDING : findings.state();

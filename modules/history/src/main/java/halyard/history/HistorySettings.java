@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * @param filterBytes the most that the filter may take
  * @param marksBytes the most that the accounts' counter marks may take
  * @param mergeWidth how many runs of like size are merged into one
- * @param maxProbes how many IDs may be waiting for the disk, or have its answer in memory
+ * @param maxProbes how many IDs may have the disk's answer in memory; a quarter as many may be waiting for it
  * @param hashBits how much of an ID's hash is used; under 44 only to provoke collisions
  * @param scrubRestNs the rest between two passes of the scrub
  */
@@ -42,7 +42,7 @@ public record HistorySettings(
         require(pageBytes >= 64 && pageBytes <= chunkBytes, "a page must be 64 bytes to a chunk");
         require(slabBytes >= 64 && Integer.bitCount(slabBytes) == 1, "a slab must be a power of two, from 64");
         require(filterBytes >= 2L * slabBytes && marksBytes >= slabBytes, "the filter or the marks are too small");
-        require(mergeWidth >= 2 && maxProbes >= 2, "a merge takes two runs, and an action has two IDs");
+        require(mergeWidth >= 2 && maxProbes >= 8, "a merge takes at least 2 runs, and lookups 8 probes");
         require(hashBits >= 1 && hashBits <= IdHasher.BITS, "a hash has 1 to 44 bits");
     }
 
@@ -54,7 +54,7 @@ public record HistorySettings(
         int slab = chunk / 2;
         long marks = Math.min(64 * MB, Long.highestOneBit(capBytes / 8));
         // The tail takes up to 3 batches, its tables 2.5 and the sort 0.75. The rest is probes and file buffers.
-        long filter = capBytes - marks - 7L * batch - 2 * MB;
+        long filter = capBytes - marks - 8L * batch - 4 * MB;
         long scrubRestNs = TimeUnit.MINUTES.toNanos(10);
         return new HistorySettings(
                 64 * MB, chunk, batch, 4 * KB, slab, filter, marks, 8, 4096, IdHasher.BITS, scrubRestNs);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * safe because no bit is ever cleared, and none is needed before its run is handed to the loop.
  */
 final class IdFilter {
-    private static final int BITS_PER_ENTRY = 24;
+    static final int BITS_PER_ENTRY = 24;
     private static final int LINE_BYTES = 64;
     private static final int LINE_WORDS = LINE_BYTES / Long.BYTES;
 
@@ -66,6 +66,13 @@ final class IdFilter {
         return present != 0;
     }
 
+    void warm(long hash, CacheWarmer warmer) {
+        Slab slab = slabOf(hash);
+        if (slab != null) {
+            warmer.add(slab.bits, line(slab, hash));
+        }
+    }
+
     /** For the indexer's thread. */
     void add(long hash) {
         Slab slab = slabOf(hash);
@@ -77,8 +84,9 @@ final class IdFilter {
     /** A job that loads or splits one range, or null if none is due. No run may be added while it runs. */
     @Nullable
     Job nextJob() {
-        long wanted =
-                Math.min(maxSlabs, runs.entries() * BITS_PER_ENTRY / Byte.SIZE / storage.settings.slabBytes() + 1);
+        // It makes room for the next batch ahead of time.
+        long entries = runs.entries() == 0 ? 0 : runs.entries() + storage.settings.batchEntries();
+        long wanted = Math.min(maxSlabs, entries * BITS_PER_ENTRY / Byte.SIZE / storage.settings.slabBytes() + 1);
         if (!runs.isWhole()) {
             return null;
         }

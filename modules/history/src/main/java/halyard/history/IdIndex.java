@@ -2,11 +2,14 @@ package halyard.history;
 
 import halyard.events.EventBlock;
 import halyard.orders.ClientId;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds IDs: in the tail's tables, or else in the runs, unless the filter or the counter marks rule that out. */
 final class IdIndex {
+    private static final int MAX_PREFETCHED = 64;
+
     private final Tail tail;
     private final IdHasher hasher;
     private final EntryScanner scanner;
@@ -19,6 +22,9 @@ final class IdIndex {
     private final IdKey key = new IdKey();
     private final Findings inMemory = new Findings();
     private final Findings nothing = new Findings();
+    private final CacheWarmer warmer = new CacheWarmer();
+    private final IdKey[] prefetched = new IdKey[MAX_PREFETCHED];
+    private int prefetchedCount;
     private boolean awaitsEndOfGroup;
     private long groupsAwaited;
 
@@ -32,6 +38,7 @@ final class IdIndex {
         indexer = new Indexer(storage, log, hasher, runs, recent);
         merger = new Merger(storage, hasher, runs);
         probes = new Probes(storage, log, runs);
+        Arrays.setAll(prefetched, i -> new IdKey());
     }
 
     /** Indexes the block that was just appended to the tail. */
@@ -52,11 +59,41 @@ final class IdIndex {
         }
     }
 
+    void prefetch(int account, int instrument, ClientId id) {
+        long hash = hasher.hash(account, instrument, id);
+        prefetched[prefetchedCount++].set(account, instrument, id, hash);
+        warm(hash);
+        if (prefetchedCount == MAX_PREFETCHED) {
+            finishPrefetches();
+        }
+    }
+
     /** All that history says of an ID, valid until the next call; or null if that is pending. */
     @Nullable
     Findings find(int account, int instrument, ClientId id) {
         long hash = hasher.hash(account, instrument, id);
-        // The filter comes first and takes no branch on what it reads, so the two cache misses overlap.
+        warm(hash);
+        finishPrefetches();
+        return find(account, instrument, id, hash);
+    }
+
+    private void warm(long hash) {
+        indexer.warm(hash, warmer);
+        recent.warm(hash, warmer);
+    }
+
+    private void finishPrefetches() {
+        warmer.load();
+        for (int i = 0; i < prefetchedCount; i++) {
+            IdKey early = prefetched[i];
+            if (indexer.mayHold(early.hash)) {
+                find(early.account, early.instrument, early.id, early.hash);
+            }
+        }
+        prefetchedCount = 0;
+    }
+
+    private @Nullable Findings find(int account, int instrument, ClientId id, long hash) {
         boolean mayBeInRuns = indexer.mayHold(hash);
         if (!recent.mayHoldUnindexed(hash) && !mayBeInRuns) {
             return indexer.hasCaughtUp() ? nothing : null;
@@ -112,6 +149,7 @@ final class IdIndex {
     }
 
     long work(long nowNs) {
+        finishPrefetches();
         recent.release(runs.end());
         long deadlineNs = Math.min(indexer.work(nowNs), merger.work(nowNs, tail.end()));
         runs.work();

@@ -55,6 +55,10 @@ final class Indexer {
         return runs.end() > 0 && filter.mayHold(hash);
     }
 
+    void warm(long hash, CacheWarmer warmer) {
+        filter.warm(hash, warmer);
+    }
+
     /** True if the marks rule the ID out likewise. */
     boolean isAboveMarks(int account, ClientId id) {
         return marks.end() >= runs.end() && marks.isAbove(account, id);
@@ -114,6 +118,7 @@ final class Indexer {
         Objects.requireNonNull(job).end(damage == null);
         job = null;
         jobsEnded++;
+        recent.release(runs.end());
         if (damage != null && damage.run != null) {
             runs.dropDamaged(damage.run);
         } else if (damage != null) {

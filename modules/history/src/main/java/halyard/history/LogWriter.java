@@ -65,6 +65,7 @@ final class LogWriter {
         Runnable then = afterSync;
         if (then != null && durableEnd >= syncEnd) {
             afterSync = null;
+            storage.loop.wake(); // The caller may already have done its part of this turn.
             then.run();
         }
     }

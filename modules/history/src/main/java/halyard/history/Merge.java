@@ -43,10 +43,13 @@ final class Merge implements Job {
                 writer = newWriter();
                 openCursors();
             }
-            if (!copyChunk(writer)) {
+            if (storage.disk.freeBytes() < 2 * writer.bytesLeft()) {
+                writer.abandon(); // Merging can wait, and the log needs the space.
+            } else if (copyChunk(writer)) {
+                made = writer.finish();
+            } else {
                 return false;
             }
-            made = writer.finish();
         } catch (DamageException e) {
             Objects.requireNonNull(writer).abandon();
             freeBuffers.addAll(buffers);

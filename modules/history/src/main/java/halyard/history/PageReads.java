@@ -50,6 +50,7 @@ final class PageReads {
             if (offset < tail.start() && tail.start() > 0 && request.offset >= 0) {
                 forDisk.add(request);
             } else {
+                storage.loop.wake(); // The caller may already have done its part of this turn.
                 request.then.onPage(offset, memoryPage, copyFromTail(offset, request.maxLength));
             }
         }

@@ -25,6 +25,7 @@ final class Probes {
     private final ArrayDeque<Probe> oldestFirst = new ArrayDeque<>();
     private final ArrayDeque<Probe> free = new ArrayDeque<>();
     private final ArrayDeque<Probe> queue = new ArrayDeque<>();
+    private int reading;
     private boolean turnedAway;
     private long progress;
     private long started;
@@ -145,7 +146,11 @@ final class Probes {
         return oldestFirst.size() == storage.settings.maxProbes();
     }
 
+    /** Only a quarter may be reading, so that an answer outlasts the wait for its action's other ID. */
     private boolean hasRoom(long nowNs) {
+        if (reading >= storage.settings.maxProbes() / 4) {
+            return false;
+        }
         return !isFull() || oldestFirst.element().taken || isOldestSettledBy(nowNs - RESERVED_NS);
     }
 
@@ -178,6 +183,7 @@ final class Probes {
             probe.reading = true;
             probe.taken = false;
             probe.groupPlace = groupPlace;
+            reading++;
             started++;
             queue.add(probe);
             dispatch();
@@ -193,6 +199,7 @@ final class Probes {
     private void onRead(Probe probe) {
         DamageException damage = probe.damage;
         probe.reading = false;
+        reading--;
         probe.settledNs = storage.loop.nanoTime();
         if (damage != null && damage.run != null) {
             runs.dropDamaged(damage.run);

@@ -18,6 +18,7 @@ final class RecentIds {
     private final List<RecentTable> tables = new ArrayList<>();
     private final ArrayDeque<RecentTable> used = new ArrayDeque<>();
     private final Spare<RecentTable> spare;
+    private final CacheWarmer warmer = new CacheWarmer();
     private final IdKey reservedKey = new IdKey();
     private final Findings reservation = new Findings();
     private @Nullable RecentTable toClear;
@@ -25,9 +26,6 @@ final class RecentIds {
     private long start;
     /** The index of the first table that the runs don't cover. */
     private int firstUnindexed;
-
-    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads that warm the cache.
-    private long touched;
 
     RecentIds(Storage storage, Tail tail) {
         this.storage = storage;
@@ -58,11 +56,10 @@ final class RecentIds {
             startTable(entries.count);
         }
         RecentTable table = active;
-        long sum = 0;
         for (int i = 0; i < entries.count; i++) {
-            sum += table.touch(entries.hashes[i]);
+            table.warm(entries.hashes[i], warmer);
         }
-        touched = sum;
+        warmer.load();
         for (int i = 0; i < entries.count; i++) {
             if (!repeatsReservation(entries.hashes[i], entries.places[i])) {
                 table.add(entries.hashes[i], entries.places[i]);
@@ -71,6 +68,12 @@ final class RecentIds {
         table.end = tail.end();
         if (table.count > table.capacity / 4 || table.end - table.start > settings.batchBytes() / 4) {
             prepareSpare();
+        }
+    }
+
+    void warm(long hash, CacheWarmer warmer) {
+        for (int i = firstUnindexed; i < tables.size(); i++) {
+            tables.get(i).warm(hash, warmer);
         }
     }
 

@@ -34,9 +34,8 @@ final class RecentTable {
         return this;
     }
 
-    /** What is in a hash's first slot. Reading it for many hashes in a row lets their cache misses overlap. */
-    long touch(long hash) {
-        return entry(home(hash));
+    void warm(long hash, CacheWarmer warmer) {
+        warmer.add(slots, home(hash) * Long.BYTES);
     }
 
     void add(long hash, long place) {

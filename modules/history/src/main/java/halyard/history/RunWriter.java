@@ -42,6 +42,11 @@ final class RunWriter {
         return pagesWritten != before;
     }
 
+    /** About how much is still to be written. */
+    long bytesLeft() {
+        return (run.homePage(IdHasher.MAX_HASH) + 1 - pagesWritten) * run.pageBytes;
+    }
+
     /** Gives the file its name once all of it is durable. */
     Run finish() {
         endPage();

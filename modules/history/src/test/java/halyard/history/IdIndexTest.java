@@ -92,6 +92,36 @@ class IdIndexTest {
     }
 
     @Test
+    void actionsThatEachNeedTwoAnswersAtOnceAllGetThem() {
+        var replica = new Replica(12);
+        replica.trade(3000);
+        List<ScopedId> keys = replica.market.keys;
+        List<List<ScopedId>> waiting = new ArrayList<>();
+        for (int i = 0; i < 1000; i++) {
+            waiting.add(List.of(keys.get(i), keys.get(1000 + i)));
+        }
+
+        replica.ask(() -> {
+            waiting.removeIf(pair -> !List.of(replica.tryLookUp(pair.get(0)), replica.tryLookUp(pair.get(1)))
+                    .contains(IdState.PENDING));
+            return waiting.isEmpty();
+        });
+
+        assertThat(replica.history.diskLookups()).isLessThan(2100);
+    }
+
+    @Test
+    void aPrefetchedIdIsAnsweredFromMemory() {
+        var replica = new Replica(11);
+        replica.trade(2000);
+        List<ScopedId> old = replica.market.keys.subList(0, 60);
+        old.forEach(key -> replica.history.prefetch(key.account(), key.instrument(), key.id()));
+        replica.world.runFor(SECOND);
+
+        assertThat(old).allMatch(key -> replica.tryLookUp(key) == replica.market.state(key));
+    }
+
+    @Test
     void prefetchesThatNobodyTakesDoNotBlockOthers() {
         var replica = new Replica(6);
         replica.trade(2000);

@@ -97,6 +97,7 @@ class StorageFaultTest {
         assertThat(replica.tryLookUp(first)).isEqualTo(IdState.PENDING);
 
         replica.history.repair(0, replica.market.log, 0, 5000);
+        replica.await(() -> replica.history.damagedOffset() == -1);
         replica.check(first);
         assertThat(replica.history.damagedOffset()).isEqualTo(-1);
     }
@@ -147,6 +148,23 @@ class StorageFaultTest {
         replica.restart();
 
         replica.checkAll();
+    }
+
+    @Test
+    void mergesWaitForRoomOnTheDisk() {
+        var replica = new Replica(1);
+        for (int i = 0; i < 500; i++) {
+            replica.disk.setFreeBytes(15_000);
+            replica.trade(10);
+        }
+        int crowded = replica.files("ids").size();
+
+        replica.disk.setFreeBytes(1 << 30);
+        replica.trade(100);
+        replica.world.runFor(20 * SECOND);
+
+        assertThat(replica.files("ids")).hasSizeLessThan(crowded / 2);
+        replica.checkSome(200);
     }
 
     @ParameterizedTest
