@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * safe because no bit is ever cleared, and none is needed before its run is handed to the loop.
  */
 final class IdFilter {
-    static final int BITS_PER_ENTRY = 24;
+    private static final int BITS_PER_ENTRY = 24;
     private static final int LINE_BYTES = 64;
     private static final int LINE_WORDS = LINE_BYTES / Long.BYTES;
 

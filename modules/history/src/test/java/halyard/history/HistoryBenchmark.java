@@ -280,7 +280,7 @@ public final class HistoryBenchmark {
     }
 
     /** What Linux has charged this process for. */
-    static long bytesWritten() throws IOException {
+    private static long bytesWritten() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/io")).stream()
                 .filter(line -> line.startsWith("write_bytes: "))
                 .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
