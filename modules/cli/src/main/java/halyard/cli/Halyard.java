@@ -15,11 +15,13 @@ import picocli.CommandLine.TypeConversionException;
         description = "A matching backend that acks an order once it is safe in two sites.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
             FaultCommand.class,
             MatchCommand.class,
+            ChaosCommand.class,
             NodeCommand.class,
             HandoverCommand.class,
             ResumeCommand.class,

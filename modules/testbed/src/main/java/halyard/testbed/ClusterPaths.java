@@ -60,8 +60,12 @@ public record ClusterPaths(Path root) {
         return root.resolve("pids");
     }
 
+    Path logs() {
+        return root.resolve("logs");
+    }
+
     Path log(String node) {
-        return root.resolve("logs").resolve(node + ".log");
+        return logs().resolve(node + ".log");
     }
 
     /** Runs a change while no other command is changing this cluster. */

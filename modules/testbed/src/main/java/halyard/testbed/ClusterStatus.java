@@ -3,7 +3,6 @@ package halyard.testbed;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,17 +21,19 @@ public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, Netw
     public List<String> lines() {
         List<String> lines = new ArrayList<>();
         String nodeRow = "%-18s %-8s %-6s %-8s %-8s %s";
-        lines.add(row(nodeRow, "node", "kind", "site", "state", "pid", "address"));
+        lines.add(Text.format(nodeRow, "node", "kind", "site", "state", "pid", "address"));
         for (NodeState node : nodes) {
             String state = node.pid == null ? "stopped" : node.paused ? "paused" : "running";
-            lines.add(row(nodeRow, node.name, node.kind, orDash(node.site), state, orDash(node.pid), node.address));
+            lines.add(Text.format(
+                    nodeRow, node.name, node.kind, orDash(node.site), state, orDash(node.pid), node.address));
         }
         String replicaRow = "%-6s %-6s %-12s %6s %12s %10s %12s  %s";
         lines.add("");
-        lines.add(row(replicaRow, "shard", "site", "phase", "epoch", "position", "lag bytes", "open orders", "note"));
+        lines.add(Text.format(
+                replicaRow, "shard", "site", "phase", "epoch", "position", "lag bytes", "open orders", "note"));
         for (ShardState shard : shards) {
             for (ReplicaState replica : shard.replicas()) {
-                lines.add(row(
+                lines.add(Text.format(
                         replicaRow,
                         shard.id(),
                         replica.site(),
@@ -53,10 +54,5 @@ public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, Netw
 
     private static Object orDash(@Nullable Object value) {
         return Objects.requireNonNullElse(value, "-");
-    }
-
-    @SuppressWarnings("AnnotateFormatMethod")
-    private static String row(String layout, Object... cells) {
-        return String.format(Locale.ROOT, layout, cells).stripTrailing();
     }
 }

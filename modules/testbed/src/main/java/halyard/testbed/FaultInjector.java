@@ -58,6 +58,10 @@ final class FaultInjector {
     }
 
     private void mend() {
+        List<String> crashes = cluster.crashes();
+        if (!crashes.isEmpty()) {
+            throw new ClusterException(crashes.get(0));
+        }
         cluster.heal();
         cluster.startMissing(LocalCluster.DEFAULT_PATIENCE);
         cluster.awaitWhole(LocalCluster.DEFAULT_PATIENCE);

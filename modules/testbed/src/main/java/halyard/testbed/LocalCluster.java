@@ -73,8 +73,22 @@ public final class LocalCluster {
     /** Starts whatever isn't running, and returns those nodes once every shard serves. */
     public List<Node> up(Duration patience) {
         List<Node> started = startMissing(patience);
-        new Readiness(this, processes, started).await(patience);
+        Readiness readiness = new Readiness(this, processes, started);
+        List<ShardState> shards = readiness.await(patience);
+        if (started.size() == nodes.size() && faults().equals(NetworkFaults.NONE)) {
+            shards.parallelStream().forEach(this::sendHome);
+            readiness.await(patience);
+        }
         return started;
+    }
+
+    /** After a cold start any site may win, and the shard would move home seconds later, under the first load. */
+    private void sendHome(ShardState shard) {
+        try {
+            new ShardOperator(venue(), shard.id()).handOver(venue().homeOf(shard.id()));
+        } catch (ClusterException notYet) {
+            // It serves where it is, and goes home by itself.
+        }
     }
 
     /** Starts whatever isn't running, without waiting for it to serve. */
@@ -95,9 +109,14 @@ public final class LocalCluster {
         return missing;
     }
 
+    /** For each node that ended without being told to, what it last said. */
+    List<String> crashes() {
+        return processes.crashedNames().stream().map(processes::obituary).toList();
+    }
+
     /** Waits until every node runs and every replica serves. */
-    List<ShardState> awaitWhole(Duration patience) {
-        return new Readiness(this, processes, nodes).await(patience);
+    void awaitWhole(Duration patience) {
+        new Readiness(this, processes, nodes).await(patience);
     }
 
     public ClusterStatus status() {

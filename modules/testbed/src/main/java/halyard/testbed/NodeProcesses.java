@@ -36,11 +36,16 @@ final class NodeProcesses {
 
     Optional<ProcessId> running(String name) {
         Path file = pidFile(name);
-        // A power cut can leave the file empty.
-        if (file.toFile().length() == 0) {
-            return Optional.empty();
+        PidFile saved;
+        try {
+            saved = Json.read(file, PidFile.class);
+        } catch (UncheckedIOException | ClusterException e) {
+            // Another command may have just removed it, and a power cut can leave it empty.
+            if (file.toFile().length() == 0) {
+                return Optional.empty();
+            }
+            throw e;
         }
-        PidFile saved = Json.read(file, PidFile.class);
         return Optional.of(saved.process())
                 .filter(process -> saved.folderInode() == folderInode() && process.isRunning());
     }
@@ -101,21 +106,37 @@ final class NodeProcesses {
     }
 
     void kill(List<String> names) {
-        List<ProcessId> processes = running(names);
+        end(names, Duration.ZERO);
+    }
+
+    void stop(List<String> names) {
+        end(names, STOP_GRACE);
+    }
+
+    /** Nodes that this ended lose their pid files, so a file without its process marks a node that ended by itself. */
+    List<String> crashedNames() {
+        return recordedNames().stream().filter(name -> running(name).isEmpty()).toList();
+    }
+
+    private void end(List<String> names, Duration grace) {
+        List<String> alive =
+                names.stream().filter(name -> running(name).isPresent()).toList();
+        List<ProcessId> processes = running(alive);
+        if (!grace.isZero()) {
+            ProcessId.signal("TERM", processes);
+            ProcessId.signal("CONT", processes);
+            awaitExit(processes, grace);
+        }
         ProcessId.signal("KILL", processes);
         if (!awaitExit(processes, KILL_LIMIT)) {
             throw new ClusterException(
                     "a process outlived SIGKILL by " + KILL_LIMIT.toSeconds() + " s; is the disk stuck?");
         }
+        alive.forEach(name -> Folders.delete(pidFile(name)));
     }
 
-    void stop(List<String> names) {
-        List<ProcessId> processes = running(names);
-        ProcessId.signal("TERM", processes);
-        ProcessId.signal("CONT", processes);
-        if (!awaitExit(processes, STOP_GRACE)) {
-            kill(names);
-        }
+    String obituary(String name) {
+        return name + " has exited; " + lastWords(name);
     }
 
     /** The last lines that the node logged since it started, without stack frames. */

@@ -62,7 +62,7 @@ final class Readiness {
     private void requireRunning() {
         for (Node node : started) {
             if (processes.running(node.name()).isEmpty()) {
-                throw new ClusterException(node.name() + " has exited; " + processes.lastWords(node.name()));
+                throw new ClusterException(processes.obituary(node.name()));
             }
         }
     }

@@ -10,11 +10,20 @@ public final class ScratchCluster implements AutoCloseable {
     private final Path path;
     private final LocalCluster cluster;
     private final Thread onExit = new Thread(this::cleanUp, "clean-up");
-    private volatile boolean kept;
+    private Kept kept = Kept.NOTHING;
+
+    /** What stays in the folder at the end. */
+    public enum Kept {
+        NOTHING,
+        LOGS,
+        EVERYTHING
+    }
 
     public ScratchCluster(Path parent, String prefix, ClusterPlan plan) {
         try {
-            path = Files.createTempDirectory(Files.createDirectories(parent), prefix + "-");
+            path = Files.createTempDirectory(Files.createDirectories(parent), prefix + "-")
+                    .toAbsolutePath()
+                    .normalize();
         } catch (IOException e) {
             throw new UncheckedIOException("can't make a folder for the cluster", e);
         }
@@ -35,9 +44,19 @@ public final class ScratchCluster implements AutoCloseable {
         return path;
     }
 
-    /** Leaves the folder in place, so that a failure can be studied. */
-    public void keepFolder() {
-        kept = true;
+    /** Returns whether there are logs to keep: no node may have been started, or Ctrl-C may have come first. */
+    public synchronized boolean keep(Kept what) {
+        kept = what;
+        return Files.exists(new ClusterPaths(path).logs());
+    }
+
+    Path recordFile() {
+        return path.resolve("record");
+    }
+
+    void stopNodes() {
+        NodeProcesses processes = new NodeProcesses(new ClusterPaths(path));
+        processes.kill(processes.recordedNames());
     }
 
     @Override
@@ -55,10 +74,13 @@ public final class ScratchCluster implements AutoCloseable {
             return;
         }
         ClusterPaths paths = new ClusterPaths(path);
-        NodeProcesses processes = new NodeProcesses(paths);
         paths.locked(() -> {
-            processes.kill(processes.recordedNames());
-            if (!kept) {
+            stopNodes();
+            if (kept == Kept.LOGS && Files.exists(paths.logs())) {
+                Folders.walk(path).stream()
+                        .filter(entry -> path.equals(entry.getParent()) && !entry.equals(paths.logs()))
+                        .forEach(Folders::delete);
+            } else if (kept != Kept.EVERYTHING) {
                 Folders.delete(path);
             }
         });

@@ -30,9 +30,6 @@ public final class ShardOperator {
         if (primary == null) {
             throw new ClusterException("there is no primary to hand over; " + before);
         }
-        if (primary == to) {
-            return before;
-        }
         ReplicaLink.Answer answer = ReplicaLink.handover(venue, shard, primary, to);
         if (!answer.accepted()) {
             throw new ClusterException(primary + " did not hand shard " + shard + " over: " + answer.message());

@@ -1,0 +1,138 @@
+package halyard.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import halyard.testbed.ClusterPlan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes, sockets and files. */
+@Timeout(300)
+class ClusterCommandsTest {
+    @TempDir
+    Path folder = Path.of("");
+
+    @AfterEach
+    void stopTheCluster() {
+        Run.of("down", "--dir", folder);
+    }
+
+    @Test
+    void aClusterLivesThroughEachFaultAndKeepsItsData() throws Exception {
+        upWithOneShard();
+        JsonNode first = status();
+        assertThat(first.get("nodes"))
+                .hasSize(12)
+                .allMatch(node -> node.get("pid").isNumber());
+        assertThat(Path.of(node(first, "west-engine").get("data_dir").asText())).isNotEmptyDirectory();
+        assertThat(first.at("/shards/0/primary").isTextual()).isTrue();
+
+        fault("kill", "north");
+        awaitPrimary("south", "west");
+        assertThat(node(status(), "north-gateway-2").get("pid").isNull()).isTrue();
+        assertThat(Run.of("up", "--dir", folder).succeeds()).contains("Nodes started: 3.");
+        assertThat(node(status(), "south-engine")).isEqualTo(node(first, "south-engine"));
+
+        fault("pause", "north");
+        awaitPrimary("south", "west");
+        assertThat(Run.of("status", "--dir", folder).succeeds()).containsPattern("north-engine .* paused");
+        fault("resume", "north");
+        fault("isolate", "south");
+        awaitPrimary("north", "west");
+        assertThat(Run.of("up", "--dir", folder).succeeds()).contains("north and south are cut apart");
+        fault("heal");
+
+        int epoch = status().at("/shards/0/epoch").asInt();
+        fault("pause", "west-engine");
+        assertThat(Run.of("down", "--dir", folder).succeeds()).contains("Nodes stopped: 12.");
+        assertThat(status().get("nodes")).allMatch(node -> node.get("pid").isNull());
+        Run.of("up", "--dir", folder).succeeds();
+        assertThat(status().at("/shards/0/epoch").asInt()).isGreaterThan(epoch);
+    }
+
+    @Test
+    void anOperatorCanMoveAShardAndOverrideItsHalt() throws Exception {
+        upWithOneShard();
+        awaitPrimary("north");
+        assertThat(Run.of("handover", "--dir", folder, "--to", "south").succeeds())
+                .contains("Shard 0 is led by south");
+
+        fault("kill", "west-engine");
+        fault("kill", "south-engine");
+        Path inTheWay =
+                Path.of(node(status(), "south-engine").get("data_dir").asText()).resolveSibling("west-engine");
+        Files.move(inTheWay, inTheWay.resolveSibling("lost"));
+        Files.writeString(inTheWay, "not a folder");
+        Run.of("up", "--dir", folder).failsWith("west-engine has exited");
+        awaitStatus(status -> status.at("/shards/0/replicas/1/phase").asText().equals("recovering")
+                && status.at("/shards/0/primary").isNull());
+
+        Run refused = Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west");
+        refused.failsWith("--accept-loss");
+        assertThat(refused.out()).contains("lost for good");
+        assertThat(status().at("/shards/0/primary").isNull()).isTrue();
+        Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--accept-loss")
+                .succeeds();
+        awaitPrimary("north", "south");
+    }
+
+    @Test
+    void aSmallDemoPassesAndCleansUp() {
+        String report = Run.of("demo", "--dir", folder, "--rate", 1000, "--seconds", 10, "--shards", 2)
+                .succeeds();
+
+        assertThat(report).contains("North has lost power", "North has caught up", "PASSED");
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    private void upWithOneShard() {
+        Object basePort = Objects.requireNonNull(
+                new ClusterPlan(1, null, null, null).onFreePorts().basePort());
+        Run.of("up", "--dir", folder, "--shards", 1, "--base-port", basePort).succeeds();
+    }
+
+    private void fault(String... words) {
+        List<Object> command = new ArrayList<>(List.of("fault", "--dir", folder));
+        command.addAll(List.of(words));
+        Run.of(command.toArray()).succeeds();
+    }
+
+    private JsonNode status() throws IOException {
+        return new ObjectMapper()
+                .readTree(Run.of("status", "--dir", folder, "--json").succeeds());
+    }
+
+    private static JsonNode node(JsonNode status, String name) {
+        return status.get("nodes")
+                .valueStream()
+                .filter(node -> node.get("name").asText().equals(name))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void awaitPrimary(String... sites) throws Exception {
+        awaitStatus(
+                status -> List.of(sites).contains(status.at("/shards/0/primary").asText()));
+    }
+
+    private void awaitStatus(Predicate<JsonNode> goal) throws Exception {
+        long deadlineNs = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+        JsonNode status = status();
+        for (; !goal.test(status) && System.nanoTime() < deadlineNs; status = status()) {
+            Thread.sleep(100);
+        }
+        assertThat(goal).accepts(status);
+    }
+}

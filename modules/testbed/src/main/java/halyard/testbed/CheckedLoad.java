@@ -1,0 +1,105 @@
+package halyard.testbed;
+
+import halyard.check.CheckResult;
+import halyard.check.CheckSettings;
+import halyard.check.Checker;
+import halyard.flow.FlowScope;
+import halyard.flow.Profile;
+import halyard.load.LoadReport;
+import halyard.load.LoadRun;
+import halyard.load.LoadSettings;
+import halyard.load.Progress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Recorded load on a new cluster while a script breaks things, and then the check of that record. */
+final class CheckedLoad {
+    private final ScratchCluster scratch;
+    private final Consumer<String> narrator;
+    private final LoadRun load;
+    private volatile boolean over;
+
+    /** The problems are those of the script, the load and the check, in that order. */
+    record Findings(LoadReport report, CheckResult check, List<String> problems) {}
+
+    CheckedLoad(ScratchCluster scratch, Profile profile, Duration patience, Consumer<String> narrator) {
+        this.scratch = scratch;
+        this.narrator = narrator;
+        ClusterFolder folder = scratch.cluster().folder();
+        LoadSettings settings = new LoadSettings(folder.venue(), folder::keyOf)
+                .patience(patience)
+                .record(scratch.recordFile())
+                .warnings(this::say);
+        load = new LoadRun(
+                settings, profile.withScope(FlowScope.of(folder.venue())).source());
+    }
+
+    /** The script runs on its own thread once the first rows are out. If it throws, the load stops early. */
+    Findings run(Runnable script, Consumer<Progress> onProgress) throws IOException {
+        CompletableFuture<List<String>> scripted = CompletableFuture.supplyAsync(() -> play(script), task -> {
+            Thread thread = new Thread(task, "faults");
+            thread.setDaemon(true);
+            thread.start();
+        });
+        LoadReport report;
+        try {
+            report = load.run(onProgress);
+        } finally {
+            over = true;
+        }
+        List<String> problems = new ArrayList<>(scripted.join());
+        problems.addAll(report.problems());
+        scratch.cluster().crashes().stream()
+                .filter(crash -> !problems.contains(crash))
+                .forEach(problems::add);
+        scratch.stopNodes();
+        narrator.accept(Text.format("Checking what the clients saw of %,d actions...", report.offered()));
+        CheckResult check =
+                Checker.check(scratch.recordFile(), CheckSettings.standard().withWholeHistory(true));
+        check.violations().forEach(violation -> problems.add("promise " + violation.promise() + " was broken"));
+        return new Findings(report, check, problems);
+    }
+
+    long elapsedNs() {
+        return load.elapsedNs();
+    }
+
+    void awaitElapsed(long ns) {
+        while (load.elapsedNs() < ns) {
+            if (over) {
+                throw new ClusterException("the load ended before the faults did");
+            }
+            Wait.sleep(Duration.ofMillis(5));
+        }
+    }
+
+    /** Sends no more rows. */
+    void stop() {
+        load.stop();
+    }
+
+    /** Tells a line of the story, with the time in the run. */
+    void say(String line) {
+        narrator.accept(Text.format("%6.1f s  %s", elapsedNs() / 1e9, line));
+    }
+
+    private List<String> play(Runnable script) {
+        try {
+            awaitElapsed(1);
+            script.run();
+            return List.of();
+        } catch (ClusterException | UncheckedIOException e) {
+            say(String.valueOf(e.getMessage()));
+            load.stop();
+            return List.of(String.valueOf(e.getMessage()));
+        } catch (RuntimeException e) {
+            load.stop();
+            throw e;
+        }
+    }
+}
