@@ -27,6 +27,7 @@ import picocli.CommandLine.TypeConversionException;
             ResumeCommand.class,
             FlowCommand.class,
             FloorCommand.class,
+            SimulateCommand.class,
             LoadCommand.class,
             CheckCommand.class,
             HelpCommand.class,

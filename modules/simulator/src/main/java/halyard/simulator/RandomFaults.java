@@ -1,0 +1,152 @@
+package halyard.simulator;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeLoop;
+import halyard.fakeruntime.FakeNetwork;
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Site;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import static halyard.simulator.SimulatedVenue.MS;
+
+/** Strikes the venue at random. Each run draws its own mix, so that rare combinations get runs to themselves. */
+final class RandomFaults {
+    private enum Fault {
+        KILL,
+        POWER_LOSS,
+        POWER_LOSS_IN_A_WRITE,
+        SITE_LOSS,
+        BLACKOUT,
+        PAUSE,
+        CLOCK_JUMP,
+        SLOW_DISK,
+        SLOW_MATCHER,
+        ISOLATE,
+        CUT,
+        ONE_WAY_CUT,
+        HEAL,
+        RESET_LINK,
+        EMPTY_DISK,
+        OLD_DISK,
+        FLIPPED_BIT,
+        FAILED_DISK,
+        FULL_DISK,
+        HANDOVER,
+        GATEWAY_LOSS,
+        GATEWAY_PAUSE
+    }
+
+    private final SimulatedVenue venue;
+    private final FakeWorld world;
+    private final FakeLoop narrator;
+    private final RandomGenerator random;
+    private final List<Fault> deck = new ArrayList<>();
+    private final Map<SimulatedReplica, FakeDisk> oldDisks = new LinkedHashMap<>();
+    private final long meanGapNs;
+    private final long meanOutageNs;
+    private boolean stopped;
+
+    RandomFaults(SimulatedVenue venue) {
+        this.venue = venue;
+        world = venue.world;
+        narrator = world.newLoop("fault", 0);
+        random = world.random();
+        for (Fault fault : Fault.values()) {
+            deck.addAll(Collections.nCopies(random.nextBoolean() ? 0 : random.nextInt(1, 5), fault));
+        }
+        deck.add(Fault.HEAL);
+        meanGapNs = random.nextLong(40, 600) * MS;
+        meanOutageNs = random.nextLong(20, 1200) * MS;
+    }
+
+    void start() {
+        world.after(random.nextLong(2 * meanGapNs), () -> {
+            if (!stopped) {
+                strike(deck.get(random.nextInt(deck.size())), pickReplica());
+                start();
+            }
+        });
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Primaries are where faults matter most. */
+    private SimulatedReplica pickReplica() {
+        SimulatedReplica any = venue.replicas.get(random.nextInt(venue.replicas.size()));
+        return random.nextInt(3) == 0 ? venue.primaryOf(any.shard).orElse(any) : any;
+    }
+
+    private void strike(Fault fault, SimulatedReplica replica) {
+        int zone = replica.site.ordinal();
+        int other = (zone + random.nextInt(1, Site.COUNT)) % Site.COUNT;
+        FakeNetwork network = world.network();
+        FakeLoop loop = replica.loop();
+        SimulatedGateway gateway = venue.gateway(replica.site);
+        narrator.log(fault + " at " + replica + ", other site " + Site.at(other));
+        if (deck.contains(Fault.OLD_DISK) && (!oldDisks.containsKey(replica) || random.nextInt(4) == 0)) {
+            oldDisks.put(replica, replica.disk.copy());
+        }
+        switch (fault) {
+            case KILL -> stopAndRestart(replica, replica::kill);
+            case POWER_LOSS -> stopAndRestart(replica, replica::losePower);
+            case POWER_LOSS_IN_A_WRITE -> replica.disk.armPowerCut(random.nextInt(8), () -> stopAndRestart(replica, replica::losePower));
+            case SITE_LOSS -> losePower(replica.site);
+            case BLACKOUT -> List.of(Site.values()).forEach(this::losePower);
+            case PAUSE -> lasting(loop::pause, loop::resume);
+            case CLOCK_JUMP -> loop.jumpWallClock(random.nextLong(-3_600_000_000L, 3_600_000_000L));
+            case SLOW_DISK -> lasting(() -> loop.setWorkerLatency(MS, random.nextLong(2, 800) * MS), () -> loop.setWorkerLatency(50_000, 500_000));
+            case SLOW_MATCHER -> lasting(() -> loop.setSlowness(random.nextInt(10, 3000)), () -> loop.setSlowness(1));
+            case ISOLATE -> lasting(() -> network.isolate(zone), network::heal);
+            case CUT -> network.cut(zone, other);
+            case ONE_WAY_CUT -> lasting(() -> network.block(other, zone), () -> network.unblock(other, zone));
+            case HEAL -> network.heal();
+            case RESET_LINK -> network.resetLinksOf(random.nextBoolean() ? loop : gateway.loop());
+            case EMPTY_DISK -> tamper(replica, FakeDisk::wipe);
+            case OLD_DISK -> tamper(replica, disk -> disk.restore(Objects.requireNonNull(oldDisks.get(replica))));
+            case FLIPPED_BIT -> tamper(replica, disk -> narrator.log("in " + disk.flipRandomBit(path -> true)));
+            case FAILED_DISK -> lasting(() -> replica.failDisk(random.nextBoolean()), replica::startIfDown);
+            case FULL_DISK -> lasting(() -> replica.disk.setFreeBytes((1 << 20) - 1), () -> replica.disk.setFreeBytes(Long.MAX_VALUE / 2));
+            case HANDOVER -> venue.primaryOf(replica.shard).filter(primary -> !primary.loop().isPaused()).ifPresent(primary -> {
+                primary.replica().handOver();
+                primary.loop().wake();
+            });
+            case GATEWAY_LOSS -> lasting(random.nextBoolean() ? gateway.loop()::kill : gateway.loop()::killSilently, gateway::startIfDown);
+            case GATEWAY_PAUSE -> lasting(gateway.loop()::pause, gateway.loop()::resume);
+        }
+    }
+
+    private void losePower(Site site) {
+        lasting(() -> venue.losePower(site), () -> {
+            venue.replicasIn(site).forEach(SimulatedReplica::startIfDown);
+            venue.gateway(site).startIfDown();
+        });
+    }
+
+    /** The design survives one bad disk in a shard at a time. */
+    private void tamper(SimulatedReplica replica, Consumer<FakeDisk> change) {
+        if (venue.replicasOf(replica.shard).stream().noneMatch(peer -> peer != replica && peer.hasBadDisk())) {
+            stopAndRestart(replica, () -> replica.tamper(change));
+        }
+    }
+
+    private void stopAndRestart(SimulatedReplica replica, Runnable stop) {
+        lasting(stop, replica::startIfDown);
+    }
+
+    private void lasting(Runnable begin, Runnable end) {
+        begin.run();
+        world.after(random.nextLong(2 * meanOutageNs), () -> {
+            if (!stopped) {
+                end.run();
+            }
+        });
+    }
+}

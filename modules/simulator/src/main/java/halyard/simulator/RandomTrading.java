@@ -1,0 +1,103 @@
+package halyard.simulator;
+
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/** Seeded actions on a few books, so that trades, races and reused IDs are common. */
+final class RandomTrading {
+    private final SimulatedVenue venue;
+    private final RandomGenerator random;
+    private final List<Action> sent = new ArrayList<>();
+    private final long meanGapNs;
+    private long counter;
+    private boolean stopped;
+
+    RandomTrading(SimulatedVenue venue) {
+        this.venue = venue;
+        random = venue.world.random();
+        meanGapNs = random.nextLong(4, 40) * SimulatedVenue.MS;
+    }
+
+    void start() {
+        if (!stopped) {
+            for (int burst = random.nextInt(40) == 0 ? random.nextInt(60) : 1; burst > 0; burst--) {
+                act(anyClient());
+            }
+            venue.world.after(random.nextLong(2 * meanGapNs), this::start);
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Sends some of the IDs again, from any client. The check compares their outcomes with the first. */
+    void resubmitSome(int count) {
+        for (int i = 0; i < count && !sent.isEmpty(); i++) {
+            anyClient().submit(sent.get(random.nextInt(sent.size())), true);
+        }
+    }
+
+    /** A new order with a new ID. */
+    Action newOrder(int instrument) {
+        var action = new Action();
+        action.account = random.nextInt(1, SimulatedVenue.ACCOUNTS + 1);
+        action.instrument = instrument;
+        action.clientId.set(freshId());
+        action.side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        action.timeInForce = random.nextInt(4) == 0 ? TimeInForce.values()[random.nextInt(4)] : TimeInForce.GTC;
+        action.price = 100 + random.nextInt(-3, 4) + (action.side == Side.BUY ? -2 : 2);
+        action.quantity = random.nextInt(30) == 0 ? 500 : random.nextInt(1, 20);
+        return action;
+    }
+
+    private void act(SimulatedClient client) {
+        Action action = newOrder(random.nextInt(1, SimulatedVenue.INSTRUMENTS + 1));
+        int pick = sent.isEmpty() ? 0 : random.nextInt(100);
+        if (pick >= 92) {
+            client.submit(recent(), true);
+            return;
+        }
+        if (pick >= 89) {
+            Action order = action;
+            venue.world.after(random.nextLong(100 * SimulatedVenue.MS), () -> send(anyClient(), order));
+            action = change(order, ActionKind.CANCEL);
+        } else if (pick >= 50) {
+            action = change(recent(), pick < 75 ? ActionKind.CANCEL : pick < 80 ? ActionKind.REDUCE : ActionKind.REPLACE);
+        }
+        send(client, action);
+    }
+
+    private void send(SimulatedClient client, Action action) {
+        sent.add(action);
+        client.submit(action, false);
+    }
+
+    private Action change(Action of, ActionKind kind) {
+        Action change = newOrder(of.instrument);
+        change.kind = kind;
+        change.account = of.account;
+        change.refId.set(of.hasRef() && random.nextInt(4) > 0 ? of.refId : of.clientId);
+        return change;
+    }
+
+    private Action recent() {
+        int reach = random.nextInt(4) == 0 ? sent.size() : Math.min(8, sent.size());
+        return sent.get(sent.size() - 1 - random.nextInt(reach));
+    }
+
+    private ClientId freshId() {
+        return ClientId.of(random.nextBoolean() ? "c" + ++counter : new UUID(random.nextLong(), random.nextLong()).toString());
+    }
+
+    private SimulatedClient anyClient() {
+        return venue.clients.get(random.nextInt(venue.clients.size()));
+    }
+}
