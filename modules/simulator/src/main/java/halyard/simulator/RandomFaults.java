@@ -1,5 +1,7 @@
 package halyard.simulator;
 
+import static halyard.simulator.SimulatedVenue.MS;
+
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeNetwork;
@@ -13,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import static halyard.simulator.SimulatedVenue.MS;
 
 /** Strikes the venue at random. Each run draws its own mix, so that rare combinations get runs to themselves. */
 final class RandomFaults {
@@ -97,12 +98,16 @@ final class RandomFaults {
         switch (fault) {
             case KILL -> stopAndRestart(replica, replica::kill);
             case POWER_LOSS -> stopAndRestart(replica, replica::losePower);
-            case POWER_LOSS_IN_A_WRITE -> replica.disk.armPowerCut(random.nextInt(8), () -> stopAndRestart(replica, replica::losePower));
+            case POWER_LOSS_IN_A_WRITE ->
+                replica.disk.armPowerCut(random.nextInt(8), () -> stopAndRestart(replica, replica::losePower));
             case SITE_LOSS -> losePower(replica.site);
             case BLACKOUT -> List.of(Site.values()).forEach(this::losePower);
             case PAUSE -> lasting(loop::pause, loop::resume);
             case CLOCK_JUMP -> loop.jumpWallClock(random.nextLong(-3_600_000_000L, 3_600_000_000L));
-            case SLOW_DISK -> lasting(() -> loop.setWorkerLatency(MS, random.nextLong(2, 800) * MS), () -> loop.setWorkerLatency(50_000, 500_000));
+            case SLOW_DISK ->
+                lasting(
+                        () -> loop.setWorkerLatency(MS, random.nextLong(2, 800) * MS),
+                        () -> loop.setWorkerLatency(50_000, 500_000));
             case SLOW_MATCHER -> lasting(() -> loop.setSlowness(random.nextInt(10, 3000)), () -> loop.setSlowness(1));
             case ISOLATE -> lasting(() -> network.isolate(zone), network::heal);
             case CUT -> network.cut(zone, other);
@@ -113,12 +118,21 @@ final class RandomFaults {
             case OLD_DISK -> tamper(replica, disk -> disk.restore(Objects.requireNonNull(oldDisks.get(replica))));
             case FLIPPED_BIT -> tamper(replica, disk -> narrator.log("in " + disk.flipRandomBit(path -> true)));
             case FAILED_DISK -> lasting(() -> replica.failDisk(random.nextBoolean()), replica::startIfDown);
-            case FULL_DISK -> lasting(() -> replica.disk.setFreeBytes((1 << 20) - 1), () -> replica.disk.setFreeBytes(Long.MAX_VALUE / 2));
-            case HANDOVER -> venue.primaryOf(replica.shard).filter(primary -> !primary.loop().isPaused()).ifPresent(primary -> {
-                primary.replica().handOver();
-                primary.loop().wake();
-            });
-            case GATEWAY_LOSS -> lasting(random.nextBoolean() ? gateway.loop()::kill : gateway.loop()::killSilently, gateway::startIfDown);
+            case FULL_DISK ->
+                lasting(
+                        () -> replica.disk.setFreeBytes((1 << 20) - 1),
+                        () -> replica.disk.setFreeBytes(Long.MAX_VALUE / 2));
+            case HANDOVER ->
+                venue.primaryOf(replica.shard)
+                        .filter(primary -> !primary.loop().isPaused())
+                        .ifPresent(primary -> {
+                            primary.replica().handOver();
+                            primary.loop().wake();
+                        });
+            case GATEWAY_LOSS ->
+                lasting(
+                        random.nextBoolean() ? gateway.loop()::kill : gateway.loop()::killSilently,
+                        gateway::startIfDown);
             case GATEWAY_PAUSE -> lasting(gateway.loop()::pause, gateway.loop()::resume);
         }
     }

@@ -70,7 +70,8 @@ final class RandomTrading {
             venue.world.after(random.nextLong(100 * SimulatedVenue.MS), () -> send(anyClient(), order));
             action = change(order, ActionKind.CANCEL);
         } else if (pick >= 50) {
-            action = change(recent(), pick < 75 ? ActionKind.CANCEL : pick < 80 ? ActionKind.REDUCE : ActionKind.REPLACE);
+            action = change(
+                    recent(), pick < 75 ? ActionKind.CANCEL : pick < 80 ? ActionKind.REDUCE : ActionKind.REPLACE);
         }
         send(client, action);
     }
@@ -94,7 +95,8 @@ final class RandomTrading {
     }
 
     private ClientId freshId() {
-        return ClientId.of(random.nextBoolean() ? "c" + ++counter : new UUID(random.nextLong(), random.nextLong()).toString());
+        return ClientId.of(
+                random.nextBoolean() ? "c" + ++counter : new UUID(random.nextLong(), random.nextLong()).toString());
     }
 
     private SimulatedClient anyClient() {

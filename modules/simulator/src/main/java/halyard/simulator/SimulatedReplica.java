@@ -62,11 +62,11 @@ final class SimulatedReplica {
     }
 
     /** Whether a disk failure has been armed. */
-boolean mayFail() {
-    return mayFail;
-}
+    boolean mayFail() {
+        return mayFail;
+    }
 
-void startIfDown() {
+    void startIfDown() {
         if (!loop.isAlive()) {
             disk.disarmPowerCut();
             loop = launch();
@@ -104,7 +104,10 @@ void startIfDown() {
     @Override
     public String toString() {
         return "shard " + shard + " in " + site
-                + (isUp() ? " " + replica().phase() + " epoch " + replica().epoch() + " at " + replica().position() : " down");
+                + (isUp()
+                        ? " " + replica().phase() + " epoch " + replica().epoch() + " at "
+                                + replica().position()
+                        : " down");
     }
 
     private FakeLoop launch() {

@@ -55,7 +55,9 @@ final class SimulatedVenue {
     }
 
     SimulatedClient newClient(Site home, Retries retries) {
-        List<GatewayAddress> addresses = venue.gateways().stream().map(node -> new GatewayAddress(node.site(), node.address())).toList();
+        List<GatewayAddress> addresses = venue.gateways().stream()
+                .map(node -> new GatewayAddress(node.site(), node.address()))
+                .toList();
         ClientSettings settings = ClientSettings.of(addresses, home, KEY, clients.size() + 1)
                 .withRetries(retries)
                 .withPatienceNs(ClientSettings.FOREVER);
@@ -120,7 +122,8 @@ final class SimulatedVenue {
         await("every replica to serve", maxNs, () -> {
             replicas.forEach(SimulatedReplica::startIfDown); // A failure that was armed may strike late.
             return replicas.stream().allMatch(SimulatedReplica::isServing)
-                    && IntStream.range(0, venue.shardCount()).allMatch(shard -> primaryOf(shard).isPresent());
+                    && IntStream.range(0, venue.shardCount())
+                            .allMatch(shard -> primaryOf(shard).isPresent());
         });
     }
 
@@ -128,8 +131,19 @@ final class SimulatedVenue {
     void requireIdenticalReplicas() {
         for (int shard = 0; shard < venue.shardCount(); shard++) {
             List<SimulatedReplica> three = replicasOf(shard);
-            await("one position", 5 * SECOND, () -> three.stream().map(each -> each.replica().position()).distinct().count() == 1);
-            if (three.stream().map(each -> each.replica().stateDigest()).distinct().count() != 1) {
+            await(
+                    "one position",
+                    5 * SECOND,
+                    () -> three.stream()
+                                    .map(each -> each.replica().position())
+                                    .distinct()
+                                    .count()
+                            == 1);
+            if (three.stream()
+                            .map(each -> each.replica().stateDigest())
+                            .distinct()
+                            .count()
+                    != 1) {
                 throw new SimulationFailure("the replicas differ: " + three);
             }
         }
@@ -157,9 +171,15 @@ final class SimulatedVenue {
         return new Venue(
                 id,
                 shardCount,
-                sites.stream().map(site -> new EngineNode("engine-" + site, site, new Address(site.toString(), 100), shards)).toList(),
-                sites.stream().map(site -> new GatewayNode("gateway-" + site, site, new Address(site.toString(), 200))).toList(),
-                IntStream.rangeClosed(1, INSTRUMENTS).mapToObj(number -> new Instrument(number, "I" + number)).toList(),
+                sites.stream()
+                        .map(site -> new EngineNode("engine-" + site, site, new Address(site.toString(), 100), shards))
+                        .toList(),
+                sites.stream()
+                        .map(site -> new GatewayNode("gateway-" + site, site, new Address(site.toString(), 200)))
+                        .toList(),
+                IntStream.rangeClosed(1, INSTRUMENTS)
+                        .mapToObj(number -> new Instrument(number, "I" + number))
+                        .toList(),
                 List.of(new Firm(1, "firm", 1, ACCOUNTS, List.of(Firm.digestOf(KEY)))),
                 Map.of(),
                 Tuning.DEFAULT);

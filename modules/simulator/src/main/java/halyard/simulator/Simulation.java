@@ -1,15 +1,16 @@
 package halyard.simulator;
 
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+
 import halyard.check.Verdict;
 import halyard.client.Retries;
-import halyard.fakeruntime.FakeWorld;
 import halyard.client.Subscription;
+import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Site;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayList;
-import static halyard.simulator.SimulatedVenue.MS;
-import static halyard.simulator.SimulatedVenue.SECOND;
 
 /**
  * One seeded run: trading under random faults, then proof that service returns and survives a lost site, and then a
@@ -98,7 +99,10 @@ public final class Simulation {
         for (int instrument = 1; instrument <= venue.venue.shardCount(); instrument++) {
             tags.addLong(client.submit(trading.newOrder(instrument), false));
         }
-        venue.await("acks without " + lost, TAKEOVER_LIMIT_NS, () -> tags.stream().allMatch(tag -> client.answerTo(tag) != null));
+        venue.await(
+                "acks without " + lost,
+                TAKEOVER_LIMIT_NS,
+                () -> tags.stream().allMatch(tag -> client.answerTo(tag) != null));
         venue.healEverything();
     }
 

@@ -1,6 +1,5 @@
 package halyard.simulator;
 
-
 /** A broken promise, a stall or a crash in a simulated run. */
 public final class SimulationFailure extends RuntimeException {
     private static final long serialVersionUID = 1;
