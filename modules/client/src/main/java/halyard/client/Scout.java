@@ -33,6 +33,7 @@ final class Scout implements Connection.Owner {
     private long shortSinceNs = NEVER;
     private long betterSinceNs = NEVER;
     private long nextRoundNs;
+    private int lastReach = Integer.MAX_VALUE;
     /** How long a nearer gateway must work. It grows while returns follow each other closely. */
     private long trialNs = MIN_TRIAL_NS;
 
@@ -55,6 +56,7 @@ final class Scout implements Connection.Owner {
         suggested = null;
         shortSinceNs = NEVER;
         nextRoundNs = 0;
+        lastReach = Integer.MAX_VALUE;
     }
 
     long work(Connection current, long nowNs) {
@@ -81,10 +83,13 @@ final class Scout implements Connection.Owner {
         if (current.reach() >= current.listing().shardCount()) {
             shortSinceNs = NEVER;
             suggested = null;
-        } else if (shortSinceNs == NEVER) {
-            shortSinceNs = nowNs;
+        } else if (current.reach() < lastReach) {
+            // Those that were no better a moment ago may be now.
+            shortSinceNs = Math.min(shortSinceNs, nowNs);
+            round.clear();
             nextRoundNs = nowNs;
         }
+        lastReach = current.reach();
         Connection other = probe;
         if (other == null || other.reach() < 0) {
             return null;
