@@ -89,13 +89,17 @@ public final class HistoryBenchmark {
         run((history, done) -> new Duty() {
             private final List<ScopedId> waiting = new ArrayList<>(samples);
             private final List<ScopedId> asked = new ArrayList<>();
+            private long foundNs;
             private long readyNs;
 
             @Override
             public long work(long nowNs) {
                 long deadlineNs = history.work(nowNs);
                 if (readyNs == 0) {
-                    if (!isFound(history, samples.get(0)) || !answersNewIdsAtOnce(history)) {
+                    if (foundNs == 0 && isFound(history, samples.get(0))) {
+                        foundNs = System.nanoTime();
+                    }
+                    if (foundNs == 0 || !answersNewIdsAtOnce(history)) {
                         return Math.min(deadlineNs, nowNs + 10_000_000);
                     }
                     readyNs = System.nanoTime();
@@ -106,8 +110,11 @@ public final class HistoryBenchmark {
                 boolean progressed = asked.removeIf(id -> isFound(history, id));
                 if (progressed && asked.isEmpty() && waiting.isEmpty()) {
                     System.out.printf(
-                            "%s, with the filter loaded, in %.2f s; then %.0f old IDs a second%n",
-                            what, (readyNs - startNs) / 1e9, samples.size() * 1e9 / (System.nanoTime() - readyNs));
+                            "%s: first answer after %.2f s, filter loaded after %.2f s; then %.0f old IDs a second%n",
+                            what,
+                            (foundNs - startNs) / 1e9,
+                            (readyNs - startNs) / 1e9,
+                            samples.size() * 1e9 / (System.nanoTime() - readyNs));
                     done.run();
                 }
                 return progressed ? nowNs : deadlineNs;

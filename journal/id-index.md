@@ -1,0 +1,80 @@
+# The ID index
+
+## The problem
+
+Every action needs one or two ID lookups on the ack path, against every ID that the shard has ever seen: 3.5 billion
+in a day. Nearly all of them miss. The loop's thread may not block or pause, memory has a cap, and the index shares a
+disk of about 300 MB/s with twelve journals whose sync time is the product's main figure.
+
+All timings here are from a shared machine with a load average of 15 to 57 on 32 vCPUs. Byte counts don't depend on
+that. Compare times only within a table.
+
+## Sorted runs or RocksDB
+
+Commit `19d769c` has both behind one interface, with `IndexContest` to time them. Each took the same 45 sorted
+batches (44 million IDs), with 24 filter bits an ID. RocksDB 11.8.1 got each batch as one bulk-loaded file, without
+compression, and answered new IDs through `keyMayExist`, which doesn't touch the disk. The three ran at the same time.
+Each cell is counters, then UUIDs. The tail's tables and the counter marks would be the same for both, and were left out.
+
+| design | a new ID, ns | of those to disk | an old ID, µs | CPU to load an ID, ns | bytes written an ID | bytes kept |
+| --- | --- | --- | --- | --- | --- | --- |
+| **sorted runs, one filter** | 429, 522 | 0.008%, 0.008% | 14, 20 | 232, 199 | 25, 25 | 13.4 |
+| RocksDB, universal compaction | 3,202, 1,594 | 0.012%, 0.005% | 28, 20 | 1,289, 1,298 | 63, 66 | 25 |
+| RocksDB, level compaction | 1,804, 1,576 | 0.006%, 0.007% | 14, 18 | 1,719, 1,356 | 83, 71 | 25 |
+
+The runs win on all that the ack path and the journals feel, and tie on old IDs. They also run in the simulator, which
+a native library with its own threads and files can't. RocksDB got little tuning, and its keys were hashes, so counters
+and UUIDs look alike to it. Keyed by the whole ID it might do better on counters; that wasn't tried.
+
+## Choices within the runs
+
+These were settled by reasoning, and only the chosen side was built.
+
+- **One filter, not one for each run.** Ten bits an ID give 1% false hits for each filter, and there are 10 to 20 runs.
+  That would send a tenth of new UUIDs to disk, at a cache miss for each run. One filter grows by splitting a range of
+  hashes at a time, rebuilt from the runs. It isn't stored, so it costs no writes and can't be damaged on disk. The price
+  is loading it at each start: 2.5 s for 36 million IDs and 8.4 s for 120 million, in the background.
+- **Runs are made from the log's files, not from the tables in memory.** Each block is decoded twice, but normal work,
+  restart and rebuilding a damaged run are one code path.
+- **A hash gives its page.** Pages are left a tenth empty so that no table of pages is needed, which would grow with
+  history.
+- **An answer from disk is kept up to date by later appends.** Checking instead whether the runs had changed meanwhile
+  could retry for ever on a slow disk.
+- **The hash keeps instruments apart exactly.** A fill doesn't name its instrument, and its action may be thousands of
+  blocks back. With this hash, a fill's account and ID are enough to confirm it.
+
+## What the measurements changed
+
+**A cache miss was guessed at 100 ns, and costs 300.** Dependent random reads over 128 MB took 305 ns each, and
+independent ones 28. The first version took misses one at a time, and a profile put 462 of the indexer's 900 or so
+samples on the counter marks. Loading many lines together (`CacheWarmer`), with a sort of two radix passes for four, gave:
+
+| | one at a time | together |
+| --- | --- | --- |
+| rebuilding the index of 8 million actions | 5.6 s | 3.2 s |
+| a new ID's lookup, on its own | 750 to 830 ns | 610 to 670 ns |
+| the same with `prefetch`, 64 at a time | | 420 to 540 ns |
+
+That is less than the small test promised: in the real loop a batched miss still cost about 90 ns. Huge pages for
+`malloc` with bounds checks off took the lookup from about 530 ns to 470, and weren't adopted. The aim of 250 ns for a
+lookup and an append together was missed; they took about 770 on that machine.
+
+**The filter grew too late.** It was split after each new run, so the first large batch landed in a filter that was far
+too small, and 1.9% of the first two million lookups went to disk. It now makes room a batch ahead: 0.003%.
+
+**Counter marks need their memory.** With a 64 MB cap, 1.8 million accounts share 262,000 slots, and once the filter had
+stopped growing 0.27% of counters went to disk. With 16 MB the marks were of little use. Keeping every ID in the filter
+too makes this a slope and not a cliff.
+
+## The journals' syncs
+
+Twelve threads wrote 4 KB through to pre-written files, a millisecond apart: alone for 10 s, then for 30 s beside twelve
+histories that each took 100,000 actions a second. It is one run, on a disk that others were using too.
+
+| sync time, ms | p50 | p99 | p99.9 | max |
+| --- | --- | --- | --- | --- |
+| alone | 0.60 | 5.3 | 8.7 | 13 |
+| beside the histories | 0.62 | 3.8 | 10.2 | 51 |
+
+So growing files with a sync after each 512 KB stay within the noise up to p99.9. Pre-writing them would double the
+bytes, and wasn't tried.
