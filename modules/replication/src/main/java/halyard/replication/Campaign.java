@@ -148,6 +148,9 @@ final class Campaign {
 
     /** The home site goes first, then the other near one. West, and a replica less sound than a peer, go last. */
     private long turnDelayNs(long nowNs) {
+        if (namesAnother(peers[0]) || namesAnother(peers[1])) {
+            return timeouts.patienceNs();
+        }
         if (self.site == Site.WEST || (self.recovering && (peers[0].isSound() || peers[1].isSound()))) {
             return timeouts.lastResortNs();
         }
@@ -160,6 +163,11 @@ final class Campaign {
             }
         }
         return 0;
+    }
+
+    /** A named successor goes before all, and its request may have to come from West. */
+    private boolean namesAnother(Peer peer) {
+        return peer.heard && peer.said.successor() != Standing.NO_SITE && peer.said.epoch() == self.promised();
     }
 
     private void countVotes(long nowNs) {
