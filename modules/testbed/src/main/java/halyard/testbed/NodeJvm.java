@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,21 @@ public final class NodeJvm {
                         collected(machine, share(memoryMb / 32, 256, 2048), share(memoryMb / 16, 512, 8192));
                     case LINK -> List.of("-XX:+UseSerialGC", "-Xmn8m", "-Xmx256m", "-XX:MaxDirectMemorySize=1g");
                 });
+        return flags;
+    }
+
+    /** For a node that shares the machine with the eleven others. */
+    static List<String> flagsInLocalCluster(NodeKind kind, Machine machine) {
+        List<String> flags = new ArrayList<>(flags(kind, machine));
+        if (machine.cores() < 4) {
+            // Twelve optimizing compilers would take these cores from the work that they are meant to speed up.
+            flags.add("-XX:TieredStopAtLevel=1");
+        }
+        // The launcher's archive of classes shortens the start, and is no loss where it doesn't fit.
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(flag -> flag.startsWith("-XX:SharedArchiveFile="))
+                .forEach(flags::add);
+        flags.add("-Xlog:cds+dynamic=off");
         return flags;
     }
 

@@ -64,7 +64,7 @@ final class NodeProcesses {
         List<String> command = new ArrayList<>(List.of(
                 "setsid",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-        command.addAll(NodeJvm.flags(node.kind(), machine));
+        command.addAll(NodeJvm.flagsInLocalCluster(node.kind(), machine));
         String ownFlags = Objects.requireNonNullElse(System.getenv("HALYARD_NODE_JAVA_OPTS"), "");
         Arrays.stream(ownFlags.split("\\s+")).filter(flag -> !flag.isEmpty()).forEach(command::add);
         command.addAll(List.of(
