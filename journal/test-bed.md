@@ -1,0 +1,30 @@
+# The test bed on a small machine
+
+## The problem
+
+A local cluster is twelve JVMs, and the demo adds a thirteenth. It has to work on 2 cores. The first demo there passed its
+checks, but at only 5,000 actions/s the median ack took 193 ms before the kill and 2.9 s after it, and North needed 21 s to
+rejoin.
+
+## What was tried
+
+Two demos ran at the same time, each pinned to its own pair of cores on a 32-core machine that was busy with other work
+(load average about 50). One run each, so only the size of the gap means anything.
+
+| JIT in all thirteen processes | p50 before the kill | p50 without North | longest ack gap | North rejoined in | CPU time |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| tiered, as usual | 283 ms | 2,441 ms | 953 ms | 14.6 s | 122 s |
+| the quick compiler only | 35 ms | 143 ms | 607 ms | 7.3 s | 84 s |
+
+So a local cluster on fewer than 4 cores uses only the quick compiler. A node that is started by itself keeps both, since it
+has its machine to itself. The threshold of 4, like the 400 ms takeover timeout on fewer than 8 cores, is a judgement:
+other values were not measured.
+
+Every node and command starts by loading the command-line and TOML classes. With those in a class archive that the launcher
+writes after each build, reading a venue file went from 1.1 s to 0.7 s on the same busy machine.
+
+## A wrong guess
+
+We expected each shard to start at its home site. In fact North won three or four of the four shards on a cold start, and the
+odd ones moved to South five seconds later, which would put a handover into the first seconds of any load. `up` now hands
+them over before it returns.
