@@ -17,11 +17,11 @@ final class DiskDamage {
     /** Flips one bit in one file, and says which. */
     static String flipBit(Path folder, RandomGenerator random) {
         List<Path> files = Folders.walk(folder).stream()
-                .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                .filter(path -> Files.isRegularFile(path) && usedLength(path) > 0)
                 .toList();
         Path victim = files.get(random.nextInt(files.size()));
         try (RandomAccessFile file = new RandomAccessFile(victim.toFile(), "rw")) {
-            long offset = random.nextLong(Math.max(1, usedLength(file)));
+            long offset = random.nextLong(usedLength(victim));
             file.seek(offset);
             int original = file.read();
             file.seek(offset);
@@ -33,18 +33,22 @@ final class DiskDamage {
     }
 
     /** Journal files are pre-written with zeros, where a flip would mostly test nothing. */
-    private static long usedLength(RandomAccessFile file) throws IOException {
-        byte[] block = new byte[BLOCK];
-        for (long end = file.length(); end > 0; end -= BLOCK) {
-            long start = Math.max(0, end - BLOCK);
-            file.seek(start);
-            file.readFully(block, 0, (int) (end - start));
-            for (int length = (int) (end - start); length > 0; length--) {
-                if (block[length - 1] != 0) {
-                    return start + length;
+    private static long usedLength(Path path) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            byte[] block = new byte[BLOCK];
+            for (long end = file.length(); end > 0; end -= BLOCK) {
+                long start = Math.max(0, end - BLOCK);
+                file.seek(start);
+                file.readFully(block, 0, (int) (end - start));
+                for (int length = (int) (end - start); length > 0; length--) {
+                    if (block[length - 1] != 0) {
+                        return start + length;
+                    }
                 }
             }
+            return 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return 0;
     }
 }
