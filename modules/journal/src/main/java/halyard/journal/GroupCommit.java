@@ -20,6 +20,7 @@ final class GroupCommit {
     private final Runnable write = this::write;
     private final Runnable onWritten = this::onWritten;
     private @Nullable DiskFile stagedFile;
+    private long stagedOffset;
     private long stagedPosition;
     private boolean stagedState;
     private boolean busy;
@@ -39,6 +40,11 @@ final class GroupCommit {
     /** The end of the last batch that is wholly on disk. */
     long synced() {
         return synced;
+    }
+
+    /** The first offset whose file may yet be written. A write under way can lie far behind an adopted checkpoint. */
+    long filesInUseFrom() {
+        return busy && stagedFile != null ? Math.min(stagedOffset, synced) : synced;
     }
 
     boolean isBusy() {
@@ -69,6 +75,7 @@ final class GroupCommit {
             ring.get(from, stagedView, length);
             stagedView.setMemory(length, padded - length, (byte) 0);
             staged.clear().limit(padded);
+            stagedOffset = from;
             stagedPosition = segments.positionOf(from);
             writingTo = from + length;
         }

@@ -176,7 +176,7 @@ public final class Journal {
             nextWitnessNs = nowNs + WITNESS_INTERVAL_NS;
             state.setSyncedAtLeast(synced());
         }
-        long reusableBefore = Math.min(neededFrom, synced());
+        long reusableBefore = Math.min(neededFrom, commit.filesInUseFrom());
         forgetBefore(reusableBefore - segments.positionOf(reusableBefore));
         return segments.work(nowNs, reusableBefore, synced());
     }
