@@ -42,6 +42,7 @@ public final class StateFile {
             }
         }
         file = disk.openWriteThrough(NAME);
+        file.sync(); // What was just read may so far be only in the page cache.
         disk.syncFolder();
     }
 
