@@ -215,6 +215,9 @@ final class Campaign {
                 target = offered;
             }
         }
+        if (source != null) {
+            loop.log("fetches the better journal from " + source.site);
+        }
         intake.want(source == null ? Stream.NONE : Stream.VOTE, source);
     }
 

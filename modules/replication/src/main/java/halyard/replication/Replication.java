@@ -5,11 +5,9 @@ import halyard.journal.Journal;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
-import halyard.replication.sbe.EntriesDecoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.PeerHelloDecoder;
 import halyard.replication.sbe.Role;
-import halyard.replication.sbe.StatusDecoder;
 import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -32,14 +30,10 @@ public final class Replication {
     private final Intake intake;
     private final Ballot ballot;
     private final Campaign campaign;
-    private final Recovery recovery;
+    private final Backing backing;
     private final Leadership leadership;
     private final Outbox outbox;
     private final StateMarks marks = new StateMarks();
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final StatusDecoder incomingStatus = new StatusDecoder();
-    private final EntriesDecoder entries = new EntriesDecoder();
-    private @Nullable Site checkpointSource;
     private String divergence = "";
     private long lastTurnNs;
     private long nextRelaxedSyncNs;
@@ -51,13 +45,14 @@ public final class Replication {
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
         self = new Standing(site, loop.random().nextLong() | 1, journal);
         peers = new Peer[] {new Peer(site.nearest()), new Peer(site == Site.WEST ? Site.NORTH : Site.WEST)};
-        links = new PeerLinks(venue, self, shard, loop, peers, new Inbox());
         intake = new Intake(self);
         ballot = new Ballot(self, timeouts);
         campaign = new Campaign(self, peers, intake, timeouts, loop, venue.homeOf(shard));
-        recovery = new Recovery(self, peers);
+        backing = new Backing(self, peers, intake, timeouts, loop);
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
         outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
+        var readers = new Inbox.Readers(intake, backing, leadership, marks, outbox, this::diverge);
+        links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, loop, readers));
         lastTurnNs = loop.nanoTime();
     }
 
@@ -77,7 +72,7 @@ public final class Replication {
 
     /** The epoch that this replica leads, follows or last followed. */
     public int epoch() {
-        return self.role == Role.PRIMARY || followed() != null ? self.epoch : journal.lastEpoch();
+        return self.role == Role.PRIMARY || backing.followed() != null ? self.epoch : journal.lastEpoch();
     }
 
     public boolean isPrimary() {
@@ -90,7 +85,7 @@ public final class Replication {
     }
 
     public boolean hearsPrimary(long nowNs) {
-        return followed() != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
+        return backing.followed() != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
     }
 
     public boolean isRecovering() {
@@ -122,7 +117,7 @@ public final class Replication {
 
     /** The peer to copy a checkpoint from, when none still has the batches that this journal lacks. */
     public @Nullable Site checkpointSource() {
-        return checkpointSource;
+        return backing.checkpointSource();
     }
 
     /** Goes on from a peer's checkpoint, which is now on this disk. */
@@ -176,7 +171,7 @@ public final class Replication {
     }
 
     /** Stops taking part for good, because its answers can't be trusted. */
-    public void diverge(String why) {
+    private void diverge(String why) {
         if (!self.diverged) {
             divergence = "stopped serving: " + why + "; empty this replica's folder and start it again";
             loop.log("ALARM: " + divergence);
@@ -214,21 +209,22 @@ public final class Replication {
             }
         }
         ballot.work();
-        if (self.role == Role.BACKUP) {
-            back(nowNs);
-        }
+        backing.work(nowNs);
         if (!isPrimary() && campaign.work(nowNs)) {
             loop.log("leads epoch " + self.epoch + " from byte " + self.startRecordEnd);
-            finishRecovery();
+            self.finishRecovery();
             leadership.begin(nowNs);
         }
-        checkMarks(nowNs);
+        Peer witness = marks.witnessAgainstSelf(peers, nowNs - timeouts.deadLinkNs());
+        if (witness != null) {
+            diverge("its state differs from " + witness.site + "'s at the same position");
+        }
     }
 
     /** Ships and syncs what is waiting. Returns the next deadline. */
     public long act(long nowNs) {
         long deadline = nowNs + timeouts.heartbeatNs();
-        Peer primary = followed();
+        Peer primary = backing.followed();
         boolean relaxed = primary != null
                 && primary.said.relaxed() == Bool.YES
                 && self.isSound()
@@ -276,148 +272,5 @@ public final class Replication {
         self.successor = successor.site.ordinal();
         self.pinned = pinned;
         campaign.holdOff(nowNs + timeouts.patienceNs());
-    }
-
-    private void back(long nowNs) {
-        Peer primary = followed();
-        chooseSource(primary, nowNs);
-        if (primary != null && intake.wantedFrom(primary) == Stream.LEAD) {
-            Finality.advanceAsBackup(self, primary, intake.received());
-        }
-        if (self.recovering && recovery.work()) {
-            journal.state().setIncomplete(false);
-            if (journal.state().isDurable()) {
-                loop.log("has caught up, and backs epoch " + self.epoch);
-                finishRecovery();
-            }
-        }
-    }
-
-    /** The primary if it can be heard and still has what is needed, and otherwise any peer that is further on. */
-    private void chooseSource(@Nullable Peer primary, long nowNs) {
-        checkpointSource = null;
-        boolean audible = primary != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
-        if (primary != null && audible && primary.said.journalStart() <= neededFrom(primary)) {
-            intake.want(Stream.LEAD, primary);
-            return;
-        }
-        Peer current = null;
-        for (Peer peer : peers) {
-            if (!peer.heardWithin(nowNs, timeouts.takeoverNs())) {
-                continue;
-            }
-            if (peer.said.journalStart() > journal.knownFinal()) {
-                checkpointSource = checkpointSource == null ? peer.site : checkpointSource;
-            } else if (peer.said.knownFinal() > journal.knownFinal()) {
-                checkpointSource = null;
-                intake.want(Stream.FINAL, peer);
-                return;
-            } else if (intake.wantedFrom(peer) == Stream.FINAL) {
-                current = peer;
-            }
-        }
-        intake.want(current == null ? Stream.NONE : Stream.FINAL, current);
-    }
-
-    private long neededFrom(Peer primary) {
-        return intake.wantedFrom(primary) == Stream.LEAD ? intake.received() : journal.knownFinal();
-    }
-
-    private @Nullable Peer followed() {
-        if (self.role == Role.BACKUP && self.epoch == self.promised()) {
-            for (Peer peer : peers) {
-                if (peer.leads(self.epoch)) {
-                    return peer;
-                }
-            }
-        }
-        return null;
-    }
-
-    private void finishRecovery() {
-        self.recovering = false;
-        self.waived = Standing.NO_SITE;
-    }
-
-    /** The odd one out stops. When only two are left and they differ, neither can be trusted. */
-    private void checkMarks(long nowNs) {
-        for (int i = 0; i < peers.length; i++) {
-            Peer other = peers[1 - i];
-            boolean noThirdOpinion = !other.heard && nowNs - other.heardNs > timeouts.deadLinkNs();
-            if (marks.differsFrom(peers[i]) && (marks.differsFrom(other) || noThirdOpinion)) {
-                diverge("its state differs from " + peers[i].site + "'s at the same position");
-            }
-        }
-    }
-
-    private void onStatus(Peer peer, long nowNs) {
-        marks.onStatus(peer);
-        int epoch = peer.said.epoch();
-        if (self.role != Role.BACKUP && peer.said.promised() > self.epoch) {
-            loop.log("leaves epoch " + self.epoch + ": " + peer.site + " has promised " + peer.said.promised());
-            self.standDown();
-        }
-        if (peer.said.role() == Role.PRIMARY && epoch >= self.promised()) {
-            self.promise(epoch);
-            self.epoch = epoch;
-            self.successor = Standing.NO_SITE;
-            if (self.isSound()) {
-                self.waived = Standing.NO_SITE;
-            }
-        }
-        if (isPrimary()) {
-            leadership.onStatus(peer, nowNs);
-        } else if (self.role == Role.BACKUP && peer.site == Site.owning(self.promised())) {
-            boolean inCharge = peer.said.role() != Role.BACKUP && epoch == self.promised();
-            self.leaderHeardNs = inCharge ? nowNs : -Timeouts.FOREVER_NS;
-        }
-    }
-
-    /** After an operator's override, only an empty folder may replace the one that was left out. */
-    private boolean isOfThisIncarnation(StatusDecoder status) {
-        int own = journal.state().incarnation();
-        if (status.incarnation() > own) {
-            boolean tookPart = self.waived != Standing.NO_SITE && self.promised() == status.incarnation();
-            if (!tookPart && journal.end() > 0) {
-                diverge("an operator let the shard go on without it");
-                return false;
-            }
-            journal.state().setIncarnation(status.incarnation());
-        }
-        return status.incarnation() >= own || status.journalEnd() == 0 || status.waived() != Standing.NO_SITE;
-    }
-
-    private final class Inbox implements PeerLinks.Listener {
-        @Override
-        public void onFrame(Peer peer, DirectBuffer frame) {
-            int body = MessageHeaderDecoder.ENCODED_LENGTH;
-            int template = frame.capacity() >= body ? header.wrap(frame, 0).templateId() : 0;
-            long nowNs = loop.nanoTime();
-            if (template == StatusDecoder.TEMPLATE_ID && frame.capacity() >= body + StatusDecoder.BLOCK_LENGTH) {
-                if (isOfThisIncarnation(incomingStatus.wrapAndApplyHeader(frame, 0, header))) {
-                    peer.remember(frame, body, nowNs);
-                    onStatus(peer, nowNs);
-                    if (self.role == Role.BACKUP) {
-                        back(nowNs); // Batches may be right behind.
-                    }
-                }
-            } else if (template == EntriesDecoder.TEMPLATE_ID && Intake.isWellFormed(frame)) {
-                if (!intake.take(peer, entries.wrapAndApplyHeader(frame, 0, header), frame)) {
-                    diverge("its journal doesn't lead up to " + peer.site + "'s");
-                }
-            } else {
-                throw new MalformedDataException("it sent a frame that no replica sends");
-            }
-        }
-
-        @Override
-        public void onLinkChanged(Peer peer) {
-            if (peer.heard && peer.site == Site.owning(self.promised())) {
-                self.leaderHeardNs = -Timeouts.FOREVER_NS; // A process that died closes its links.
-            }
-            peer.forget();
-            marks.forget(peer);
-            outbox.onLinkChanged(peer);
-        }
     }
 }

@@ -47,6 +47,11 @@ final class Standing {
         }
     }
 
+    void finishRecovery() {
+        recovering = false;
+        waived = NO_SITE;
+    }
+
     void standDown() {
         role = Role.BACKUP;
         leaderHeardNs = -Timeouts.FOREVER_NS;

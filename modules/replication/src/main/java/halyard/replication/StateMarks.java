@@ -1,6 +1,7 @@
 package halyard.replication;
 
 import halyard.orders.Site;
+import org.jspecify.annotations.Nullable;
 
 /** Digests of the matched state at agreed positions, compared with the peers' to catch a replica that went wrong. */
 final class StateMarks {
@@ -46,8 +47,17 @@ final class StateMarks {
         differs[peer.site.ordinal()] = false;
     }
 
-    boolean differsFrom(Peer peer) {
-        return differs[peer.site.ordinal()];
+    /** The odd one out must stop. When only two are left and they differ, neither can be trusted. */
+    @Nullable
+    Peer witnessAgainstSelf(Peer[] peers, long goneSinceNs) {
+        for (int i = 0; i < peers.length; i++) {
+            Peer other = peers[1 - i];
+            boolean noThirdOpinion = !other.heard && other.heardNs < goneSinceNs;
+            if (differs[peers[i].site.ordinal()] && (differs[other.site.ordinal()] || noThirdOpinion)) {
+                return peers[i];
+            }
+        }
+        return null;
     }
 
     private void compareAwaited(int site) {

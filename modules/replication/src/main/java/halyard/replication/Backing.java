@@ -1,0 +1,95 @@
+package halyard.replication;
+
+import halyard.journal.Journal;
+import halyard.orders.Site;
+import halyard.replication.sbe.Role;
+import halyard.replication.sbe.Stream;
+import halyard.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** A backup's job: choose whom to take batches from, learn what is final, and come out of recovering. */
+final class Backing {
+    private final Standing self;
+    private final Journal journal;
+    private final Peer[] peers;
+    private final Intake intake;
+    private final Timeouts timeouts;
+    private final Loop loop;
+    private final Recovery recovery;
+    private @Nullable Site checkpointSource;
+
+    Backing(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Loop loop) {
+        this.self = self;
+        this.peers = peers;
+        this.intake = intake;
+        this.timeouts = timeouts;
+        this.loop = loop;
+        journal = self.journal;
+        recovery = new Recovery(self, peers);
+    }
+
+    @Nullable
+    Site checkpointSource() {
+        return checkpointSource;
+    }
+
+    @Nullable
+    Peer followed() {
+        if (self.role == Role.BACKUP && self.epoch == self.promised()) {
+            for (Peer peer : peers) {
+                if (peer.leads(self.epoch)) {
+                    return peer;
+                }
+            }
+        }
+        return null;
+    }
+
+    void work(long nowNs) {
+        if (self.role != Role.BACKUP) {
+            return;
+        }
+        Peer primary = followed();
+        chooseSource(primary, nowNs);
+        if (primary != null && intake.wantedFrom(primary) == Stream.LEAD) {
+            Finality.advanceAsBackup(self, primary, intake.received());
+        }
+        if (self.recovering && recovery.work()) {
+            journal.state().setIncomplete(false);
+            if (journal.state().isDurable()) {
+                loop.log("has caught up, and backs epoch " + self.epoch);
+                self.finishRecovery();
+            }
+        }
+    }
+
+    /** The primary if it can be heard and still has what is needed, and otherwise any peer that is further on. */
+    private void chooseSource(@Nullable Peer primary, long nowNs) {
+        checkpointSource = null;
+        boolean audible = primary != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
+        if (primary != null && audible && primary.said.journalStart() <= neededFrom(primary)) {
+            intake.want(Stream.LEAD, primary);
+            return;
+        }
+        Peer current = null;
+        for (Peer peer : peers) {
+            if (!peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+                continue;
+            }
+            if (peer.said.journalStart() > journal.knownFinal()) {
+                checkpointSource = checkpointSource == null ? peer.site : checkpointSource;
+            } else if (peer.said.knownFinal() > journal.knownFinal()) {
+                checkpointSource = null;
+                intake.want(Stream.FINAL, peer);
+                return;
+            } else if (intake.wantedFrom(peer) == Stream.FINAL) {
+                current = peer;
+            }
+        }
+        intake.want(current == null ? Stream.NONE : Stream.FINAL, current);
+    }
+
+    private long neededFrom(Peer primary) {
+        return intake.wantedFrom(primary) == Stream.LEAD ? intake.received() : journal.knownFinal();
+    }
+}

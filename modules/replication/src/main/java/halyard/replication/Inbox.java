@@ -1,0 +1,106 @@
+package halyard.replication;
+
+import halyard.journal.Journal;
+import halyard.orders.MalformedDataException;
+import halyard.orders.Site;
+import halyard.replication.sbe.EntriesDecoder;
+import halyard.replication.sbe.MessageHeaderDecoder;
+import halyard.replication.sbe.Role;
+import halyard.replication.sbe.StatusDecoder;
+import halyard.runtime.Loop;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** Acts on what the peers send: their statuses and their batches. */
+final class Inbox implements PeerLinks.Listener {
+    /** The jobs that hear of it. {@code diverge} stops the replica, with the reason. */
+    record Readers(
+            Intake intake,
+            Backing backing,
+            Leadership leadership,
+            StateMarks marks,
+            Outbox outbox,
+            Consumer<String> diverge) {}
+
+    private final Standing self;
+    private final Journal journal;
+    private final Loop loop;
+    private final Readers readers;
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final StatusDecoder incomingStatus = new StatusDecoder();
+    private final EntriesDecoder entries = new EntriesDecoder();
+
+    Inbox(Standing self, Loop loop, Readers readers) {
+        this.self = self;
+        this.loop = loop;
+        this.readers = readers;
+        journal = self.journal;
+    }
+
+    @Override
+    public void onFrame(Peer peer, DirectBuffer frame) {
+        int body = MessageHeaderDecoder.ENCODED_LENGTH;
+        int template = frame.capacity() >= body ? header.wrap(frame, 0).templateId() : 0;
+        long nowNs = loop.nanoTime();
+        if (template == StatusDecoder.TEMPLATE_ID && frame.capacity() >= body + StatusDecoder.BLOCK_LENGTH) {
+            if (isOfThisIncarnation(incomingStatus.wrapAndApplyHeader(frame, 0, header))) {
+                peer.remember(frame, body, nowNs);
+                onStatus(peer, nowNs);
+                readers.backing.work(nowNs); // Batches may be right behind.
+            }
+        } else if (template == EntriesDecoder.TEMPLATE_ID && Intake.isWellFormed(frame)) {
+            if (!readers.intake.take(peer, entries.wrapAndApplyHeader(frame, 0, header), frame)) {
+                readers.diverge.accept("its journal doesn't lead up to " + peer.site + "'s");
+            }
+        } else {
+            throw new MalformedDataException("it sent a frame that no replica sends");
+        }
+    }
+
+    @Override
+    public void onLinkChanged(Peer peer) {
+        if (peer.heard && peer.site == Site.owning(self.promised())) {
+            self.leaderHeardNs = -Timeouts.FOREVER_NS; // A process that died closes its links.
+        }
+        peer.forget();
+        readers.marks.forget(peer);
+        readers.outbox.onLinkChanged(peer);
+    }
+
+    private void onStatus(Peer peer, long nowNs) {
+        readers.marks.onStatus(peer);
+        int epoch = peer.said.epoch();
+        if (self.role != Role.BACKUP && peer.said.promised() > self.epoch) {
+            loop.log("leaves epoch " + self.epoch + ": " + peer.site + " has promised " + peer.said.promised());
+            self.standDown();
+        }
+        if (peer.said.role() == Role.PRIMARY && epoch >= self.promised()) {
+            self.promise(epoch);
+            self.epoch = epoch;
+            self.successor = Standing.NO_SITE;
+            if (self.isSound()) {
+                self.waived = Standing.NO_SITE;
+            }
+        }
+        if (self.role == Role.PRIMARY) {
+            readers.leadership.onStatus(peer, nowNs);
+        } else if (self.role == Role.BACKUP && peer.site == Site.owning(self.promised())) {
+            boolean inCharge = peer.said.role() != Role.BACKUP && epoch == self.promised();
+            self.leaderHeardNs = inCharge ? nowNs : -Timeouts.FOREVER_NS;
+        }
+    }
+
+    /** After an operator's override, only an empty folder may replace the one that was left out. */
+    private boolean isOfThisIncarnation(StatusDecoder status) {
+        int own = journal.state().incarnation();
+        if (status.incarnation() > own) {
+            boolean tookPart = self.waived != Standing.NO_SITE && self.promised() == status.incarnation();
+            if (!tookPart && journal.end() > 0) {
+                readers.diverge.accept("an operator let the shard go on without it");
+                return false;
+            }
+            journal.state().setIncarnation(status.incarnation());
+        }
+        return status.incarnation() >= own || status.journalEnd() == 0 || status.waived() != Standing.NO_SITE;
+    }
+}
