@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.journal.Journal;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Disk;
@@ -96,6 +97,21 @@ public final class ShardReplica implements Duty {
     /** Covers the books and every event up to {@link #position}. */
     public long stateDigest() {
         return matcher.state().digest();
+    }
+
+    /** The end of the last batch that was matched. */
+    public long matchedOffset() {
+        return matcher.offset();
+    }
+
+    /** For reading only, on the loop's thread. */
+    public Journal journal() {
+        return parts.journal();
+    }
+
+    /** How often a question about an ID has gone to disk. */
+    public long diskLookups() {
+        return parts.history().diskLookups();
     }
 
     private LinkHandler accept(Link link) {
