@@ -157,6 +157,7 @@
     <data name="reason" id="2" type="Text"/>
   </sbe:message>
   <sbe:message name="Heartbeat" id="23" description="Sent every 100 ms. It moves cursors on. A shard is left out until the gateway has heard from it.">
+    <field name="silenceMs" id="7" type="uint16" description="Since the gateway last read a frame from this connection."/>
     <group name="shards" id="1">
       <field name="shard" id="2" type="uint16"/>
       <field name="reportPosition" id="3" type="int64" description="All of the session's reports up to here have been sent."/>

@@ -66,6 +66,10 @@ final class Connection implements LinkHandler {
     private boolean suspected;
     private long deadlineNs;
     private long nextPingNs;
+    /** Since when every ping has been on time. A silence from before that may be this process's own. */
+    private long punctualSinceNs;
+
+    private long unheardNs;
 
     /** Starts to connect, and will log on with the key, session and cursors of {@code logon}. */
     Connection(Loop loop, GatewayAddress gateway, ClientSettings logon, Owner owner) {
@@ -74,6 +78,7 @@ final class Connection implements LinkHandler {
         this.owner = owner;
         deadlineNs = loop.nanoTime() + Math.max(LOGON_TIMEOUT_NS, logon.silenceNs());
         nextPingNs = loop.nanoTime() + PING_INTERVAL_NS;
+        punctualSinceNs = loop.nanoTime();
         link = loop.connect(gateway.address(), MAX_FRAME_LENGTH, this);
     }
 
@@ -108,11 +113,17 @@ final class Connection implements LinkHandler {
             deadlineNs = nowNs + SECOND_LOOK_NS;
         }
         if (nowNs >= nextPingNs) {
+            punctualSinceNs = nowNs - nextPingNs > logon.silenceNs() / 2 ? nowNs : punctualSinceNs;
             nextPingNs = nowNs + PING_INTERVAL_NS;
             if (listing != null && link.backlog() == 0) {
                 commit(ping.wrapAndApplyHeader(claim(0), 0, header).limit());
             }
         }
+        if (unheardNs > PING_INTERVAL_NS + logon.silenceNs() && unheardNs < nowNs - punctualSinceNs) {
+            end(Disconnect.Cause.SILENT, "the gateway no longer hears this client");
+            return nowNs;
+        }
+        unheardNs = 0;
         return Math.min(deadlineNs, nextPingNs);
     }
 
@@ -178,7 +189,7 @@ final class Connection implements LinkHandler {
             onClose(new CloseDecoder().wrapAndApplyHeader(frame, 0, headerIn));
         } else if (listing != null) {
             if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
-                countReach(frame);
+                readHeartbeat(frame);
             }
             owner.onMessage(this, templateId, frame);
         } else if (templateId == ListingDecoder.TEMPLATE_ID && !owner.isProbe()) {
@@ -192,9 +203,10 @@ final class Connection implements LinkHandler {
         }
     }
 
-    private void countReach(DirectBuffer frame) {
+    private void readHeartbeat(DirectBuffer frame) {
         reach = 0;
-        for (var shard : heartbeat.wrapAndApplyHeader(frame, 0, headerIn).shards()) {
+        unheardNs = heartbeat.wrapAndApplyHeader(frame, 0, headerIn).silenceMs() * 1_000_000L;
+        for (var shard : heartbeat.shards()) {
             reach += shard.reachableRaw() != 0 ? 1 : 0;
         }
     }

@@ -297,7 +297,9 @@ final class ScriptedGateway implements Duty {
     }
 
     private void heartbeat(Link link) {
-        var out = new HeartbeatEncoder().wrapAndApplyHeader(link.claim(256), 0, header);
+        var out = new HeartbeatEncoder()
+                .wrapAndApplyHeader(link.claim(256), 0, header)
+                .silenceMs(0);
         var shards = out.shardsCount(
                 (int) Arrays.stream(positions).filter(position -> position >= 0).count());
         for (int shard = 0; shard < SHARDS; shard++) {

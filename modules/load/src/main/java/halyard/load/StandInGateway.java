@@ -116,7 +116,9 @@ final class StandInGateway implements Duty {
         }
 
         void sendHeartbeat() {
-            var out = new HeartbeatEncoder().wrapAndApplyHeader(link.claim(ROOM + 32 * positions.length), 0, header);
+            var out = new HeartbeatEncoder()
+                    .wrapAndApplyHeader(link.claim(ROOM + 32 * positions.length), 0, header)
+                    .silenceMs(0);
             var shards = out.shardsCount(positions.length);
             for (int shard = 0; shard < positions.length; shard++) {
                 shards.next()

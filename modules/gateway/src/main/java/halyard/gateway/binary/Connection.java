@@ -101,7 +101,7 @@ final class Connection implements LinkHandler, Client {
     }
 
     void sendHeartbeat() {
-        server.sessions.heartbeat(link, Objects.requireNonNull(session), server.core);
+        server.sessions.heartbeat(link, Objects.requireNonNull(session), server.core, silenceNs());
     }
 
     @Override

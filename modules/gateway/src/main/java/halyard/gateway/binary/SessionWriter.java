@@ -50,13 +50,16 @@ final class SessionWriter {
                 .limit());
     }
 
-    void heartbeat(Link link, Session session, GatewayCore core) {
+    void heartbeat(Link link, Session session, GatewayCore core, long silenceNs) {
         int heard = 0;
         for (int shard = 0; shard < venue.shardCount(); shard++) {
             heard += session.reportPosition(shard) == Session.NO_POSITION ? 0 : 1;
         }
         int room = Frames.ROOM + heard * HeartbeatEncoder.ShardsEncoder.sbeBlockLength();
-        var shards = heartbeat.wrapAndApplyHeader(link.claim(room), 0, header).shardsCount(heard);
+        var shards = heartbeat
+                .wrapAndApplyHeader(link.claim(room), 0, header)
+                .silenceMs((int) (silenceNs / 1_000_000))
+                .shardsCount(heard);
         for (int shard = 0; shard < venue.shardCount(); shard++) {
             if (session.reportPosition(shard) != Session.NO_POSITION) {
                 shards.next()
