@@ -2,23 +2,23 @@ package halyard.check;
 
 import halyard.orders.ByteReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * The third pass: puts the facts in order by instrument and sequence number, and replays each instrument. A pile holds
  * one range of numbers for one group of instruments, so its size doesn't grow with the run's length.
  */
 final class History {
-    private static final int RANGE_BITS = 15;
+    private static final int RANGE_BITS = 13;
     private static final int GROUP_SHIFT = Long.SIZE - 1 - RANGE_BITS;
-    private static final int INDEX_BITS = 28;
 
     private enum Fact {
         ACKED,
@@ -78,14 +78,10 @@ final class History {
         }
     }
 
-    private final Evidence evidence;
-    private final Int2ObjectHashMap<InstrumentAudit> instruments = new Int2ObjectHashMap<>();
     private final ByteReader in = new ByteReader();
     private final Coder.Reading coder = new Coder.Reading(in);
 
-    private History(Evidence evidence) {
-        this.evidence = evidence;
-    }
+    private History() {}
 
     /** One task for each group of instruments, the longest first. */
     static List<Runnable> tasks(Evidence evidence) {
@@ -96,44 +92,48 @@ final class History {
         }
         return groups.values().stream()
                 .sorted(Comparator.comparingInt(piles -> -piles.size()))
-                .<Runnable>map(piles -> () -> new History(evidence).replay(piles))
+                .<Runnable>map(piles -> () -> replay(evidence, piles))
                 .toList();
     }
 
-    private void replay(List<Long> piles) {
-        for (long pile : piles) {
-            replay(evidence.bySequence.take(pile));
+    /** A hot instrument is one thread's work, so another decodes its next pile in the meantime. */
+    private static void replay(Evidence evidence, List<Long> piles) {
+        Executor decoder = evidence.settings.threads() == 1 ? Runnable::run : ForkJoinPool.commonPool();
+        var instruments = new Int2ObjectHashMap<InstrumentAudit>();
+        List<Step> steps = List.of();
+        for (int i = 0; i <= piles.size(); i++) {
+            int index = i;
+            CompletableFuture<List<Step>> next = CompletableFuture.supplyAsync(
+                    () -> index < piles.size()
+                            ? new History().stepsIn(evidence.bySequence.take(piles.get(index)))
+                            : List.of(),
+                    decoder);
+            for (Step step : steps) {
+                instruments
+                        .computeIfAbsent(step.instrument, (int key) -> new InstrumentAudit(evidence, key))
+                        .onStep(step);
+            }
+            steps = next.join();
         }
         instruments.values().forEach(InstrumentAudit::finish);
     }
 
-    private void replay(DirectBuffer facts) {
-        // Only keys are sorted. A step's objects are made just before they are needed, and so die young.
-        var offsets = new IntArrayList();
-        var keyList = new LongArrayList();
+    /** The steps of one pile. Those of each instrument are in order. */
+    private List<Step> stepsIn(DirectBuffer facts) {
+        var steps = new Long2ObjectHashMap<Step>();
         for (int offset = 0; offset < facts.capacity(); offset = in.offset()) {
             seek(facts, offset).readVarInt();
-            long place = (long) in.readVarInt() << RANGE_BITS | (in.readVarLong() & ((1 << RANGE_BITS) - 1));
-            keyList.addLong(place << INDEX_BITS | offsets.size());
-            offsets.addInt(offset);
-            seek(facts, offset);
-            readInto(new Step(0));
-        }
-        long[] keys = keyList.toLongArray();
-        Arrays.sort(keys);
-        for (int i = 0; i < keys.length; ) {
-            long place = keys[i] >>> INDEX_BITS;
-            seek(facts, offsets.getInt(index(keys[i]))).readVarInt();
             int instrument = in.readVarInt();
-            var step = new Step(in.readVarLong());
-            for (; i < keys.length && keys[i] >>> INDEX_BITS == place; i++) {
-                seek(facts, offsets.getInt(index(keys[i])));
-                readInto(step);
-            }
-            instruments
-                    .computeIfAbsent(instrument, (int key) -> new InstrumentAudit(evidence, key))
-                    .onStep(step);
+            long sequence = in.readVarLong();
+            long place = (long) instrument << RANGE_BITS | (sequence & ((1 << RANGE_BITS) - 1));
+            seek(facts, offset);
+            readInto(steps.computeIfAbsent(place, (long unused) -> new Step(instrument, sequence)));
         }
+        return steps.keySet().stream()
+                .mapToLong(Long::longValue)
+                .sorted()
+                .mapToObj(steps::get)
+                .toList();
     }
 
     private void readInto(Step step) {
@@ -158,9 +158,5 @@ final class History {
 
     private ByteReader seek(DirectBuffer facts, int offset) {
         return in.wrap(facts, offset, facts.capacity() - offset);
-    }
-
-    private static int index(long key) {
-        return (int) key & ((1 << INDEX_BITS) - 1);
     }
 }

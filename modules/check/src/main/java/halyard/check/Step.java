@@ -5,6 +5,7 @@ import java.util.List;
 
 /** All that the record says about one sequence number of one instrument. */
 final class Step {
+    final int instrument;
     final long sequence;
     final List<AckedAction> acked = new ArrayList<>(1);
     final List<SeenUpdate> updates = new ArrayList<>(3);
@@ -14,7 +15,8 @@ final class Step {
     /** The sequence number of the action whose ID is this one's ref, or 0 if the record has no ack for that ID. */
     long refSequence;
 
-    Step(long sequence) {
+    Step(int instrument, long sequence) {
+        this.instrument = instrument;
         this.sequence = sequence;
     }
 
