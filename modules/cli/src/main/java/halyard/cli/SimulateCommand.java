@@ -1,18 +1,24 @@
 package halyard.cli;
 
+import halyard.simulator.Milestone;
 import halyard.simulator.Simulation;
+import halyard.simulator.SimulationFailure;
+import halyard.simulator.Tally;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "simulate",
         description = "Runs the whole venue under seeded faults on a fake clock, network and disks.")
 final class SimulateCommand implements Callable<Integer> {
-    private static final int MAX_REPORTED = 20;
-
     @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
 
@@ -21,31 +27,52 @@ final class SimulateCommand implements Callable<Integer> {
             description = "How many to run. With 1, the run's log is printed. Default: ${DEFAULT-VALUE}.")
     private long seeds = 1;
 
+    @Option(names = "--max-failures", description = "Stops after this many. Default: ${DEFAULT-VALUE}.")
+    private long maxFailures = 20;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    private final AtomicLong started = new AtomicLong();
     private final AtomicLong failures = new AtomicLong();
+    private final Tally totals = new Tally();
 
     @Override
     public Integer call() {
-        long verified =
-                LongStream.range(seed, seed + seeds).parallel().map(this::run).sum();
-        System.out.printf("%,d seeds, %,d failed, %,d actions verified%n", seeds, failures.get(), verified);
+        if (seeds < 1 || maxFailures < 1) {
+            throw new ParameterException(
+                    Objects.requireNonNull(spec).commandLine(), "--seeds and --max-failures must be at least 1");
+        }
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .parallel()
+                .forEach(core -> runSeeds());
+        for (Milestone milestone : Milestone.values()) {
+            System.out.printf("%,13d %s%n", totals.of(milestone), milestone.wording());
+        }
+        System.out.printf("%,d seeds, %,d failed%n", Math.min(started.get(), seeds), failures.get());
         return failures.get() == 0 ? 0 : 1;
     }
 
-    private long run(long each) {
-        try {
-            return Simulation.run(each, seeds == 1 ? System.out::println : line -> {});
-        } catch (RuntimeException | AssertionError e) {
-            if (seeds == 1) {
-                e.printStackTrace();
+    private void runSeeds() {
+        for (long index; failures.get() < maxFailures && (index = started.getAndIncrement()) < seeds; ) {
+            try {
+                totals.addAll(Simulation.run(seed + index, seeds == 1 ? System.out::println : line -> {}));
+            } catch (RuntimeException | AssertionError e) {
+                report(seed + index, e);
             }
-            Throwable cause = e;
-            while (cause.getCause() != null) {
-                cause = cause.getCause();
-            }
-            if (failures.incrementAndGet() <= MAX_REPORTED) {
-                System.out.println("seed " + each + ": " + cause);
-            }
-            return 0;
         }
+    }
+
+    private void report(long failedSeed, Throwable failure) {
+        failures.incrementAndGet();
+        Throwable cause = failure;
+        while (cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        if (seeds == 1) {
+            cause.printStackTrace();
+        }
+        System.out.println(
+                "seed " + failedSeed + ": " + (cause instanceof SimulationFailure ? cause.getMessage() : cause));
     }
 }

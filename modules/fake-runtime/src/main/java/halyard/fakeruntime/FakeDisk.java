@@ -93,6 +93,11 @@ public final class FakeDisk implements Disk {
         device.failsNextWrite = true;
     }
 
+    public void disarmFailures() {
+        device.failsNextSync = false;
+        device.failsNextWrite = false;
+    }
+
     /** Writes that grow files by more than this fail. Deleting and truncating give space back. */
     public void setFreeBytes(long bytes) {
         device.capacityBytes = device.root.usedBytes() + bytes;

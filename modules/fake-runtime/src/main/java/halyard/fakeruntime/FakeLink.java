@@ -127,6 +127,10 @@ final class FakeLink extends Inlet implements Link {
         return loop.zone();
     }
 
+    int windowBytes() {
+        return Math.min(network.windowBytes(), loop.sendWindowBytes);
+    }
+
     int peerZone() {
         if (peer != null) {
             return peer.zone();

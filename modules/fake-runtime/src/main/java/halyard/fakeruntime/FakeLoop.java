@@ -32,6 +32,8 @@ public final class FakeLoop implements Loop {
     /** The links that have not ended. */
     final List<FakeLink> links = new ArrayList<>();
 
+    int sendWindowBytes = Integer.MAX_VALUE;
+
     private final String name;
     private final int zone;
     private final RandomGenerator random;
@@ -141,6 +143,11 @@ public final class FakeLoop implements Loop {
     /** Makes every turn take this many times as long; 1 is normal. */
     public void setSlowness(double factor) {
         slowness = factor;
+    }
+
+    /** Narrows the network's window for what this loop sends, so that its frames queue up and arrive one by one. */
+    public void setSendWindow(int bytes) {
+        sendWindowBytes = bytes;
     }
 
     /** How long each task takes from now on, drawn evenly. The default is 50 to 500 microseconds. */

@@ -21,7 +21,7 @@ final class Pipe {
     }
 
     boolean hasRoom() {
-        return unreadBytes < network.windowBytes();
+        return unreadBytes < sender.windowBytes();
     }
 
     long drawArrivalNs() {

@@ -95,8 +95,11 @@ final class Leadership {
             lastOwnWork = ownWork;
             ownWorkMovedNs = nowNs;
         }
-        boolean stuck = nowNs - ownWorkMovedNs > timeouts.patienceNs();
-        return stuck ? fittest(nowNs) : betterPlaced(nowNs);
+        return isStuck(nowNs) ? fittest(nowNs) : betterPlaced(nowNs);
+    }
+
+    boolean isStuck(long nowNs) {
+        return nowNs - ownWorkMovedNs > timeouts.patienceNs();
     }
 
     /** The nearest peer that could take over at once, or null. */

@@ -262,6 +262,7 @@ public final class Replication {
         }
         Peer successor = leadership.work(nowNs, matched);
         if (successor != null) {
+            loop.log(leadership.isStuck(nowNs) ? "its disk or matcher is stuck" : successor.site + " is better placed");
             handOverTo(successor, false, nowNs);
         }
     }

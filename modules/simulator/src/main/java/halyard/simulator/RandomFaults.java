@@ -6,6 +6,7 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.LogLine;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,21 +28,39 @@ final class RandomFaults {
         PAUSE,
         CLOCK_JUMP,
         SLOW_DISK,
+        SLOW_SYNC,
+        CONGESTION,
         SLOW_MATCHER,
         ISOLATE,
         CUT,
         ONE_WAY_CUT,
+        MOVING_CUT,
         HEAL,
         RESET_LINK,
         EMPTY_DISK,
         OLD_DISK,
         FLIPPED_BIT,
+        ROT,
         FAILED_DISK,
         FULL_DISK,
         HANDOVER,
         GATEWAY_LOSS,
         GATEWAY_PAUSE
     }
+
+    /** What replicas log at the steps where a fault does the most harm. */
+    private static final List<String> STEPS = List.of(
+            "asks for epoch",
+            "promises epoch",
+            "fetches the better",
+            "leads epoch",
+            "hands epoch",
+            "starts at position",
+            "has caught up",
+            "copies a checkpoint",
+            "jumps to position");
+
+    private static final int MAX_AIMED = 12;
 
     private final SimulatedVenue venue;
     private final FakeWorld world;
@@ -51,6 +70,9 @@ final class RandomFaults {
     private final Map<SimulatedReplica, FakeDisk> oldDisks = new LinkedHashMap<>();
     private final long meanGapNs;
     private final long meanOutageNs;
+    private final List<String> aimedSteps = new ArrayList<>();
+    private final Site rottingSite;
+    private int aimed;
     private boolean stopped;
 
     RandomFaults(SimulatedVenue venue) {
@@ -62,8 +84,13 @@ final class RandomFaults {
             deck.addAll(Collections.nCopies(random.nextBoolean() ? 0 : random.nextInt(1, 5), fault));
         }
         deck.add(Fault.HEAL);
+        if (random.nextInt(3) > 0) {
+            STEPS.stream().filter(step -> random.nextBoolean()).forEach(aimedSteps::add);
+        }
+        rottingSite = venue.anySite();
+        venue.onLog(this::aim);
         meanGapNs = random.nextLong(40, 600) * MS;
-        meanOutageNs = random.nextLong(20, 1200) * MS;
+        meanOutageNs = random.nextLong(20, random.nextBoolean() ? 300 : 1200) * MS;
     }
 
     void start() {
@@ -77,6 +104,25 @@ final class RandomFaults {
 
     void stop() {
         stopped = true;
+    }
+
+    /** Strikes in the same instant as a step, or a sync or a trip later, at its replica or at one of the peers. */
+    private void aim(LogLine line) {
+        if (aimed == MAX_AIMED || aimedSteps.stream().noneMatch(line.text()::startsWith) || random.nextBoolean()) {
+            return;
+        }
+        aimed++;
+        SimulatedReplica actor = venue.replicas.stream()
+                .filter(replica -> replica.wrote(line))
+                .findFirst()
+                .orElseThrow();
+        SimulatedReplica target = random.nextBoolean() ? actor : venue.replica(venue.anySite(), actor.shard);
+        world.after(random.nextLong(1L << random.nextInt(16, 28)), () -> {
+            if (!stopped) {
+                venue.tally.add(Milestone.AIMED_FAULT, 1);
+                strike(deck.get(random.nextInt(deck.size())), target);
+            }
+        });
     }
 
     /** Primaries are where faults matter most. */
@@ -108,15 +154,28 @@ final class RandomFaults {
                 lasting(
                         () -> loop.setWorkerLatency(MS, random.nextLong(2, 800) * MS),
                         () -> loop.setWorkerLatency(50_000, 500_000));
+            case SLOW_SYNC ->
+                lasting(
+                        () -> loop.setWorkerLatency("sync", MS, random.nextLong(2, 400) * MS),
+                        () -> loop.setWorkerLatency(50_000, 500_000));
+            case CONGESTION ->
+                lasting(
+                        () -> loop.setSendWindow(1 << random.nextInt(8, 12)),
+                        () -> loop.setSendWindow(Integer.MAX_VALUE));
             case SLOW_MATCHER -> lasting(() -> loop.setSlowness(random.nextInt(10, 3000)), () -> loop.setSlowness(1));
             case ISOLATE -> lasting(() -> network.isolate(zone), network::heal);
             case CUT -> network.cut(zone, other);
             case ONE_WAY_CUT -> lasting(() -> network.block(other, zone), () -> network.unblock(other, zone));
+            case MOVING_CUT -> {
+                network.heal();
+                network.isolate(zone);
+            }
             case HEAL -> network.heal();
             case RESET_LINK -> network.resetLinksOf(random.nextBoolean() ? loop : gateway.loop());
             case EMPTY_DISK -> tamper(replica, FakeDisk::wipe);
             case OLD_DISK -> tamper(replica, disk -> disk.restore(Objects.requireNonNull(oldDisks.get(replica))));
             case FLIPPED_BIT -> tamper(replica, disk -> narrator.log("in " + disk.flipRandomBit(path -> true)));
+            case ROT -> rot(replica);
             case FAILED_DISK -> lasting(() -> replica.failDisk(random.nextBoolean()), replica::startIfDown);
             case FULL_DISK ->
                 lasting(
@@ -149,6 +208,12 @@ final class RandomFaults {
         if (venue.replicasOf(replica.shard).stream().noneMatch(peer -> peer != replica && peer.hasBadDisk())) {
             stopAndRestart(replica, () -> replica.tamper(change));
         }
+    }
+
+    /** Damages the history under a running replica. Only one site of a run is chosen, so a good copy always remains. */
+    private void rot(SimulatedReplica replica) {
+        narrator.log("in "
+                + venue.replica(rottingSite, replica.shard).disk.flipRandomBit(path -> path.startsWith("history/")));
     }
 
     private void stopAndRestart(SimulatedReplica replica, Runnable stop) {

@@ -1,5 +1,7 @@
 package halyard.simulator;
 
+import halyard.client.Cursors;
+import halyard.client.Subscription;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -12,14 +14,19 @@ import java.util.random.RandomGenerator;
 
 /** Seeded actions on a few books, so that trades, races and reused IDs are common. */
 final class RandomTrading {
+    /** The longest that an order comes after the cancel that names it. */
+    static final long MAX_DELAY_NS = 100 * SimulatedVenue.MS;
+
     private final SimulatedVenue venue;
+    private final QueryAudit queries;
     private final RandomGenerator random;
     private final List<Action> sent = new ArrayList<>();
     private final long meanGapNs;
     private long counter;
     private boolean stopped;
 
-    RandomTrading(SimulatedVenue venue) {
+    RandomTrading(SimulatedVenue venue, QueryAudit queries) {
+        this.queries = queries;
         this.venue = venue;
         random = venue.world.random();
         meanGapNs = random.nextLong(4, 40) * SimulatedVenue.MS;
@@ -29,6 +36,9 @@ final class RandomTrading {
         if (!stopped) {
             for (int burst = random.nextInt(40) == 0 ? random.nextInt(60) : 1; burst > 0; burst--) {
                 act(anyClient());
+            }
+            if (random.nextInt(12) == 0) {
+                read(anyClient());
             }
             venue.world.after(random.nextLong(2 * meanGapNs), this::start);
         }
@@ -67,13 +77,25 @@ final class RandomTrading {
         }
         if (pick >= 89) {
             Action order = action;
-            venue.world.after(random.nextLong(100 * SimulatedVenue.MS), () -> send(anyClient(), order));
+            venue.world.after(random.nextLong(MAX_DELAY_NS), () -> send(anyClient(), order));
             action = change(order, ActionKind.CANCEL);
         } else if (pick >= 50) {
             action = change(
                     recent(), pick < 75 ? ActionKind.CANCEL : pick < 80 ? ActionKind.REDUCE : ActionKind.REPLACE);
         }
         send(client, action);
+    }
+
+    private void read(SimulatedClient client) {
+        int instrument = random.nextInt(1, SimulatedVenue.INSTRUMENTS + 1);
+        Action action = sent.isEmpty() ? newOrder(instrument) : recent();
+        switch (random.nextInt(6)) {
+            case 0 ->
+                client.subscribe(
+                        new Subscription(random.nextBoolean() ? List.of() : List.of(instrument), true, Cursors.NONE));
+            case 1, 2 -> queries.askOpenOrders(client, instrument);
+            default -> queries.askStatus(client, action.kind == ActionKind.NEW ? action : newOrder(instrument));
+        }
     }
 
     private void send(SimulatedClient client, Action action) {

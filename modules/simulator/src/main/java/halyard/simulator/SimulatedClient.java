@@ -2,38 +2,48 @@ package halyard.simulator;
 
 import halyard.check.RecordWriter;
 import halyard.client.Ack;
+import halyard.client.AttemptObserver;
+import halyard.client.BookSnapshot;
 import halyard.client.ClientCore;
 import halyard.client.ClientListener;
 import halyard.client.ClientSettings;
 import halyard.client.Disconnect;
 import halyard.client.Failure;
+import halyard.client.FeedListener;
+import halyard.client.FeedUpdate;
 import halyard.client.GatewayAddress;
 import halyard.client.Subscription;
 import halyard.fakeruntime.FakeLoop;
-import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.Outcome;
+import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A session on the real client library. All that it sends and sees goes into the venue's record. */
-final class SimulatedClient implements ClientListener {
-    /** What a submission ended in. */
-    record Answer(long tag, int epoch, long sequence, Outcome outcome, int fillCount, boolean repeat) {}
+final class SimulatedClient implements ClientListener, AttemptObserver, FeedListener {
+    /** What a submission ended in, and the world's time then. */
+    record Answer(
+            long timeNs, int epoch, long position, long sequence, long orderId, Outcome outcome, boolean repeat) {}
 
     final Site site;
 
+    private final SimulatedVenue venue;
     private final FakeLoop loop;
     private final Long2ObjectHashMap<Answer> answers = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Failure> failures = new Long2ObjectHashMap<>();
     private final ClientCore core;
     private long nextTag;
+    private int rejects;
+    private boolean subscribed;
 
-    SimulatedClient(FakeWorld world, RecordWriter record, ClientSettings settings) {
+    SimulatedClient(SimulatedVenue venue, RecordWriter record, ClientSettings settings) {
+        this.venue = venue;
         site = settings.home();
-        loop = world.newLoop("client-" + settings.session(), site.ordinal());
-        core = new ClientCore(record.recorderFor(loop).clientLoop(), settings, this);
+        loop = venue.world.newLoop("client-" + settings.session(), site.ordinal());
+        core = new ClientCore(record.recorderFor(loop).clientLoop(), settings, this, this);
         loop.start(self -> core);
     }
 
@@ -52,8 +62,14 @@ final class SimulatedClient implements ClientListener {
     }
 
     void subscribe(Subscription subscription) {
-        core.subscribe(subscription, update -> {});
+        subscribed = true;
+        core.subscribe(subscription, this);
         loop.wake();
+    }
+
+    /** The position up to which its reports, and any feed, have all come. */
+    long streamPosition(int shard) {
+        return Math.min(core.reportPosition(shard), subscribed ? core.feedPosition(shard) : Long.MAX_VALUE);
     }
 
     @Nullable
@@ -66,9 +82,24 @@ final class SimulatedClient implements ClientListener {
         return failures.get(tag);
     }
 
+    /** How many attempts were rejected, whether or not they were sent again. */
+    int rejects() {
+        return rejects;
+    }
+
     @Override
     public void onAcked(long tag, Ack ack) {
-        answers.put(tag, new Answer(tag, ack.epoch, ack.sequence, ack.outcome, ack.fillCount, ack.repeat));
+        var answer = new Answer(
+                venue.world.nowNs(), ack.epoch, ack.position, ack.sequence, ack.orderId, ack.outcome, ack.repeat);
+        answers.put(tag, answer);
+        venue.onAcked(ack, answer);
+    }
+
+    @Override
+    public void onReject(long tag, Action action, int attempt, RejectCause cause) {
+        rejects++;
+        venue.tally.add(Milestone.OVERLOAD_REJECT, cause == RejectCause.OVERLOAD ? 1 : 0);
+        venue.tally.add(Milestone.DISK_FULL_REJECT, cause == RejectCause.DISK_FULL ? 1 : 0);
     }
 
     @Override
@@ -77,6 +108,19 @@ final class SimulatedClient implements ClientListener {
             throw new SimulationFailure(action + " was called invalid: " + failure.reason());
         }
         failures.put(tag, failure);
+    }
+
+    @Override
+    public void onSnapshot(int shard, long position, List<BookSnapshot> books) {
+        venue.tally.add(Milestone.LATE_SNAPSHOT, books.isEmpty() ? 0 : 1);
+    }
+
+    @Override
+    public void onUpdate(FeedUpdate update) {} // The check reads the feed from the record.
+
+    @Override
+    public void onRefused(String reason) {
+        throw new SimulationFailure("a client was refused: " + reason);
     }
 
     @Override

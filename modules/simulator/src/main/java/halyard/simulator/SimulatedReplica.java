@@ -4,10 +4,9 @@ import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
-import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.LogLine;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
-import halyard.venue.Venue;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -19,19 +18,22 @@ final class SimulatedReplica {
     final int shard;
     final FakeDisk disk;
 
-    private final FakeWorld world;
-    private final Venue venue;
+    private final SimulatedVenue venue;
+    private final Ledger ledger;
     private FakeLoop loop;
     private @Nullable ShardReplica running;
-    private boolean diskIsBad;
+    /** A new folder is an empty one. */
+    private boolean diskIsBad = true;
+
+    private boolean mayRaiseAlarm;
     private boolean mayFail;
 
-    SimulatedReplica(FakeWorld world, Venue venue, Site site, int shard) {
-        this.world = world;
+    SimulatedReplica(SimulatedVenue venue, Site site, int shard, Ledger ledger) {
+        this.ledger = ledger;
         this.venue = venue;
         this.site = site;
         this.shard = shard;
-        disk = world.newDisk();
+        disk = venue.world.newDisk();
         loop = launch();
     }
 
@@ -61,9 +63,21 @@ final class SimulatedReplica {
         return diskIsBad;
     }
 
-    /** Whether a disk failure has been armed. */
-    boolean mayFail() {
-        return mayFail;
+    boolean wrote(LogLine line) {
+        return line.loop().equals(loop.name());
+    }
+
+    /** Lets the present process stop serving with an alarm, which otherwise fails the run. */
+    void expectAlarm() {
+        mayRaiseAlarm = true;
+    }
+
+    boolean expectsAlarm(LogLine line) {
+        return mayRaiseAlarm && wrote(line);
+    }
+
+    void countDiskLookups() {
+        venue.tally.add(Milestone.DISK_LOOKUP, running == null ? 0 : running.diskLookups());
     }
 
     void startIfDown() {
@@ -111,17 +125,19 @@ final class SimulatedReplica {
     }
 
     private FakeLoop launch() {
-        FakeLoop fresh = world.newLoop(site + "-" + shard, site.ordinal());
+        FakeLoop fresh = venue.world.newLoop(site + "-" + shard, site.ordinal());
         fresh.onFailure(failure -> {
             if (!mayFail || !(failure instanceof UncheckedIOException)) {
                 throw new IllegalStateException(this + " crashed", failure);
             }
             fresh.log("stops: " + failure.getMessage());
         });
+        countDiskLookups();
         running = null;
+        mayRaiseAlarm = false;
         fresh.start(self -> {
-            running = new ShardReplica(venue, site, shard, self, disk, ReplicaSettings.tiny());
-            return running;
+            running = new ShardReplica(venue.venue, site, shard, self, disk, ReplicaSettings.tiny());
+            return ledger.watch(site, running);
         });
         return fresh;
     }

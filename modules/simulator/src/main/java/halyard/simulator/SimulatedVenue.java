@@ -4,11 +4,16 @@ import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;
 import halyard.check.RecordWriter;
+import halyard.check.Verdict;
+import halyard.client.Ack;
 import halyard.client.ClientSettings;
+import halyard.client.Cursors;
 import halyard.client.GatewayAddress;
 import halyard.client.Retries;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.LogLine;
+import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.shardprotocol.sbe.Phase;
@@ -20,11 +25,15 @@ import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The production replicas, gateways and client library of three sites, on a fake clock, network and disks. */
 final class SimulatedVenue {
@@ -33,36 +42,85 @@ final class SimulatedVenue {
     static final int ACCOUNTS = 6;
     static final int INSTRUMENTS = 4;
 
+    private static final long RECOVERY_LIMIT_NS = 20 * SECOND;
     private static final String KEY = "simulated";
 
     final FakeWorld world;
     final Venue venue;
+    final Tally tally = new Tally();
     final List<SimulatedReplica> replicas = new ArrayList<>();
     final List<SimulatedGateway> gateways = new ArrayList<>();
     final List<SimulatedClient> clients = new ArrayList<>();
 
     private final RecordWriter record = RecordWriter.inMemory();
+    private final List<Consumer<LogLine>> logListeners = new ArrayList<>();
+    private final Map<ScopedId, SimulatedClient.Answer> acks = new HashMap<>();
 
-    SimulatedVenue(FakeWorld world, int shardCount) {
+    private record ScopedId(int account, int instrument, String id) {}
+
+    SimulatedVenue(FakeWorld world, int shardCount, Consumer<LogLine> log) {
         this.world = world;
+        onLog(log);
+        onLog(line -> tally.onLog(line.text()));
+        onLog(this::requireNoAlarm);
+        world.onLog(line -> logListeners.forEach(listener -> listener.accept(line)));
+        List<Ledger> ledgers = IntStream.range(0, shardCount)
+                .mapToObj(shard -> new Ledger(tally))
+                .toList();
         venue = describe(world.random().nextLong(), shardCount);
         for (Site site : Site.values()) {
             for (int shard = 0; shard < shardCount; shard++) {
-                replicas.add(new SimulatedReplica(world, venue, site, shard));
+                replicas.add(new SimulatedReplica(this, site, shard, ledgers.get(shard)));
             }
         }
         venue.gateways().forEach(node -> gateways.add(new SimulatedGateway(world, venue, node)));
     }
 
+    void onLog(Consumer<LogLine> listener) {
+        logListeners.add(listener);
+    }
+
     SimulatedClient newClient(Site home, Retries retries) {
-        List<GatewayAddress> addresses = venue.gateways().stream()
-                .map(node -> new GatewayAddress(node.site(), node.address()))
-                .toList();
-        ClientSettings settings = ClientSettings.of(addresses, home, KEY, clients.size() + 1)
-                .withRetries(retries)
-                .withPatienceNs(ClientSettings.FOREVER);
-        clients.add(new SimulatedClient(world, record, settings));
+        clients.add(new SimulatedClient(
+                this, record, settingsFor(home, clients.size() + 1).withRetries(retries)));
         return clients.get(clients.size() - 1);
+    }
+
+    /** A client without a session, for queries and the feed. */
+    SimulatedClient newReader(Site home) {
+        return new SimulatedClient(this, record, settingsFor(home, 0));
+    }
+
+    /** Replaces a client with one that reads all of its session's reports again. */
+    void replayReports(int index) {
+        clients.get(index).core().close();
+        var again = new SimulatedClient(
+                this, record, settingsFor(anySite(), index + 1).withCursors(firstCursors()));
+        clients.set(index, again);
+        awaitStream("a session's whole stream", again.core()::reportPosition);
+        tally.add(Milestone.FAR_RESUME, 1);
+    }
+
+    Cursors firstCursors() {
+        return new Cursors(
+                venue.id(),
+                IntStream.range(0, venue.shardCount())
+                        .mapToObj(shard -> new Cursors.Shard(shard, 0, 0))
+                        .toList());
+    }
+
+    void onAcked(Ack ack, SimulatedClient.Answer answer) {
+        acks.putIfAbsent(new ScopedId(ack.account, ack.instrument, ack.clientId.toString()), answer);
+        tally.add(Milestone.REPEAT, ack.repeat ? 1 : 0);
+    }
+
+    /** The first ack that any client got for an action's ID. */
+    SimulatedClient.@Nullable Answer ackOf(Action action) {
+        return acks.get(new ScopedId(action.account, action.instrument, action.clientId.toString()));
+    }
+
+    Site anySite() {
+        return Site.at(world.random().nextInt(Site.COUNT));
     }
 
     SimulatedReplica replica(Site site, int shard) {
@@ -88,6 +146,11 @@ final class SimulatedVenue {
                 .max(Comparator.comparingInt(replica -> replica.replica().epoch()));
     }
 
+    boolean isEachShardAtHome() {
+        return IntStream.range(0, venue.shardCount())
+                .allMatch(shard -> replica(venue.homeOf(shard), shard).isIn(Phase.PRIMARY));
+    }
+
     void losePower(Site site) {
         replicasIn(site).forEach(SimulatedReplica::losePower);
         gateway(site).loop().killSilently();
@@ -98,6 +161,7 @@ final class SimulatedVenue {
         world.network().heal();
         for (SimulatedReplica replica : replicas) {
             replica.disk.disarmPowerCut();
+            replica.disk.disarmFailures();
             replica.disk.setFreeBytes(Long.MAX_VALUE / 2);
             replica.startIfDown();
             restore(replica.loop());
@@ -118,17 +182,35 @@ final class SimulatedVenue {
         }
     }
 
-    void awaitAllServing(long maxNs) {
-        await("every replica to serve", maxNs, () -> {
-            replicas.forEach(SimulatedReplica::startIfDown); // A failure that was armed may strike late.
-            return replicas.stream().allMatch(SimulatedReplica::isServing)
-                    && IntStream.range(0, venue.shardCount())
-                            .allMatch(shard -> primaryOf(shard).isPresent());
-        });
+    void awaitAllServing() {
+        await(
+                "every replica to serve",
+                RECOVERY_LIMIT_NS,
+                () -> replicas.stream().allMatch(SimulatedReplica::isServing)
+                        && IntStream.range(0, venue.shardCount())
+                                .allMatch(shard -> primaryOf(shard).isPresent()));
+    }
+
+    /** Waits until a stream has delivered all that each shard has matched by now. */
+    void awaitStream(String what, IntToLongFunction positionByShard) {
+        for (SimulatedReplica replica : replicasIn(Site.NORTH)) {
+            long end = replica.replica().position();
+            await(what, RECOVERY_LIMIT_NS, () -> positionByShard.applyAsLong(replica.shard) >= end);
+        }
+    }
+
+    /** Waits until every action is answered, and every replica serves the same state. */
+    void settle() {
+        await(
+                "every action's answer",
+                RECOVERY_LIMIT_NS,
+                () -> clients.stream().allMatch(client -> client.core().outstanding() == 0));
+        awaitAllServing();
+        requireIdenticalReplicas();
     }
 
     /** Waits until the replicas of each shard are at one position, and requires the same state there. */
-    void requireIdenticalReplicas() {
+    private void requireIdenticalReplicas() {
         for (int shard = 0; shard < venue.shardCount(); shard++) {
             List<SimulatedReplica> three = replicasOf(shard);
             await(
@@ -150,18 +232,36 @@ final class SimulatedVenue {
     }
 
     /** Ends the run, and checks all that the clients saw against the promises. */
-    CheckResult check() {
+    void check() {
+        for (SimulatedClient client : clients) {
+            awaitStream("the end of a client's streams", client::streamPosition);
+        }
         record.close();
         CheckResult result = Checker.check(record, CheckSettings.SIMULATION);
         if (!result.passed()) {
-            throw new SimulationFailure(result.toString());
+            throw new SimulationFailure(result.violations().toString());
         }
-        return result;
+        tally.add(Milestone.VERIFIED_ACTION, result.count(Verdict.VERIFIED));
+        replicas.forEach(SimulatedReplica::countDiskLookups);
+    }
+
+    private void requireNoAlarm(LogLine line) {
+        if (line.text().startsWith("ALARM") && replicas.stream().noneMatch(replica -> replica.expectsAlarm(line))) {
+            throw new SimulationFailure(line.toString());
+        }
+    }
+
+    private ClientSettings settingsFor(Site home, int session) {
+        List<GatewayAddress> addresses = venue.gateways().stream()
+                .map(node -> new GatewayAddress(node.site(), node.address()))
+                .toList();
+        return ClientSettings.of(addresses, home, KEY, session).withPatienceNs(ClientSettings.FOREVER);
     }
 
     private static void restore(FakeLoop loop) {
         loop.resume();
         loop.setSlowness(1);
+        loop.setSendWindow(Integer.MAX_VALUE);
         loop.setWorkerLatency(50_000, 500_000);
     }
 

@@ -3,11 +3,15 @@ package halyard.simulator;
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 
-import halyard.check.Verdict;
 import halyard.client.Retries;
 import halyard.client.Subscription;
+import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.LogLine;
 import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayList;
@@ -17,47 +21,49 @@ import org.agrona.collections.LongArrayList;
  * check of every promise. The same seed always gives the same run.
  */
 public final class Simulation {
-    private static final long RECOVERY_LIMIT_NS = 20 * SECOND;
     private static final long TAKEOVER_LIMIT_NS = 2 * SECOND;
+    private static final long RETURN_LIMIT_NS = 30 * SECOND;
 
     private final FakeWorld world;
     private final RandomGenerator random;
     private final SimulatedVenue venue;
+    private final QueryAudit queries;
     private final RandomTrading trading;
 
-    private Simulation(long seed, Consumer<String> log) {
+    private Simulation(long seed, Consumer<LogLine> log) {
         world = new FakeWorld(seed);
-        world.onLog(line -> {
-            log.accept(line.toString());
-            if (line.toString().contains("ALARM")) {
-                throw new SimulationFailure(line.toString());
-            }
-        });
         random = world.random();
-        venue = new SimulatedVenue(world, random.nextInt(4) == 0 ? 2 : 1);
-        trading = new RandomTrading(venue);
+        venue = new SimulatedVenue(world, random.nextInt(6) == 0 ? 2 : 1, log);
+        queries = new QueryAudit(venue);
+        trading = new RandomTrading(venue, queries);
     }
 
-    /** Throws if anything went wrong. Returns how many actions were verified. */
-    public static long run(long seed, Consumer<String> log) {
+    /** Throws if anything went wrong. */
+    public static Tally run(long seed, Consumer<LogLine> log) {
         return new Simulation(seed, log).run();
     }
 
-    private long run() {
+    private Tally run() {
         shapeNetwork();
         for (Site site : Site.values()) {
             venue.newClient(site, Retries.ALL).subscribe(Subscription.WHOLE_VENUE);
         }
-        venue.newClient(anySite(), Retries.IN_DOUBT);
+        venue.newClient(venue.anySite(), Retries.IN_DOUBT);
         if (random.nextInt(8) > 0) {
-            venue.awaitAllServing(RECOVERY_LIMIT_NS);
+            venue.awaitAllServing();
         }
         tradeUnderFaults();
-        loseOneSite();
+        if (random.nextInt(6) == 0) {
+            overrideAHalt();
+        } else {
+            loseOneSite();
+        }
         trading.resubmitSome(20);
-        settle();
-        world.runFor(300 * MS); // Heartbeats then tell each client that its streams are whole.
-        return venue.check().count(Verdict.VERIFIED);
+        venue.settle();
+        queries.verify();
+        venue.replayReports(random.nextInt(venue.clients.size()));
+        venue.check();
+        return venue.tally;
     }
 
     private void shapeNetwork() {
@@ -77,23 +83,64 @@ public final class Simulation {
         trading.start();
         faults.start();
         world.runFor(random.nextLong(SECOND, 6 * SECOND));
-        world.after(random.nextLong(SECOND), trading::stop);
         faults.stop();
         venue.healEverything();
-        world.runFor(SECOND + 100 * MS);
-        settle();
+        world.runFor(random.nextLong(SECOND));
+        if (random.nextInt(16) == 0) {
+            venue.await("each shard to return home", RETURN_LIMIT_NS, venue::isEachShardAtHome);
+            world.runFor(100 * MS);
+        }
+        trading.stop();
+        world.runFor(RandomTrading.MAX_DELAY_NS);
+        venue.settle();
     }
 
     private void loseOneSite() {
-        if (venue.replicas.stream().anyMatch(SimulatedReplica::mayFail)) {
-            return; // A failure that is still armed would make it two sites.
+        Site lost = venue.anySite();
+        switch (random.nextInt(3)) {
+            case 0 -> venue.losePower(lost);
+            case 1 -> world.network().isolate(lost.ordinal());
+            default ->
+                Arrays.stream(Site.values())
+                        .filter(other -> other != lost)
+                        .forEach(other -> world.network().block(other.ordinal(), lost.ordinal()));
         }
-        Site lost = anySite();
-        if (random.nextBoolean()) {
-            venue.losePower(lost);
-        } else {
-            world.network().isolate(lost.ordinal());
+        requireAcksWithout(lost);
+        venue.healEverything();
+    }
+
+    /** With both other disks sound, the override may lose nothing, and the replica that it left out must stay out. */
+    private void overrideAHalt() {
+        Site lost = venue.anySite();
+        world.network().isolate(lost.ordinal());
+        List<SimulatedReplica> left =
+                venue.replicas.stream().filter(replica -> replica.site != lost).toList();
+        int spared = random.nextInt(Site.COUNT);
+        for (SimulatedReplica replica : left) {
+            if (replica.site.ordinal() != spared) {
+                replica.losePower();
+                replica.startIfDown();
+            }
         }
+        world.runFor(random.nextLong(SECOND, 2 * SECOND));
+        for (SimulatedReplica replica : left) {
+            String objection = Operator.resume(venue, replica, lost);
+            if (!objection.isEmpty()) {
+                throw new SimulationFailure(replica + " won't resume: " + objection);
+            }
+        }
+        requireAcksWithout(lost);
+        venue.tally.add(Milestone.OVERRIDE, 1);
+        venue.replicasIn(lost).forEach(SimulatedReplica::expectAlarm);
+        world.network().heal();
+        for (SimulatedReplica replica : venue.replicasIn(lost)) {
+            venue.await("the refusal of " + replica, 5 * SECOND, () -> replica.isIn(Phase.DIVERGED));
+            replica.tamper(FakeDisk::wipe);
+        }
+        venue.healEverything();
+    }
+
+    private void requireAcksWithout(Site lost) {
         SimulatedClient client = venue.clients.get(lost.nearest().ordinal());
         var tags = new LongArrayList();
         for (int instrument = 1; instrument <= venue.venue.shardCount(); instrument++) {
@@ -103,19 +150,5 @@ public final class Simulation {
                 "acks without " + lost,
                 TAKEOVER_LIMIT_NS,
                 () -> tags.stream().allMatch(tag -> client.answerTo(tag) != null));
-        venue.healEverything();
-    }
-
-    private void settle() {
-        venue.await("every action's answer", RECOVERY_LIMIT_NS, () -> {
-            venue.replicas.forEach(SimulatedReplica::startIfDown);
-            return venue.clients.stream().allMatch(client -> client.core().outstanding() == 0);
-        });
-        venue.awaitAllServing(RECOVERY_LIMIT_NS);
-        venue.requireIdenticalReplicas();
-    }
-
-    private Site anySite() {
-        return Site.at(random.nextInt(Site.COUNT));
     }
 }

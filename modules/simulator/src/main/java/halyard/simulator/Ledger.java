@@ -1,0 +1,188 @@
+package halyard.simulator;
+
+import halyard.engine.ShardReplica;
+import halyard.journal.Batch;
+import halyard.journal.Journal;
+import halyard.journal.JournalReader;
+import halyard.orders.Site;
+import halyard.runtime.Duty;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every batch that any replica of one shard has ever held, as a tree, and the one path through it that is final. It
+ * looks at each replica after each turn, so a wrong step fails at once, whether or not a client or a later fault
+ * would have shown it.
+ */
+final class Ledger {
+    private final Long2ObjectHashMap<Node> nodes = new Long2ObjectHashMap<>();
+    /** The start records of epochs later than the last final batch's. */
+    private final List<Node> laterStarts = new ArrayList<>();
+
+    private final Map<Long, Long> digestsByPosition = new HashMap<>();
+    private final Tally tally;
+    private Node lastFinal = new Node(null, 0, 0);
+
+    Ledger(Tally tally) {
+        this.tally = tally;
+        lastFinal.isFinal = true;
+        nodes.put(key(0, 0), lastFinal);
+    }
+
+    /** Runs a replica's turns, and looks at it after each. */
+    Duty watch(Site site, ShardReplica replica) {
+        return new Watcher(site, replica);
+    }
+
+    private void add(DirectBuffer buffer, int batch, long offset) {
+        long end = offset + Batch.length(buffer, batch);
+        long key = key(end, Batch.checksum(buffer, batch));
+        if (!nodes.containsKey(key)) {
+            Node parent = Objects.requireNonNull(nodes.get(key(offset, Batch.previousChecksum(buffer, batch))));
+            var node = new Node(parent, end, Batch.epoch(buffer, batch));
+            nodes.put(key, node);
+            if (node.epoch != parent.epoch) {
+                laterStarts.add(node);
+                requireLaterEpochsToKeepAllThatIsFinal();
+            }
+        }
+    }
+
+    private void onFinal(Site site, Node newest) {
+        if (newest.isFinal) {
+            return;
+        }
+        Node node = newest;
+        for (; !node.isFinal; node = node.parent()) {
+            require(
+                    Integer.bitCount(node.syncedSites) >= 2,
+                    site + " calls " + node + " final before two sites synced it");
+            node.isFinal = true;
+        }
+        require(node == lastFinal, site + " calls " + newest + " final in place of " + lastFinal);
+        lastFinal = newest;
+        requireLaterEpochsToKeepAllThatIsFinal();
+    }
+
+    /** A later epoch's journal wins a takeover, so it would take only the loss of one site to undo what it lacks. */
+    private void requireLaterEpochsToKeepAllThatIsFinal() {
+        laterStarts.removeIf(start -> start.epoch <= lastFinal.epoch);
+        for (Node start : laterStarts) {
+            require(
+                    start.back(lastFinal.end) == lastFinal,
+                    "epoch " + start.epoch + " began without the final " + lastFinal);
+        }
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new SimulationFailure(otherwise);
+        }
+    }
+
+    private static long key(long end, int checksum) {
+        return end << 32 | Integer.toUnsignedLong(checksum);
+    }
+
+    private static final class Node {
+        final long end;
+        final int epoch;
+        int syncedSites;
+        boolean isFinal;
+        private final @Nullable Node parent;
+
+        Node(@Nullable Node parent, long end, int epoch) {
+            this.parent = parent;
+            this.end = end;
+            this.epoch = epoch;
+        }
+
+        Node parent() {
+            return Objects.requireNonNull(parent);
+        }
+
+        /** The last batch on the way here that ends by an offset. */
+        Node back(long offset) {
+            Node node = this;
+            while (node.end > offset) {
+                node = node.parent();
+            }
+            return node;
+        }
+
+        @Override
+        public String toString() {
+            return "batch of epoch " + epoch + " up to byte " + end;
+        }
+    }
+
+    private final class Watcher implements Duty {
+        private final Site site;
+        private final ShardReplica replica;
+        private final Journal journal;
+        private final JournalReader reader;
+        private Node tip;
+        private long synced = -1;
+        private long calledFinal = -1;
+        private long position;
+
+        Watcher(Site site, ShardReplica replica) {
+            this.site = site;
+            this.replica = replica;
+            journal = replica.journal();
+            reader = journal.newReader();
+            tip = findTip();
+        }
+
+        @Override
+        public long work(long nowNs) {
+            long deadline = replica.work(nowNs);
+            Node newTip = findTip();
+            long newFinal = Math.max(journal.knownFinal(), replica.matchedOffset());
+            if (newTip != tip || journal.synced() != synced || newFinal != calledFinal) {
+                tally.add(Milestone.JOURNAL_CUT, newTip.back(tip.end) == tip ? 0 : 1);
+                tip = newTip;
+                synced = journal.synced();
+                calledFinal = newFinal;
+                markSynced();
+                onFinal(site, tip.back(calledFinal));
+            }
+            if (replica.position() != position) {
+                position = replica.position();
+                compareState();
+            }
+            return deadline;
+        }
+
+        private Node findTip() {
+            long key = key(journal.end(), journal.lastChecksum());
+            for (long offset = journal.knownFinal(); !nodes.containsKey(key); ) {
+                int batch = reader.find(offset);
+                add(reader.buffer(), batch, offset);
+                offset += Batch.length(reader.buffer(), batch);
+            }
+            return Objects.requireNonNull(nodes.get(key));
+        }
+
+        private void markSynced() {
+            int bit = 1 << site.ordinal();
+            for (Node node = tip.back(synced); node.end > 0 && (node.syncedSites & bit) == 0; node = node.parent()) {
+                node.syncedSites |= bit;
+            }
+        }
+
+        private void compareState() {
+            long digest = replica.stateDigest();
+            if (digestsByPosition.computeIfAbsent(position, first -> digest) != digest) {
+                throw new SimulationFailure(
+                        site + " has another state at position " + position + " than was there before");
+            }
+        }
+    }
+}

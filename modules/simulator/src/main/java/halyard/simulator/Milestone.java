@@ -1,0 +1,44 @@
+package halyard.simulator;
+
+import org.jspecify.annotations.Nullable;
+
+/** Something rare that runs should reach. The totals show whether the seeds test what they are meant to. */
+public enum Milestone {
+    TAKEOVER("epochs begun", "leads epoch"),
+    FAILED_CAMPAIGN("campaigns given up", "gives up epoch"),
+    VOTE_FETCH("better journals fetched from a voter", "fetches the better journal"),
+    JOURNAL_CUT("journal tails cut", null),
+    HANDOVER("handovers", "hands epoch"),
+    RETURN_HOME("returns to a better site", "is better placed"),
+    RECOVERY("recoveries", "has caught up"),
+    JOURNAL_DAMAGE("damaged journals found", "the journal is damaged"),
+    CHECKPOINT_COPY("checkpoints copied from a peer", "jumps to position"),
+    HISTORY_REPAIR("history blocks repaired from a peer", "repairs its history"),
+    OVERRIDE("operator's overrides", null),
+    AIMED_FAULT("faults aimed at a step of the protocol", null),
+    OVERLOAD_REJECT("overload rejects", null),
+    DISK_FULL_REJECT("rejects for a nearly full disk", null),
+    DISK_LOOKUP("ID lookups that went to disk", null),
+    REPEAT("resubmissions answered with their first outcome", null),
+    ORDER_STATUS("order status answers verified", null),
+    OPEN_ORDERS("open-order answers verified", null),
+    LATE_SNAPSHOT("snapshots with resting orders", null),
+    FAR_RESUME("streams resumed from their very start", null),
+    VERIFIED_ACTION("actions verified against the reference book", null);
+
+    private final String wording;
+    private final @Nullable String logged;
+
+    Milestone(String wording, @Nullable String logged) {
+        this.wording = wording;
+        this.logged = logged;
+    }
+
+    public String wording() {
+        return wording;
+    }
+
+    boolean isShownBy(String logText) {
+        return logged != null && logText.contains(logged);
+    }
+}

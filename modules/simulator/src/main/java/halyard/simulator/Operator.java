@@ -1,0 +1,96 @@
+package halyard.simulator;
+
+import halyard.fakeruntime.FakeLoop;
+import halyard.orders.Site;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.CommandResultDecoder;
+import halyard.shardprotocol.sbe.HandoverEncoder;
+import halyard.shardprotocol.sbe.HelloEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.RefusalDecoder;
+import halyard.shardprotocol.sbe.ResumeEncoder;
+import halyard.venue.Venue;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives one replica a command over its own protocol, as the command line does. */
+final class Operator implements LinkHandler {
+    private static final int MAX_FRAME = 4096;
+
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final Venue identity;
+    private final int shard;
+    private final Consumer<Link> command;
+    private @Nullable String answer;
+
+    private Operator(Venue identity, int shard, Consumer<Link> command) {
+        this.identity = identity;
+        this.shard = shard;
+        this.command = command;
+    }
+
+    /** Returns the replica's objection, or an empty text. */
+    static String resume(SimulatedVenue venue, SimulatedReplica at, Site without) {
+        return call(
+                venue,
+                venue.venue,
+                at,
+                link -> link.commit(new ResumeEncoder()
+                        .wrapAndApplyHeader(link.claim(MAX_FRAME), 0, new MessageHeaderEncoder())
+                        .missingSite((short) without.ordinal())
+                        .limit()));
+    }
+
+    /** Returns the replica's objection, or an empty text. The operator holds the venue file {@code identity}. */
+    static String handOver(SimulatedVenue venue, Venue identity, SimulatedReplica at, Site to) {
+        return call(
+                venue,
+                identity,
+                at,
+                link -> link.commit(new HandoverEncoder()
+                        .wrapAndApplyHeader(link.claim(MAX_FRAME), 0, new MessageHeaderEncoder())
+                        .site((short) to.ordinal())
+                        .limit()));
+    }
+
+    @Override
+    public void onOpen(Link link) {
+        link.commit(new HelloEncoder()
+                .wrapAndApplyHeader(link.claim(MAX_FRAME), 0, header)
+                .venueId(identity.id())
+                .shardCount(identity.shardCount())
+                .shard(shard)
+                .limit());
+        command.accept(link);
+    }
+
+    @Override
+    public void onFrame(Link link, DirectBuffer frame, int length) {
+        var kind = new MessageHeaderDecoder().wrap(frame, 0);
+        if (kind.templateId() == CommandResultDecoder.TEMPLATE_ID) {
+            answer = new CommandResultDecoder()
+                    .wrapAndApplyHeader(frame, 0, kind)
+                    .message();
+        } else if (kind.templateId() == RefusalDecoder.TEMPLATE_ID) {
+            answer = new RefusalDecoder().wrapAndApplyHeader(frame, 0, kind).reason();
+        }
+    }
+
+    @Override
+    public void onClosed(Link link) {
+        answer = Objects.requireNonNullElse(answer, "the link closed");
+    }
+
+    private static String call(SimulatedVenue venue, Venue identity, SimulatedReplica at, Consumer<Link> command) {
+        var operator = new Operator(identity, at.shard, command);
+        FakeLoop loop = venue.world.newLoop("operator", at.site.ordinal());
+        loop.connect(venue.venue.replicaAddress(at.shard, at.site), MAX_FRAME, operator);
+        venue.world.runUntil(() -> operator.answer != null, SimulatedVenue.SECOND);
+        loop.kill();
+        return Objects.requireNonNullElse(operator.answer, "no answer");
+    }
+}

@@ -1,0 +1,125 @@
+package halyard.simulator;
+
+import halyard.client.Failure;
+import halyard.client.FeedEventKind;
+import halyard.client.FeedUpdate;
+import halyard.client.OrderState;
+import halyard.client.Reply;
+import halyard.client.RestingOrder;
+import halyard.client.Subscription;
+import halyard.orders.Action;
+import halyard.orders.OrderStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Asks about orders, and at the end compares each answer with the book that the public feed gives for its position. */
+final class QueryAudit {
+    private record Change(long position, FeedEventKind kind, long orderId, long quantity) {}
+
+    private final SimulatedVenue venue;
+    private final Map<Integer, List<Change>> changesByInstrument = new HashMap<>();
+    private final List<Runnable> comparisons = new ArrayList<>();
+    private int unanswered;
+
+    QueryAudit(SimulatedVenue venue) {
+        this.venue = venue;
+    }
+
+    void askStatus(SimulatedClient client, Action order) {
+        client.core()
+                .orderStatus(order.account, order.instrument, order.clientId, later(state -> compare(order, state)));
+    }
+
+    void askOpenOrders(SimulatedClient client, int instrument) {
+        client.core().openOrders(0, instrument, later(orders -> compare(instrument, orders)));
+    }
+
+    /** Call it once trading has ended. It reads the whole feed again, from a cursor at its very start. */
+    void verify() {
+        venue.await("every query's answer", 5 * SimulatedVenue.SECOND, () -> unanswered == 0);
+        SimulatedClient reader = venue.newReader(venue.anySite());
+        reader.core().subscribe(new Subscription(List.of(), false, venue.firstCursors()), this::remember);
+        venue.awaitStream("the whole feed", reader.core()::feedPosition);
+        venue.tally.add(Milestone.FAR_RESUME, 1);
+        comparisons.forEach(Runnable::run);
+    }
+
+    private void remember(FeedUpdate update) {
+        for (int i = 0; i < update.eventCount(); i++) {
+            changesByInstrument
+                    .computeIfAbsent(update.instrument, first -> new ArrayList<>())
+                    .add(new Change(update.position, update.kind(i), update.orderId(i), update.quantity(i)));
+        }
+    }
+
+    private void compare(Action order, OrderState state) {
+        SimulatedClient.Answer ack = venue.ackOf(order);
+        boolean right;
+        if (ack == null || ack.position() > state.position()) {
+            right = state.status() == OrderStatus.UNKNOWN || state.status() == OrderStatus.RESERVED;
+        } else {
+            long open = bookAt(order.instrument, state.position()).getOrDefault(ack.orderId(), 0L);
+            right = switch (state.status()) {
+                case OPEN -> open > 0 && state.openQuantity() == open && state.orderId() == ack.orderId();
+                case FILLED, CANCELLED, REFUSED -> open == 0;
+                case UNKNOWN, RESERVED -> false;
+            };
+        }
+        if (!right) {
+            throw new SimulationFailure(order + ", acked as " + ack + ", was wrongly called " + state);
+        }
+        venue.tally.add(Milestone.ORDER_STATUS, 1);
+    }
+
+    /** An empty answer names no position, so it can't be compared. */
+    private void compare(int instrument, List<RestingOrder> orders) {
+        if (orders.isEmpty()) {
+            return;
+        }
+        var told = new TreeMap<Long, Long>();
+        orders.forEach(order -> told.merge(order.orderId(), order.openQuantity(), Long::sum));
+        Map<Long, Long> book = bookAt(instrument, orders.get(0).position());
+        if (!told.equals(book)) {
+            throw new SimulationFailure("the open orders were " + book + ", not " + orders);
+        }
+        venue.tally.add(Milestone.OPEN_ORDERS, 1);
+    }
+
+    /** Open quantities by order ID. */
+    private Map<Long, Long> bookAt(int instrument, long position) {
+        var book = new TreeMap<Long, Long>();
+        for (Change change : changesByInstrument.getOrDefault(instrument, List.of())) {
+            if (change.position <= position) {
+                book.put(
+                        change.orderId,
+                        switch (change.kind) {
+                            case ADD, RESIZE -> change.quantity;
+                            case TRADE -> book.getOrDefault(change.orderId, 0L) - change.quantity;
+                            case REMOVE -> 0L;
+                        });
+                book.remove(change.orderId, 0L);
+            }
+        }
+        return book;
+    }
+
+    private <T> Reply<T> later(Consumer<T> comparison) {
+        unanswered++;
+        return new Reply<>() {
+            @Override
+            public void onAnswer(T answer) {
+                unanswered--;
+                comparisons.add(() -> comparison.accept(answer));
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                throw new SimulationFailure("a query failed: " + failure.reason());
+            }
+        };
+    }
+}
