@@ -147,6 +147,9 @@ final class Caller implements LinkHandler {
         if (problem != null || Sharding.shardOf(action.instrument, parts.venue().shardCount()) != parts.shard()) {
             throw new MalformedDataException(problem != null ? problem : "the instrument is in another shard");
         }
+        if (!action.clientId.hasValidText() || (action.hasRef() && !action.refId.hasValidText())) {
+            throw new MalformedDataException("an ID must unpack to 1 to 36 printable ASCII characters");
+        }
         attempt.number = submit.attempt();
         attempt.resubmission = submit.resubmissionRaw() != 0;
         attempt.arrivedNs = heardNs;

@@ -2,6 +2,7 @@ package halyard.orders;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.agrona.AsciiEncoding;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -30,6 +31,7 @@ public final class ClientId {
     private static final int UPPER_UUID = 0xC0;
     private static final int UUID_BYTES = 16;
     private static final int MAX_COUNTER_DIGITS = 18;
+    private static final int LONGEST_NUMBER = 19;
     private static final long HYPHEN_PLACES = 1L << 8 | 1L << 13 | 1L << 18 | 1L << 23;
 
     private final long[] words = new long[WORDS];
@@ -99,6 +101,25 @@ public final class ClientId {
             text.putByte(offset + i, (byte) get(1 + i));
         }
         return isCounter() ? stem + text.putNaturalLongAscii(offset + stem, counter()) : stem;
+    }
+
+    /** Whether {@link #getText} gives a valid text. That is in doubt only after {@link #read} from a stranger. */
+    public boolean hasValidText() {
+        int length = packedLength() - 1;
+        if (isUuid()) {
+            return length == UUID_BYTES;
+        }
+        int stem = stemLength();
+        for (int i = 1; i <= stem; i++) {
+            if (get(i) < ' ' || get(i) > '~') {
+                return false;
+            }
+        }
+        if (!isCounter()) {
+            return stem == length && length > 0;
+        }
+        return stem <= MAX_TEXT_LENGTH - LONGEST_NUMBER
+                || stem + AsciiEncoding.digitCount(counter()) <= MAX_TEXT_LENGTH;
     }
 
     public boolean isEmpty() {
