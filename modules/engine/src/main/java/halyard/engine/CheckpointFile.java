@@ -118,7 +118,7 @@ final class CheckpointFile {
             switch (in.readByte()) {
                 case HEADER -> Arrays.setAll(header, field -> in.readWord(Long.BYTES));
                 case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
-                case REPORTS -> reportNumbers.put(in.readVarInt(), in.readVarLong());
+                case REPORTS -> setReportNumber(in.readVarInt(), in.readVarLong());
                 case ORDER -> {
                     order.read(in);
                     books.order(order);
@@ -130,6 +130,13 @@ final class CheckpointFile {
             }
         }
         return null;
+    }
+
+    private void setReportNumber(int session, long number) {
+        if (number == 0) {
+            throw new MalformedDataException("the checkpoint has a report number of 0");
+        }
+        reportNumbers.put(session, number);
     }
 
     private MatchedState finish(long booksHash) {
