@@ -1,0 +1,172 @@
+package halyard.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.book.Books;
+import halyard.book.OrderFilter;
+import halyard.book.OrderView;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.fakeruntime.FakeLoop;
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.OpenOrder;
+import halyard.orders.Outcome;
+import halyard.orders.Site;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.HelloEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.NextPageEncoder;
+import halyard.shardprotocol.sbe.QueryOrdersEncoder;
+import halyard.shardprotocol.sbe.RefusalDecoder;
+import halyard.shardprotocol.sbe.RepeatDecoder;
+import halyard.shardprotocol.sbe.SubmitEncoder;
+import halyard.shardprotocol.sbe.ViewPageDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Speaks the shard protocol to one replica of a {@link TestShard}. */
+final class ShardLink implements LinkHandler {
+    /** An action's first outcome, as a repeat gives it. */
+    record Repeat(long position, long sequence, Outcome outcome, List<String> makerIds) {}
+
+    @Nullable
+    String refusal;
+
+    boolean closed;
+
+    private final TestShard shard;
+    private final ShardReplica replica;
+    private final Link link;
+    private final MessageHeaderEncoder out = new MessageHeaderEncoder();
+    private final MessageHeaderDecoder in = new MessageHeaderDecoder();
+    private final EventReader events = new EventReader();
+    private final List<String> makerIds = new ArrayList<>();
+    private final List<String> orders = new ArrayList<>();
+    private boolean answered;
+
+    ShardLink(TestShard shard, Site site) {
+        this.shard = shard;
+        replica = shard.replicas.get(site.ordinal());
+        FakeLoop loop = shard.world.newLoop("link", site.ordinal());
+        loop.start(unused -> nowNs -> Long.MAX_VALUE);
+        link = loop.connect(TestShard.VENUE.replicaAddress(0, site), 1 << 20, this);
+        shard.await(link::isOpen);
+        send(frame -> new HelloEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .venueId(TestShard.VENUE.id())
+                .shardCount(1)
+                .shard(0)
+                .limit());
+    }
+
+    static String describe(OpenOrder order) {
+        return List.of(
+                        order.instrument,
+                        order.account,
+                        order.session,
+                        order.clientId,
+                        order.orderId,
+                        order.priority,
+                        order.side,
+                        order.postOnly,
+                        order.price,
+                        order.openQuantity,
+                        order.filledQuantity)
+                .toString();
+    }
+
+    static List<String> ordersIn(Books books) {
+        List<String> orders = new ArrayList<>();
+        OrderView view = books.view(OrderFilter.ALL, order -> orders.add(describe(order)));
+        assertThat(view.advance(Integer.MAX_VALUE)).isTrue();
+        view.close();
+        return orders;
+    }
+
+    void submit(Action action) {
+        var bytes = new ExpandableArrayBuffer();
+        var writer = new ByteWriter().wrap(bytes, 0);
+        action.write(writer);
+        send(frame -> new SubmitEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .epoch(replica.epoch())
+                .resubmission(Bool.YES)
+                .putAction(bytes, 0, writer.offset())
+                .limit());
+    }
+
+    Repeat resubmit(Action action) {
+        answered = false;
+        makerIds.clear();
+        submit(action);
+        shard.await(() -> answered);
+        assertThat(events.action.clientId).isEqualTo(action.clientId);
+        return new Repeat(events.position, events.result.sequence, events.result.outcome, List.copyOf(makerIds));
+    }
+
+    List<String> openOrders() {
+        answered = false;
+        orders.clear();
+        send(frame -> {
+            var query = new QueryOrdersEncoder().wrapAndApplyHeader(frame, 0, out);
+            query.request(0).firstAccount(1).lastAccount(Integer.MAX_VALUE).instrumentsCount(0);
+            return query.limit();
+        });
+        shard.await(() -> answered);
+        return List.copyOf(orders);
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer frame, int length) {
+        var bytes = new UnsafeBuffer();
+        switch (in.wrap(frame, 0).templateId()) {
+            case RepeatDecoder.TEMPLATE_ID -> {
+                var repeat = new RepeatDecoder().wrapAndApplyHeader(frame, 0, in);
+                repeat.wrapEvents(bytes);
+                for (events.wrapEvents(bytes, 0, bytes.capacity(), repeat.position()); events.next(); ) {
+                    if (events.kind == EventKind.FILL) {
+                        makerIds.add(events.fill.makerId.toString());
+                    }
+                    answered = events.endsGroup;
+                }
+            }
+            case ViewPageDecoder.TEMPLATE_ID -> {
+                var page = new ViewPageDecoder().wrapAndApplyHeader(frame, 0, in);
+                page.wrapOrders(bytes);
+                var order = new OpenOrder();
+                for (var reader = new ByteReader().wrap(bytes, 0, bytes.capacity()); reader.hasMore(); ) {
+                    order.read(reader);
+                    orders.add(describe(order));
+                }
+                answered = page.last() == Bool.YES;
+                send(next -> new NextPageEncoder()
+                        .wrapAndApplyHeader(next, 0, out)
+                        .request(0)
+                        .limit());
+            }
+            case RefusalDecoder.TEMPLATE_ID ->
+                refusal = new RefusalDecoder().wrapAndApplyHeader(frame, 0, in).reason();
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onClosed(Link from) {
+        closed = true;
+    }
+
+    private void send(ToIntFunction<MutableDirectBuffer> encoder) {
+        link.commit(encoder.applyAsInt(link.claim(256)));
+    }
+}

@@ -1,0 +1,110 @@
+package halyard.engine;
+
+import static halyard.engine.TestShard.MS;
+import static halyard.engine.TestShard.order;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Action;
+import halyard.orders.Outcome;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.venue.Tuning;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShardReplicaTest {
+    private final FakeWorld world = new FakeWorld(1);
+    private final List<FakeDisk> disks = TestShard.emptyDisks(world);
+
+    @Test
+    void aRepeatHasAllOfAHundredThousandFillsAlsoAfterAPowerCut() {
+        ReplicaSettings settings = ReplicaSettings.of(new Tuning(120, 0, 16, 1));
+        var shard = new TestShard(world, disks, settings);
+        List<Action> makers = sells(100_000);
+        Action taker = order(2, "taker", Side.BUY, makers.size(), 100);
+        shard.trade(makers);
+        shard.trade(List.of(taker));
+
+        ShardLink.Repeat first = shard.connect(shard.primary()).resubmit(taker);
+
+        assertThat(first.outcome()).isEqualTo(Outcome.TRADED);
+        assertThat(first.makerIds())
+                .isEqualTo(
+                        makers.stream().map(maker -> maker.clientId.toString()).toList());
+
+        shard.kill();
+        disks.forEach(FakeDisk::losePower);
+        var restarted = new TestShard(world, disks, settings);
+        restarted.trade(List.of(order(2, "later", Side.BUY, 1, 1)));
+
+        assertThat(restarted.connect(Site.WEST).resubmit(taker)).isEqualTo(first);
+        restarted.assertSameState();
+    }
+
+    @Test
+    void aReplicaWhoseCheckpointIsDamagedCopiesAPeers() {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        shard.trade(sells(3000));
+        world.runFor(2000 * MS);
+        List<String> orders = shard.connect(Site.NORTH).openOrders();
+        shard.kill();
+        disks.get(0).flipBit(CheckpointFile.NAME, 1000, 0);
+
+        var restarted = new TestShard(world, disks, ReplicaSettings.tiny());
+        restarted.trade(List.of());
+
+        assertThat(world.logs().toString()).contains("ignores its checkpoint", "copies a checkpoint");
+        assertThat(new HashSet<>(restarted.connect(Site.NORTH).openOrders()))
+                .hasSize(3000)
+                .isEqualTo(new HashSet<>(orders));
+        restarted.assertSameState();
+    }
+
+    @Test
+    void anotherSitesFolderIsRefusedAndLeftAsItWas() {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        shard.trade(sells(500));
+        shard.kill();
+        List<String> paths = disks.get(0).paths();
+
+        assertThatThrownBy(() -> new ShardReplica(
+                        TestShard.VENUE,
+                        Site.SOUTH,
+                        0,
+                        world.newLoop("south", 1),
+                        disks.get(0),
+                        ReplicaSettings.tiny()))
+                .hasMessageContaining("belongs to");
+        assertThat(disks.get(0).paths()).isEqualTo(paths);
+    }
+
+    /** A control character, a byte above ASCII, a text that ends as a counter does, and a UUID of one byte. */
+    @ParameterizedTest
+    @ValueSource(longs = {0x0A01, 0x618002, 0x816102, 0x6181})
+    void anIdThatIsNoValidTextIsRefusedBeforeItIsSequenced(long packed) {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        ShardLink link = shard.connect(shard.primary());
+        Action action = order(1, "a", Side.BUY, 1, 1);
+        action.clientId.setWord(0, packed);
+
+        link.submit(action);
+        world.runFor(100 * MS);
+
+        assertThat(link.refusal).contains("printable");
+        assertThat(link.closed).isTrue();
+        assertThat(shard.connect(shard.primary()).openOrders()).isEmpty();
+    }
+
+    private static List<Action> sells(int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> order(1, "maker-" + number, Side.SELL, 1, 100))
+                .toList();
+    }
+}

@@ -1,0 +1,124 @@
+package halyard.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.book.Books;
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeWorld;
+import halyard.journal.StateFile;
+import halyard.orders.Action;
+import halyard.orders.Result;
+import halyard.orders.Site;
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import halyard.runtime.FileDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens the folders that each format's release wrote. See docs/storage.md for how to add one. */
+class StoredFormatsTest {
+    private static final Path FORMATS = Path.of("src/test/formats");
+    private static final int ACTIONS = 600;
+    private static final List<Action> FLOW =
+            IntStream.rangeClosed(1, ACTIONS).mapToObj(FixedFlow::action).toList();
+
+    private final FakeWorld world = new FakeWorld(1);
+
+    static IntStream formats() {
+        return IntStream.rangeClosed(1, StateFile.FORMAT_VERSION);
+    }
+
+    @ParameterizedTest
+    @MethodSource("formats")
+    void theBooksAndEveryFirstOutcomeAreStillThere(int format, @TempDir Path folder) throws IOException {
+        unzip(archive(format), folder);
+        var shard = new TestShard(
+                world,
+                Stream.of(Site.values())
+                        .map(site -> new FileDisk(folder.resolve(site.toString())))
+                        .toList(),
+                ReplicaSettings.tiny());
+        shard.trade(List.of());
+        assertThat(world.logs())
+                .noneMatch(line -> line.text().matches(".*(damaged|ignores|copies|starts at position 0).*"));
+
+        var books = new Books(1);
+        ShardLink primary = shard.connect(shard.primary());
+        for (Action action : FLOW) {
+            var result = new Result();
+            List<String> makerIds = new ArrayList<>();
+            books.apply(action, result, fill -> makerIds.add(fill.makerId.toString()));
+            assertThat(primary.resubmit(action))
+                    .isEqualTo(
+                            new ShardLink.Repeat(FLOW.indexOf(action) + 2, result.sequence, result.outcome, makerIds));
+        }
+        for (Site site : Site.values()) {
+            assertThat(shard.connect(site).openOrders())
+                    .isNotEmpty()
+                    .containsExactlyInAnyOrderElementsOf(ShardLink.ordersIn(books));
+        }
+
+        shard.trade(List.of(FixedFlow.action(ACTIONS + 1)));
+        shard.assertSameState();
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "halyard.storeFormat", matches = "true")
+    void storeThisFormat() throws IOException {
+        List<FakeDisk> disks = TestShard.emptyDisks(world);
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        shard.trade(FLOW);
+        world.runFor(2000 * TestShard.MS);
+        shard.kill();
+
+        Path archive = archive(StateFile.FORMAT_VERSION);
+        assertThat(archive).as("a stored format never changes").doesNotExist();
+        try (var zip = new ZipOutputStream(Files.newOutputStream(archive))) {
+            for (Site site : Site.values()) {
+                FakeDisk disk = disks.get(site.ordinal());
+                for (String path : disk.paths()) {
+                    zip.putNextEntry(new ZipEntry(site + "/" + path));
+                    zip.write(read(disk, path));
+                }
+            }
+        }
+    }
+
+    private static Path archive(int format) {
+        return FORMATS.resolve("format-" + format + ".zip");
+    }
+
+    private static byte[] read(Disk disk, String path) {
+        int slash = path.indexOf('/');
+        try (DiskFile file =
+                (slash < 0 ? disk : disk.folder(path.substring(0, slash))).open(path.substring(slash + 1))) {
+            var bytes = ByteBuffer.allocate((int) file.size());
+            file.read(0, bytes);
+            return bytes.array();
+        }
+    }
+
+    private static void unzip(Path archive, Path folder) throws IOException {
+        try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Path file = folder.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(zip, file);
+            }
+        }
+    }
+}

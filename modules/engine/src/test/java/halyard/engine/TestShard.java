@@ -1,0 +1,113 @@
+package halyard.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeLoop;
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Action;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.Disk;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.venue.EngineNode;
+import halyard.venue.Tuning;
+import halyard.venue.Venue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** The three replicas of a shard on the fake runtime, and one link to the primary in a gateway's place. */
+final class TestShard {
+    static final long MS = 1_000_000;
+    static final Venue VENUE = new Venue(
+            7,
+            1,
+            Arrays.stream(Site.values())
+                    .map(site -> new EngineNode("engine-" + site, site, new Address(site.toString(), 1), List.of(0)))
+                    .toList(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of(),
+            Tuning.DEFAULT);
+
+    final FakeWorld world;
+    final List<ShardReplica> replicas = new ArrayList<>();
+
+    private final List<FakeLoop> loops = new ArrayList<>();
+
+    TestShard(FakeWorld world, List<? extends Disk> disks, ReplicaSettings settings) {
+        this.world = world;
+        for (Site site : Site.values()) {
+            FakeLoop loop = world.newLoop(site.toString(), site.ordinal());
+            loops.add(loop);
+            loop.start(self -> {
+                replicas.add(new ShardReplica(VENUE, site, 0, self, disks.get(site.ordinal()), settings));
+                return replicas.get(site.ordinal());
+            });
+        }
+        await(() -> count(Phase.PRIMARY) == 1 && count(Phase.BACKUP) == 2);
+    }
+
+    static List<FakeDisk> emptyDisks(FakeWorld world) {
+        return List.of(world.newDisk(), world.newDisk(), world.newDisk());
+    }
+
+    static Action order(int account, String id, Side side, long quantity, long price) {
+        var action = new Action();
+        action.session = account;
+        action.account = account;
+        action.instrument = 1;
+        action.clientId.setText(id);
+        action.side = side;
+        action.quantity = quantity;
+        action.price = price;
+        return action;
+    }
+
+    Site primary() {
+        return Site.at(replicas.stream().map(ShardReplica::phase).toList().indexOf(Phase.PRIMARY));
+    }
+
+    ShardLink connect(Site site) {
+        return new ShardLink(this, site);
+    }
+
+    /** Sequences new actions, a few at a time, and waits until every replica has matched them. */
+    void trade(List<Action> actions) {
+        ShardLink link = connect(primary());
+        ShardReplica primary = replicas.get(primary().ordinal());
+        long first = primary.position();
+        for (int from = 0; from < actions.size(); from += 20) {
+            List<Action> some = actions.subList(from, Math.min(actions.size(), from + 20));
+            some.forEach(link::submit);
+            long reached = first + from + some.size();
+            await(() -> primary.position() == reached);
+        }
+        await(() -> replicas.stream().allMatch(each -> each.position() == primary.position()));
+    }
+
+    void assertSameState() {
+        assertThat(replicas)
+                .extracting(ShardReplica::stateDigest)
+                .containsOnly(replicas.get(0).stateDigest());
+    }
+
+    void kill() {
+        loops.forEach(FakeLoop::kill);
+    }
+
+    void await(BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, 30_000 * MS))
+                .as(() -> world.logs().toString())
+                .isTrue();
+    }
+
+    private long count(Phase phase) {
+        return replicas.stream().filter(each -> each.phase() == phase).count();
+    }
+}
