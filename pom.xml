@@ -31,6 +31,7 @@
     <module>modules/floor</module>
     <module>modules/testbed</module>
     <module>modules/simulator</module>
+    <module>modules/fuzz</module>
     <module>modules/cli</module>
   </modules>
 

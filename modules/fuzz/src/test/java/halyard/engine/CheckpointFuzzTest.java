@@ -1,0 +1,58 @@
+package halyard.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import halyard.book.Books;
+import halyard.book.OrderFilter;
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Action;
+import halyard.orders.ByteWriter;
+import halyard.orders.Result;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Records behind a right checksum, which random damage to a file would never reach. */
+class CheckpointFuzzTest {
+    static Stream<byte[]> seeds() {
+        MatchedState state = MatchedState.empty(1);
+        var action = new Action();
+        action.account = 1;
+        action.instrument = 1;
+        action.quantity = 5;
+        for (action.price = 1; action.price <= 3; action.price++) {
+            action.clientId.setText("order-" + action.price);
+            state.books.apply(action, new Result(), fill -> {});
+            state.nextReportNumber(action.session);
+        }
+        var records = new ExpandableArrayBuffer();
+        var out = new ByteWriter().wrap(records, 0);
+        CheckpointFile.writeStart(state, out);
+        state.books
+                .view(OrderFilter.ALL, order -> CheckpointFile.writeOrder(order, out))
+                .advance(Integer.MAX_VALUE);
+        CheckpointFile.writeEnd(state.books.stateHash(), out);
+        return Stream.of(Arrays.copyOf(records.byteArray(), out.offset()));
+    }
+
+    @MethodSource("seeds")
+    @FuzzTest(maxDuration = "1m")
+    void recordsAreLoadedOrTheCheckpointIsIgnored(byte[] records) {
+        byte[] chunk = new byte[CheckpointFile.CHUNK_HEADER_LENGTH + records.length];
+        System.arraycopy(records, 0, chunk, CheckpointFile.CHUNK_HEADER_LENGTH, records.length);
+        var world = new FakeWorld(1);
+        FakeDisk disk = world.newDisk();
+        disk.open(CheckpointFile.NAME).write(0, CheckpointFile.sealChunk(chunk, chunk.length, 0));
+
+        Books books = CheckpointFile.readLatest(disk, 1, world.newLoop("reader", 0)).books;
+
+        List<Long> orderIds = new ArrayList<>();
+        books.view(OrderFilter.ALL, order -> orderIds.add(order.orderId)).advance(Integer.MAX_VALUE);
+        assertThat(orderIds).hasSize((int) books.openOrderCount());
+    }
+}

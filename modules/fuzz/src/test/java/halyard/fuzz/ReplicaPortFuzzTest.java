@@ -1,0 +1,131 @@
+package halyard.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import halyard.orders.Action;
+import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
+import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
+import halyard.shardprotocol.sbe.CopyHistoryEncoder;
+import halyard.shardprotocol.sbe.FollowEncoder;
+import halyard.shardprotocol.sbe.HandoverEncoder;
+import halyard.shardprotocol.sbe.HelloEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.NextPageEncoder;
+import halyard.shardprotocol.sbe.QueryOrderEncoder;
+import halyard.shardprotocol.sbe.QueryOrdersEncoder;
+import halyard.shardprotocol.sbe.ReadHistoryEncoder;
+import halyard.shardprotocol.sbe.ResumeEncoder;
+import halyard.shardprotocol.sbe.SubmitDecoder;
+import halyard.shardprotocol.sbe.SubmitEncoder;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What gateways, operators and copying peers send to a replica. */
+class ReplicaPortFuzzTest {
+    private static final int EPOCH_AT = MessageHeaderEncoder.ENCODED_LENGTH + SubmitEncoder.epochEncodingOffset();
+
+    private static @Nullable FuzzedVenue shared;
+
+    static Stream<byte[]> seeds() {
+        var header = new MessageHeaderEncoder();
+        byte[] id = Frames.encode(buffer -> {
+            var out = new ByteWriter().wrap(buffer, 0);
+            ClientId.of("resting-1").write(out);
+            return out.offset();
+        });
+        Stream<byte[]> requests = Stream.of(
+                Frames.encode(frame ->
+                        new FollowEncoder().wrapAndApplyHeader(frame, 0, header).limit()),
+                Frames.encode(frame -> new ReadHistoryEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .position(5)
+                        .historyOffset(-1)
+                        .limit()),
+                Frames.encode(frame -> new ReadHistoryEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .historyOffset(7)
+                        .limit()),
+                Frames.encode(frame -> new QueryOrderEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .account(3)
+                        .instrument(1)
+                        .putClientId(id, 0, id.length)
+                        .limit()),
+                Frames.encode(frame -> {
+                    var query = new QueryOrdersEncoder().wrapAndApplyHeader(frame, 0, header);
+                    query.firstAccount(1)
+                            .lastAccount(9)
+                            .instrumentsCount(1)
+                            .next()
+                            .instrument(1);
+                    return query.limit();
+                }),
+                Frames.encode(frame -> new HandoverEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .site((short) 1)
+                        .limit()),
+                Frames.encode(frame -> new ResumeEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .missingSite((short) 2)
+                        .limit()),
+                Frames.encode(frame -> new CopyHistoryEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .upTo(5000)
+                        .limit()),
+                Frames.encode(frame -> new CopyCheckpointEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .upTo(5000)
+                        .limit()));
+        byte[] nextPage = Frames.encode(frame ->
+                new NextPageEncoder().wrapAndApplyHeader(frame, 0, header).limit());
+        return Stream.concat(requests, Actions.varied().stream().map(ReplicaPortFuzzTest::submit))
+                .map(request -> Frames.join(hello(), request, nextPage));
+    }
+
+    @MethodSource("seeds")
+    @FuzzTest(maxDuration = "1m")
+    void noRequestStopsAReplicaOrAGateway(byte[] input) {
+        FuzzedVenue venue = FuzzedVenue.next(shared);
+        shared = null;
+        Wire wire = venue.connect(venue.primary());
+
+        for (byte[] frame : Frames.split(input)) {
+            var bytes = new UnsafeBuffer(frame);
+            if (frame.length >= EPOCH_AT + Integer.BYTES
+                    && new MessageHeaderDecoder().wrap(bytes, 0).templateId() == SubmitDecoder.TEMPLATE_ID) {
+                bytes.putInt(EPOCH_AT, bytes.getInt(EPOCH_AT) + venue.epoch()); // So that 0 gets sequenced.
+            }
+            if (!PeerPortFuzzTest.isHello(frame)) {
+                wire.send(frame);
+            }
+        }
+        venue.world.runFor(10 * FuzzedVenue.MS);
+
+        wire.end();
+        venue.assertStillTrades();
+        assertThat(venue.world.logs()).noneMatch(line -> line.text().startsWith("history: the block"));
+        shared = venue;
+    }
+
+    private static byte[] hello() {
+        return Frames.encode(frame -> new HelloEncoder()
+                .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+                .venueId(FuzzedVenue.VENUE.id())
+                .shardCount(1)
+                .limit());
+    }
+
+    private static byte[] submit(Action action) {
+        byte[] bytes = Actions.encode(List.of(action));
+        return Frames.encode(frame -> new SubmitEncoder()
+                .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+                .putAction(bytes, 0, bytes.length)
+                .limit());
+    }
+}
