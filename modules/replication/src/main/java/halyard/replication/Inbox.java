@@ -7,6 +7,7 @@ import halyard.replication.sbe.EntriesDecoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusDecoder;
+import halyard.replication.sbe.Stream;
 import halyard.runtime.Loop;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -43,7 +44,8 @@ final class Inbox implements PeerLinks.Listener {
         int template = frame.capacity() >= body ? header.wrap(frame, 0).templateId() : 0;
         long nowNs = loop.nanoTime();
         if (template == StatusDecoder.TEMPLATE_ID && frame.capacity() >= body + StatusDecoder.BLOCK_LENGTH) {
-            if (isOfThisIncarnation(incomingStatus.wrapAndApplyHeader(frame, 0, header))) {
+            requireKnownCodes(incomingStatus.wrapAndApplyHeader(frame, 0, header));
+            if (isOfThisIncarnation(incomingStatus)) {
                 peer.remember(frame, body, nowNs);
                 onStatus(peer, nowNs);
                 readers.backing.work(nowNs); // Batches may be right behind.
@@ -65,6 +67,19 @@ final class Inbox implements PeerLinks.Listener {
         peer.forget();
         readers.marks.forget(peer);
         readers.outbox.onLinkChanged(peer);
+    }
+
+    /** The decoder would throw only when the field is used, where that stops the replica. */
+    private static void requireKnownCodes(StatusDecoder status) {
+        int flags = status.recoveringRaw()
+                | status.incompleteRaw()
+                | status.holdsActionsRaw()
+                | status.relaxedRaw()
+                | status.voteRecoveringRaw()
+                | status.pinnedRaw();
+        if (flags > 1 || status.roleRaw() > Role.PRIMARY.value() || status.wantedRaw() > Stream.FINAL.value()) {
+            throw new MalformedDataException("its status has an unknown code");
+        }
     }
 
     private void onStatus(Peer peer, long nowNs) {
