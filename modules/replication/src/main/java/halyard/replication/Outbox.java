@@ -71,7 +71,8 @@ final class Outbox {
         Stream stream;
         int epoch = 0;
         long limit;
-        if (peer.heard && self.role == Role.PRIMARY && peer.said.wanted() != Stream.FINAL) {
+        // Whatever a peer last asked for, it wants this once it has the status that goes just ahead.
+        if (peer.heard && self.role == Role.PRIMARY) {
             stream = Stream.LEAD;
             epoch = self.epoch;
             limit = self.journal.end();
