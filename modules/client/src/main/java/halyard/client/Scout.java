@@ -33,6 +33,7 @@ final class Scout implements Connection.Owner {
     private long shortSinceNs = NEVER;
     private long betterSinceNs = NEVER;
     private long nextRoundNs;
+    private long probedNs;
     private int lastReach = Integer.MAX_VALUE;
     /** How long a nearer gateway must work. It grows while returns follow each other closely. */
     private long trialNs = MIN_TRIAL_NS;
@@ -60,6 +61,9 @@ final class Scout implements Connection.Owner {
     }
 
     long work(Connection current, long nowNs) {
+        if (probe != null && probe.reach() < 0 && !round.isEmpty() && nowNs - probedNs > TROUBLE_NS) {
+            dropProbe(); // One that is cut off must not keep the client from trying the next.
+        }
         if (probe == null) {
             boolean troubled = isTroubled(current, nowNs);
             if (!troubled && current.gateway.site() == settings.home()) {
@@ -73,6 +77,7 @@ final class Scout implements Connection.Owner {
                 return nextRoundNs;
             }
             probe = new Connection(loop, round.remove(), settings, this);
+            probedNs = nowNs;
         }
         return probe.work(nowNs);
     }
