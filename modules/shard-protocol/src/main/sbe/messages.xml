@@ -38,7 +38,7 @@
     <field name="shardCount" id="2" type="int32"/>
     <field name="shard" id="3" type="int32"/>
   </sbe:message>
-  <sbe:message name="Ping" id="2" description="Sent at least every second. A replica closes a link that is silent for five.">
+  <sbe:message name="Ping" id="2" description="Sent twice a second. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
   </sbe:message>
   <sbe:message name="Submit" id="3" description="One attempt. It ends in the event stream, in a Reject, in a Repeat, or with its epoch.">
     <field name="attempt" id="1" type="int64" description="Echoed in Reject and Repeat."/>

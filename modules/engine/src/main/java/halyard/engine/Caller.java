@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** One link from a gateway, an operator or a peer that is copying: reads its requests and keeps its streams going. */
 final class Caller implements LinkHandler {
     private static final long MAX_SILENCE_NS = 5_000_000_000L;
+    /** A caller that pings does so twice a second. Closing tells a gateway that the way here is cut. */
+    private static final long MAX_SILENCE_AFTER_PING_NS = 1_200_000_000;
+
     private static final int MAX_BACKLOG = 256 << 20;
 
     private final ReplicaParts parts;
@@ -50,6 +53,7 @@ final class Caller implements LinkHandler {
     private boolean greeted;
     private boolean closed;
     private long heardNs;
+    private long maxSilenceNs = MAX_SILENCE_NS;
     private boolean statusDue;
 
     Caller(ReplicaParts parts, Admission admission, Checkpoints checkpoints, Link link) {
@@ -93,7 +97,7 @@ final class Caller implements LinkHandler {
     /** Does what is off the ack path. Returns whether more could be done at once. */
     boolean work(long nowNs, long ownPauseNs) {
         heardNs += ownPauseNs;
-        if (nowNs - heardNs > MAX_SILENCE_NS || link.backlog() > MAX_BACKLOG) {
+        if (nowNs - heardNs > maxSilenceNs || link.backlog() > MAX_BACKLOG) {
             link.close();
         }
         checkpoint.work();
@@ -184,7 +188,7 @@ final class Caller implements LinkHandler {
 
     private void serve(DirectBuffer frame, int length) {
         switch (header.templateId()) {
-            case PingDecoder.TEMPLATE_ID -> {}
+            case PingDecoder.TEMPLATE_ID -> maxSilenceNs = MAX_SILENCE_AFTER_PING_NS;
             case FollowDecoder.TEMPLATE_ID ->
                 events.follow(open(new FollowDecoder(), frame).historyOffset());
             case UnfollowDecoder.TEMPLATE_ID -> events.stop();
