@@ -6,6 +6,7 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.LogLine;
 import halyard.orders.Site;
+import halyard.runtime.Duty;
 import halyard.shardprotocol.sbe.Phase;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -26,6 +27,7 @@ final class SimulatedReplica {
     private boolean diskIsBad = true;
 
     private boolean mayRaiseAlarm;
+    private boolean mayDiverge;
     private boolean mayFail;
 
     SimulatedReplica(SimulatedVenue venue, Site site, int shard, Ledger ledger) {
@@ -70,6 +72,12 @@ final class SimulatedReplica {
     /** Lets the present process stop serving with an alarm, which otherwise fails the run. */
     void expectAlarm() {
         mayRaiseAlarm = true;
+    }
+
+    /** The same for a process that was given a wrong state, which the ledger would otherwise be first to notice. */
+    void expectDivergence() {
+        expectAlarm();
+        mayDiverge = true;
     }
 
     boolean expectsAlarm(LogLine line) {
@@ -135,9 +143,12 @@ final class SimulatedReplica {
         countDiskLookups();
         running = null;
         mayRaiseAlarm = false;
+        mayDiverge = false;
         fresh.start(self -> {
             running = new ShardReplica(venue.venue, site, shard, self, disk, ReplicaSettings.tiny());
-            return ledger.watch(site, running);
+            Duty watched = ledger.watch(site, running);
+            ShardReplica unwatched = running;
+            return nowNs -> (mayDiverge ? unwatched : watched).work(nowNs);
         });
         return fresh;
     }

@@ -265,7 +265,7 @@ final class SimulatedVenue {
         loop.setWorkerLatency(50_000, 500_000);
     }
 
-    private static Venue describe(long id, int shardCount) {
+    static Venue describe(long id, int shardCount) {
         List<Integer> shards = IntStream.range(0, shardCount).boxed().toList();
         List<Site> sites = List.of(Site.values());
         return new Venue(

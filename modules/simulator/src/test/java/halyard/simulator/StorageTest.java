@@ -1,0 +1,167 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.engine.ReplicaSettings;
+import halyard.engine.ShardReplica;
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeLoop;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Outcome;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.runtime.DiskFile;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.venue.Venue;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+/** Disks that fail, fill up, lie, or belong to someone else. */
+final class StorageTest extends Scenario {
+    private static final String FIRST_SEGMENT = "journal/segment-000000000000";
+
+    @Test
+    void aFailedSyncStopsTheNodeAndThePeersGoOn() {
+        north.failDisk(true);
+
+        assertThat(trade(south, 2).epoch()).isEqualTo(4);
+        assertThat(north.isUp()).isFalse();
+    }
+
+    @Test
+    void damageInTheMiddleOfAJournalIsNoticedAndRepaired() {
+        world.runFor(SECOND);
+        long end = journal(south).end();
+
+        restartWith(south, disk -> disk.flipBit(FIRST_SEGMENT, end / 2, 0));
+
+        assertThat(journal(south).state().isIncomplete()).isTrue();
+        runUntilLogged(south, "has caught up");
+        restart(south);
+        assertThat(journal(south).end()).isEqualTo(end);
+    }
+
+    @Test
+    void aTornTailIsNotTakenForDamage() {
+        world.runFor(SECOND);
+        south.disk.armPowerCut(0, () -> {});
+        send(north, 30);
+        runUntil("the power cut", SECOND, () -> !south.isUp());
+
+        healAndSettle();
+
+        assertThat(venue.tally.of(Milestone.JOURNAL_DAMAGE)).isZero();
+    }
+
+    @Test
+    void damageInTheHistoryIsFoundAndRepairedFromAPeer() {
+        trade(north, 150);
+        world.runFor(SECOND);
+        String oldest = south.disk.paths().stream()
+                .filter(path -> path.startsWith("history/") && !path.contains("ids-") && !path.contains("counters"))
+                .findFirst()
+                .orElseThrow();
+
+        south.disk.flipBit(oldest, 600, 0);
+
+        runUntilLogged(south, "repairs its history");
+    }
+
+    @Test
+    void aNearlyFullDiskRejectsNewOrdersAndKeepsCancels() {
+        Action resting = order();
+        resting.price = resting.side == Side.BUY ? 1 : 1000;
+        ack(north, resting);
+        north.disk.setFreeBytes(500_000);
+        runUntilLogged(north, "nearly full");
+
+        assertNoAckFor(send(north, 1), 500 * MS);
+        Action cancel = order();
+        cancel.kind = ActionKind.CANCEL;
+        cancel.account = resting.account;
+        cancel.refId.set(resting.clientId);
+
+        assertThat(venue.tally.of(Milestone.DISK_FULL_REJECT)).isPositive();
+        assertThat(ack(north, cancel).outcome()).isEqualTo(Outcome.CANCELLED);
+    }
+
+    @Test
+    void aReplicaWhoseStateDiffersStopsServing() {
+        trade(north, 150);
+        world.runFor(100 * MS);
+        restartWith(south, StorageTest::doctorCheckpoint);
+        south.expectDivergence();
+
+        trade(north, 40);
+        world.runFor(200 * MS);
+
+        assertThat(south.isIn(Phase.DIVERGED)).isTrue();
+        assertThat(trade(south, 1).epoch()).isEqualTo(3);
+        restartWith(south, FakeDisk::wipe);
+    }
+
+    @Test
+    void aFolderOfAnotherVenueLayoutShardOrSiteIsRefused() {
+        Venue own = venue.venue;
+        record Claim(Venue venue, Site site, int shard) {}
+        for (Claim claim : List.of(
+                new Claim(SimulatedVenue.describe(own.id() + 1, 1), Site.SOUTH, 0),
+                new Claim(SimulatedVenue.describe(own.id(), 2), Site.SOUTH, 0),
+                new Claim(own, Site.SOUTH, 1),
+                new Claim(own, Site.WEST, 0))) {
+            FakeLoop loop = world.newLoop("stranger", 0);
+            assertThatThrownBy(() -> loop.start(self -> new ShardReplica(
+                            claim.venue, claim.site, claim.shard, self, south.disk.copy(), ReplicaSettings.tiny())))
+                    .hasMessageContaining("the data folder belongs to");
+        }
+    }
+
+    @Test
+    void aReplicaOfAnotherVenueIsRefusedByItsPeers() {
+        north.kill();
+        FakeLoop loop = world.newLoop("stranger", Site.NORTH.ordinal());
+        var stranger = new ShardReplica(
+                SimulatedVenue.describe(venue.venue.id() + 1, 1),
+                Site.NORTH,
+                0,
+                loop,
+                world.newDisk(),
+                ReplicaSettings.tiny());
+        loop.start(self -> stranger);
+
+        runUntilLogged(south, "a replica of another venue, shard layout or shard called");
+
+        assertThat(trade(north, 3).epoch()).isEqualTo(4);
+        assertThat(stranger.journal().end()).isZero();
+        loop.kill();
+    }
+
+    @Test
+    void aCallerWithAnotherShardLayoutIsRefused() {
+        assertThat(Operator.handOver(venue, SimulatedVenue.describe(venue.venue.id(), 2), north, Site.SOUTH))
+                .contains("this is shard 0 of 1");
+        assertThat(north.isIn(Phase.PRIMARY)).isTrue();
+    }
+
+    /** Changes the digest of past events, and makes the first chunk's checksum right again. */
+    private static void doctorCheckpoint(FakeDisk disk) {
+        int chunkHeader = 8;
+        int eventDigest = chunkHeader + 1 + 5 * Long.BYTES;
+        try (DiskFile file = disk.open("checkpoint")) {
+            ByteBuffer bytes = ByteBuffer.allocate((int) file.size()).order(ByteOrder.LITTLE_ENDIAN);
+            file.read(0, bytes);
+            bytes.putLong(eventDigest, ~bytes.getLong(eventDigest));
+            var crc = new CRC32C();
+            crc.update(bytes.array(), chunkHeader, bytes.getInt(0) - chunkHeader);
+            file.write(0, bytes.putInt(Integer.BYTES, (int) crc.getValue()).clear());
+            file.sync();
+        }
+    }
+}

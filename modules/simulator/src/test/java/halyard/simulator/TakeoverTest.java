@@ -1,0 +1,245 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.orders.TimeInForce;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What keeps a takeover from losing or doubling an order. */
+final class TakeoverTest extends Scenario {
+    @Test
+    void aPromiseFencesOutTheOldPrimarysLateEntries() {
+        block(north, south);
+        block(north, west);
+        block(south, north);
+        List<Action> late = send(north, 3);
+        runUntilLogged(west, "promises epoch 4");
+        block(west, north);
+        block(south, west);
+        long promisedEnd = journal(west).end();
+
+        network.unblock(Site.NORTH.ordinal(), Site.WEST.ordinal());
+
+        assertNoAckFor(late, 200 * MS);
+        assertThat(journal(west).end()).isEqualTo(promisedEnd);
+    }
+
+    @Test
+    void aLaterEpochBeatsALongerJournal() {
+        strandOrdersInNorth(20);
+        trade(south, 1);
+        long acked = journal(south).end();
+        assertThat(journal(north).end()).isGreaterThan(acked);
+
+        south.losePower();
+        join(north, west);
+
+        assertThat(trade(west, 1).epoch()).isGreaterThan(4);
+    }
+
+    @Test
+    void anInheritedEntryIsNotFinalBeforeTheStartRecord() {
+        List<Action> stranded = strandOrdersInNorth(45);
+        long position = north.replica().position();
+        runUntilLogged(south, "leads epoch 4");
+        isolate(south); // Its start record is on no other disk, and would beat North's orders.
+        north.loop().setSendWindow(1024);
+        join(north, west);
+
+        runUntilLogged(north, "leads epoch");
+        long startRecordEnd = journal(north).end();
+        runUntil(
+                "the start record's finality", 2 * SECOND, () -> north.replica().position() > position);
+
+        assertThat(journal(west).synced()).isGreaterThanOrEqualTo(startRecordEnd);
+        assertThat(ack(north, stranded.get(0)).epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void aCandidateSyncsItsOwnPromiseBeforeItAsks() {
+        slowSyncs(south, 200 * MS);
+        venue.losePower(Site.NORTH);
+        runUntilLogged(south, "asks for epoch");
+        long decidedNs = world.nowNs();
+
+        runUntilLogged(west, "promises epoch");
+
+        assertThat(world.nowNs() - decidedNs).isGreaterThan(200 * MS);
+    }
+
+    @Test
+    void aVoterSyncsAllThatItTookBeforeItsPromiseCounts() {
+        slowSyncs(west, 200 * MS);
+        trade(north, 3);
+        world.runFor(40 * MS);
+        venue.losePower(Site.NORTH);
+
+        runUntilLogged(south, "leads epoch");
+
+        assertThat(journal(west).isDurable()).isTrue();
+    }
+
+    @Test
+    void aPromiseToACandidateThatForgotItsRequestElectsNobody() {
+        isolate(north);
+        runUntilLogged(west, "promises epoch 4");
+        block(west, south);
+        restartWith(south, FakeDisk::wipe);
+        world.runFor(200 * MS);
+
+        healAndSettle();
+
+        assertThat(timesLogged("leads epoch 4")).isZero();
+        assertThat(trade(south, 1).epoch()).isGreaterThan(4);
+    }
+
+    @Test
+    void aCandidateThatCannotReachThePromisedEndGivesUpAndKeepsWhatItHad() {
+        slowSyncs(north, SECOND);
+        send(north, 2);
+        world.runFor(5 * MS);
+        long ownEnd = journal(south).end();
+        block(north, south);
+        send(north, 2);
+        world.runFor(40 * MS);
+        venue.losePower(Site.NORTH);
+        runUntilLogged(south, "fetches the better journal");
+        block(west, south);
+
+        runUntilLogged(south, "the better journal did not arrive");
+
+        assertThat(journal(south).end()).isGreaterThanOrEqualTo(ownEnd);
+        assertThat(timesLogged("leads epoch 4")).isZero();
+    }
+
+    @Test
+    void aNewPrimaryKnowsTheIdsThatAreNotYetFinal() {
+        slowSyncs(north, SECOND);
+        block(north, west);
+        Action order = send(north, 1).get(0);
+        world.runFor(5 * MS);
+        venue.losePower(Site.NORTH);
+        runUntil("South's takeover", SECOND, () -> south.isIn(Phase.PRIMARY));
+        world.runFor(MS);
+        assertThat(journal(south).knownFinal()).isLessThan(journal(south).end());
+
+        assertThat(ack(south, order).epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void aDeposedPrimaryNeverMatchesTheTailThatOnlyItSynced() {
+        List<Action> stranded = strandOrdersInNorth(20);
+        trade(south, 2);
+
+        healAndSettle();
+
+        assertThat(ack(north, stranded.get(0)).epoch()).isEqualTo(4);
+        assertThat(venue.tally.of(Milestone.JOURNAL_CUT)).isEqualTo(1);
+    }
+
+    @Test
+    void aTailThatWasCutDoesNotComeBackAfterACrash() {
+        isolate(north);
+        long forkedAt = journal(north).end();
+        for (int i = 0; i < 20; i++) {
+            send(north, 1);
+            world.runFor(MS);
+        }
+        venue.gateway(Site.NORTH).loop().killSilently();
+        runUntilLogged(south, "leads epoch 4");
+        join(north, south);
+        runUntil(
+                "the cut",
+                SECOND,
+                () -> journal(north).lastEpoch() == 4 && journal(north).isDurable());
+        long end = journal(north).end();
+        assertThat(end).isGreaterThan(forkedAt);
+
+        restart(north);
+
+        assertThat(journal(north).end()).isEqualTo(end);
+    }
+
+    @Test
+    void finalEntriesFromABackupReplaceAnOldTailAndRaiseThePromise() {
+        strandOrdersInNorth(20);
+        long position = trade(south, 3).position();
+
+        join(north, west);
+        runUntil("North's catch-up", 2 * SECOND, () -> north.replica().position() >= position);
+
+        assertThat(journal(north).state().promised()).isEqualTo(4);
+    }
+
+    @Test
+    void aReplicaThatRestartsAheadOfTheOthersMatchesOnlyWhatIsFinal() {
+        long position = north.replica().position();
+        strandOrdersInNorth(20);
+
+        restart(north);
+        world.runFor(SECOND);
+
+        assertThat(north.replica().position()).isLessThanOrEqualTo(position);
+    }
+
+    @Test
+    void threeQuickTakeoversThatInterruptEachOtherLoseNothing() {
+        SimulatedReplica leader = north;
+        for (int round = 0; round < 3; round++) {
+            SimulatedReplica next = leader == north ? south : north;
+            network.heal();
+            isolate(leader);
+            send(leader, 5);
+            runUntilLogged(next, "leads epoch");
+            send(next, 5);
+            world.runFor(40 * MS);
+            leader = next;
+        }
+
+        healAndSettle();
+
+        assertThat(venue.tally.of(Milestone.TAKEOVER)).isGreaterThanOrEqualTo(4);
+    }
+
+    @Test
+    void aStandbyWhoseMatcherLagsSkipsNothingWhenItTakesOver() {
+        south.loop().pause();
+        long position = trade(north, 4).position();
+        south.loop().setSlowness(1000);
+        south.loop().resume();
+        venue.losePower(Site.NORTH);
+
+        assertThat(trade(south, 1).position()).isEqualTo(position + 2);
+    }
+
+    @Test
+    void anyKindOfOutcomeIsRepeatedThroughAnotherGatewayAfterATakeover() {
+        Action cancelled = order();
+        cancelled.price = cancelled.side == Side.BUY ? 1 : 1000;
+        Action cancel = order();
+        cancel.kind = ActionKind.CANCEL;
+        cancel.account = cancelled.account;
+        cancel.refId.set(cancelled.clientId);
+        Action unfilled = order();
+        unfilled.timeInForce = TimeInForce.FOK;
+        unfilled.quantity = 1000;
+        List<Action> actions = List.of(cancelled, cancel, unfilled, order(), order(), order());
+        var first = actions.stream().map(action -> ack(north, action)).toList();
+
+        venue.losePower(Site.NORTH);
+
+        assertThat(actions.stream().map(action -> ack(west, action)).toList())
+                .allMatch(SimulatedClient.Answer::repeat)
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("timeNs", "repeat")
+                .isEqualTo(first);
+    }
+}
