@@ -32,7 +32,10 @@ class DataFolderFuzzTest {
     private static final long FIRST_POSITION = writeFolders();
 
     static Stream<byte[]> seeds() {
+        byte[][] oneEditInEachFile = new byte[16][];
+        Arrays.setAll(oneEditInEachFile, file -> new byte[] {(byte) file, WRITE, -106, 0, 1, 2, 3, 4});
         return Stream.of(
+                Frames.join(oneEditInEachFile),
                 Frames.join(new byte[] {0, WRITE, 40, 0, 1, 2, 3}),
                 Frames.join(new byte[] {1, WRITE, 0, 2, -1, -1}, new byte[] {2, TRUNCATE, 100, 0}),
                 Frames.join(new byte[] {0, DELETE, 0, 0}, new byte[] {-1, DELETE, 0, 0}));
