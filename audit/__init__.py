@@ -1,0 +1,1 @@
+"""A black-box audit of Halyard, written from its documents alone."""

@@ -1,0 +1,95 @@
+"""Checks how soon and how fairly clients were answered."""
+
+from collections.abc import Iterable, Iterator
+from itertools import pairwise
+
+from .evidence import Attempt, Evidence, Promise, Violations
+from .record import Trouble
+from .wire import Ack, Cause, Close, Closing, Invalid, Kind, Reject, key_of
+
+LIMIT_S = 2.0
+
+
+def _without(start: float, end: float, excuses: Iterable[tuple[str, float, float]]) -> float:
+    """The length of a stretch, less the part that any excuse covers."""
+    length = 0.0
+    for _, begins, ends in sorted(excuses, key=lambda excuse: excuse[1]):
+        if begins < end and ends > start:
+            length += max(0.0, begins - start)
+            start = min(ends, end)
+    return length + end - start
+
+
+def waits(evidence: Evidence) -> Iterator[tuple[float, Attempt]]:
+    """How long each attempt waited on an open connection, while both its gateway and the audit could run."""
+    stalls, pauses = evidence.spans("stall"), evidence.spans("paused")
+    for attempt in evidence.every_attempt():
+        connection = evidence.connections[attempt.sent.connection]
+        frozen = [pause for pause in pauses if pause[0] in (connection.site, connection.gateway)]
+        yield _without(attempt.sent.time, (attempt.answer or connection.entries[-1]).time, stalls + frozen), attempt
+
+
+def ack_gaps(evidence: Evidence) -> Iterator[tuple[float, int, float]]:
+    """The length, shard and start of each stretch in which no client got the ack of a new action."""
+    excuses = evidence.spans("stall") + evidence.spans("outage")
+    for _, start, end in evidence.spans("trading"):
+        for shard, actions in evidence.shards.items():
+            times = sorted(action.seen.time for action in actions if start < action.seen.time < end)
+            for earlier, later in pairwise([start, *times, end]):
+                yield _without(earlier, later, excuses), shard, earlier
+
+
+def answers_in_time(evidence: Evidence) -> Violations:
+    for wait, attempt in waits(evidence):
+        if wait > LIMIT_S:
+            where = f"{evidence.connections[attempt.sent.connection].gateway}, {evidence.during(attempt.sent.time)}"
+            yield Promise.ANSWERED, f"{attempt.sent} ({where}) waited {wait:.2f} s for {attempt.answer or 'nothing'}"
+
+
+def keeps_trading(evidence: Evidence) -> Violations:
+    for gap, shard, start in ack_gaps(evidence):
+        if gap > LIMIT_S:
+            when = f"from {start:.3f} s ({evidence.during(start + gap / 2)})"
+            yield Promise.AVAILABLE, f"shard {shard} acked nothing new for {gap:.2f} s {when}"
+
+
+def refuses_rightly(evidence: Evidence) -> Violations:
+    acked_at = {(entry.connection, key_of(ack)): entry.time for entry, ack in reversed(list(evidence.each(Ack)))}
+    for attempt in evidence.every_attempt():
+        answer = attempt.answer.message if attempt.answer else None
+        if answer and isinstance(answer, Invalid) == evidence.is_valid(attempt.action):
+            yield Promise.REFUSED, f"{attempt.sent} got {answer}"
+        known = acked_at.get((attempt.sent.connection, key_of(attempt.action)), attempt.sent.time) < attempt.sent.time
+        if known and attempt.action.resubmission and isinstance(answer, Reject) and answer.cause == Cause.OVERLOAD:
+            yield Promise.ONCE, f"{attempt.sent} was shed without a lookup, by a gateway that had acked it"
+
+
+def shed_share(evidence: Evidence, kind: int) -> tuple[int, int]:
+    """How many first attempts of a kind were rejected for overload or want of a primary, and out of how many."""
+    outages = evidence.spans("outage")
+    answers = [
+        first.answer.message
+        for first, *_ in filter(None, evidence.attempts.values())
+        if first.action.kind == kind and first.answer
+        and not any(start <= first.answer.time <= end for _, start, end in outages)
+    ]
+    return sum(isinstance(a, Reject) and a.cause in (Cause.OVERLOAD, Cause.NO_PRIMARY) for a in answers), len(answers)
+
+
+def cancels_come_first(evidence: Evidence) -> Violations:
+    (cancels, of_cancels), (orders, of_orders) = shed_share(evidence, Kind.CANCEL), shed_share(evidence, Kind.NEW)
+    if cancels >= 10 and cancels * of_orders >= orders * of_cancels:  # fewer could be chance
+        yield Promise.CANCELS, f"{cancels} of {of_cancels} cancels were shed, and {orders} of {of_orders} new orders"
+
+
+def runs_soundly(evidence: Evidence) -> Violations:
+    for entry, trouble in evidence.each(Trouble):
+        yield Promise.SOUND, f"at {entry.time:.1f} s, {trouble.text}"
+    for entry, close in evidence.each(Close):
+        if close.cause in (Closing.MALFORMED, Closing.BAD_KEY, Closing.BAD_CURSOR):
+            yield Promise.SOUND, f"a well-behaved client got {entry}"
+    if not evidence.spans("ending") or not any(action.ack.fill_count for action in evidence.sequenced.values()):
+        yield Promise.SOUND, "the record has no ending or no trade, so it proves little"
+
+
+CHECKS = (answers_in_time, keeps_trading, refuses_rightly, cancels_come_first, runs_soundly)

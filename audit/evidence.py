@@ -1,0 +1,125 @@
+"""A record, sorted for the checks, and the promises that they hold it to."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import TypeVar
+
+from .matcher import is_well_formed
+from .record import Connected, Entry, Scope, Span
+from .wire import Ack, FeedUpdate, Invalid, Key, Logon, Reject, Submit, Unknown, key_of
+
+Message = TypeVar("Message")
+
+
+class Promise(Enum):
+    DURABLE = "Every accepted action and fill survives"
+    SEQUENCE = "Each instrument has one gap-free sequence"
+    STREAMS = "Reports and feeds show it in order, across resumes"
+    ONCE = "A resubmitted ID gets its first outcome"
+    FENCED = "Nothing from a fenced epoch is reported"
+    ANSWERED = "Each attempt is answered within 2 s"
+    AVAILABLE = "No shard stops for over 2 s with one site out"
+    CANCELS = "Cancels are served first"
+    REFUSED = "A rejected or invalid attempt is never sequenced"
+    MATCHED = "Outcomes, fills and books follow the rules"
+    RECOVERED = "A restarted node catches up before it votes or answers"
+    SOUND = "Nodes stay up and recover, and the run ends"
+
+
+Violations = Iterator[tuple[Promise, str]]
+
+
+@dataclass
+class Connection:
+    gateway: str
+    site: str
+    session: int = 0
+    entries: list[Entry] = field(default_factory=list)
+
+
+@dataclass
+class Attempt:
+    sent: Entry
+    action: Submit
+    answer: Entry | None = None  # the first
+    refused: bool = False  # told, at any time, that it will never be sequenced
+
+
+@dataclass
+class Sequenced:
+    """An action as its first ack told it."""
+
+    ack: Ack
+    seen: Entry
+    public_at: float  # when any client first heard of its sequence number
+    sessions: set[int] = field(default_factory=set)  # those that got it as a report
+
+
+def as_told(ack: Ack) -> Ack:
+    """The part of an ack that never changes."""
+    return ack._replace(report_number=0, repeat=False)
+
+
+class Evidence:
+    def __init__(self, entries: list[Entry]) -> None:
+        self.entries = entries
+        self.scope = next(self.each(Scope))[1]
+        self.connections: dict[int, Connection] = {}
+        self.attempts: dict[Key, list[Attempt]] = defaultdict(list)
+        self.sequenced: dict[Key, Sequenced] = {}
+        self._spans = list(self.each(Span))
+        self._requests: dict[int, Attempt] = {}
+        self._published: dict[tuple[int, int], float] = {}
+        for entry in entries:
+            if entry.connection:
+                self._sort(entry)
+        self.shards: dict[int, list[Sequenced]] = {shard: [] for shard in range(self.scope.shards)}
+        for action in sorted(self.sequenced.values(), key=lambda action: action.ack.position):
+            self.shards[self.scope.shard_of(action.ack.instrument)].append(action)
+
+    def each(self, kind: type[Message]) -> Iterator[tuple[Entry, Message]]:
+        return ((entry, entry.message) for entry in self.entries if isinstance(entry.message, kind))
+
+    def spans(self, kind: str) -> list[tuple[str, float, float]]:
+        return [(span.subject, span.start, entry.time) for entry, span in self._spans if span.kind == kind]
+
+    def every_attempt(self) -> list[Attempt]:
+        return list(self._requests.values())
+
+    def is_valid(self, action: Submit) -> bool:
+        return is_well_formed(action) and self.scope.first_account <= action.account <= self.scope.last_account
+
+    def action(self, key: Key) -> Submit | None:
+        """What the ID stands for. The audit changes an ID's fields only once it has been acked."""
+        return next((a.action for a in self.attempts.get(key, ()) if self.is_valid(a.action)), None)
+
+    def during(self, time: float) -> str:
+        return next((f"during {name}" for name, start, end in self.spans("fault") if start <= time <= end), "no fault")
+
+    def _sort(self, entry: Entry) -> None:
+        message = entry.message
+        if isinstance(message, Connected):
+            self.connections[entry.connection] = Connection(*message)
+        connection = self.connections[entry.connection]
+        connection.entries.append(entry)
+        if isinstance(message, Logon):
+            connection.session = message.session
+        elif isinstance(message, Submit):
+            self._requests[message.request] = Attempt(entry, message)
+            self.attempts[key_of(message)].append(self._requests[message.request])
+        elif isinstance(message, (Reject, Invalid, Unknown)) and message.request in self._requests:
+            attempt = self._requests[message.request]
+            attempt.answer = attempt.answer or entry
+            attempt.refused |= not isinstance(message, Unknown)
+        elif isinstance(message, FeedUpdate):
+            self._published.setdefault((message.instrument, message.sequence), entry.time)
+        elif isinstance(message, Ack):
+            public_at = self._published.get((message.instrument, message.sequence), entry.time)
+            action = self.sequenced.setdefault(key_of(message), Sequenced(as_told(message), entry, public_at))
+            if not message.repeat:
+                action.sessions.add(connection.session)
+            for attempt in self.attempts.get(key_of(message), ()):
+                if attempt.sent.connection == entry.connection and self.is_valid(attempt.action):
+                    attempt.answer = attempt.answer or entry

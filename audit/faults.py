@@ -1,0 +1,139 @@
+"""The faults. Each is undone before the next, so at most one data folder is ever bad."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+from collections.abc import AsyncIterator, Iterator, Sequence
+
+from .cluster import Cluster, ClusterError, run_command
+from .record import Record, Span
+from .wire import SITES
+
+KINDS = (
+    "kill-site", "kill-engine", "kill-gateway", "kill-all", "pause-site", "pause-engine", "isolate", "cut",
+    "one-way-cut", "empty-disk", "old-disk", "old-disk-alone",
+)
+
+
+def plan(seed: int, kinds: Sequence[str]) -> Iterator[tuple[str, str, str]]:
+    """Every kind once before any comes again, each with a site and another. A kind takes the sites in turn."""
+    chance = random.Random(seed)
+    turns = {kind: chance.randrange(2) for kind in kinds}  # North and South first: they hold the primaries
+    while True:
+        for kind in chance.sample(kinds, len(kinds)):
+            site = SITES[turns[kind] % 3]
+            turns[kind] += 1
+            yield kind, site, chance.choice([other for other in SITES if other != site])
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, record: Record, seed: int) -> None:
+        self._cluster, self._record, self._chance = cluster, record, random.Random(seed)
+
+    async def inflict(self, kind: str, site: str, other: str) -> None:
+        subject = f"{kind} {site} {other}" if "cut" in kind else kind if kind == "kill-all" else f"{kind} {site}"
+        print(f"{self._record.now():6.1f} s  {subject}", flush=True)
+        engine = f"{site}-engine"
+        with self._span("fault", subject):
+            match kind:
+                case "kill-site":
+                    await self._restart(site, site)
+                case "kill-engine":
+                    await self._restart(engine, site)
+                case "kill-gateway":
+                    await self._restart(f"{site}-gateway-1", "")
+                case "kill-all":
+                    await self._kill_all()
+                case "pause-site" | "pause-engine":
+                    async with self._paused(site if kind == "pause-site" else engine):
+                        await asyncio.sleep(self._chance.choice((0, 1, 3)))
+                case "isolate":
+                    await self._cut("isolate", site)
+                case "cut":
+                    await self._cut("cut", site, other)
+                case "one-way-cut":
+                    await self._cut("cut", site, other, "--one-way")
+                case "empty-disk":
+                    await self._restart(site, site, lose_disk=True)
+                case "old-disk":
+                    await self._copy_disk(site)
+                    await self._restart(engine, site, lose_disk=True)
+                case "old-disk-alone":
+                    await self._old_disk_alone(site, other)
+            await self._cluster.require_running()
+            await self._cluster.await_healthy()
+
+    @contextlib.contextmanager
+    def _span(self, kind: str, subject: str) -> Iterator[None]:
+        start = self._record.now()
+        try:
+            yield
+        finally:
+            self._record.add(Span(kind, subject, start))
+
+    @contextlib.asynccontextmanager
+    async def _paused(self, subject: str) -> AsyncIterator[None]:
+        with self._span("paused", subject):
+            await self._fault("pause", subject)
+            yield
+            await self._fault("resume", subject)
+
+    async def _fault(self, *words: str) -> None:
+        await self._cluster.halyard("fault", *words)
+
+    async def _cut(self, *words: str) -> None:
+        await self._fault(*words)
+        await asyncio.sleep(self._chance.uniform(2.5, 4))
+        await self._fault("heal")
+
+    async def _restart(self, subject: str, engine_site: str, lose_disk: bool = False) -> None:
+        await self._fault("kill", subject)
+        with self._span("down", engine_site):
+            await asyncio.gather(asyncio.sleep(2.5), self._cluster.require_running(subject))
+            if lose_disk:
+                await self._lose_disk(engine_site)
+        await self._cluster.halyard("up")
+
+    async def _kill_all(self) -> None:
+        with self._span("outage", ""):
+            await asyncio.gather(*(self._fault("kill", f"{site}-engine") for site in SITES))
+            await self._cluster.halyard("up")
+            await self._cluster.await_healthy()
+
+    async def _copy_disk(self, site: str) -> None:
+        """Copies a frozen engine's folder, then lets the copy grow old."""
+        data = self._cluster.data(site)
+        async with self._paused(f"{site}-engine"):
+            await run_command("cp", "-a", "--sparse=always", data, data.with_suffix(".old"))
+        await self._cluster.await_healthy()
+        await asyncio.sleep(1)
+
+    async def _lose_disk(self, site: str) -> None:
+        """Leaves the old copy if there is one, and otherwise nothing."""
+        data = self._cluster.data(site)
+        await asyncio.to_thread(shutil.rmtree, data)
+        if data.with_suffix(".old").exists():
+            data.with_suffix(".old").rename(data)
+
+    async def _old_disk_alone(self, site: str, other: str) -> None:
+        """Leaves a rolled-back replica with only a stale one for company. If it votes, acked actions are lost."""
+        stale = "west" if site != "west" else other
+        (witness,) = set(SITES) - {site, stale}
+        await self._copy_disk(site)
+        await self._fault("isolate", stale)
+        await asyncio.sleep(2.5)
+        with self._span("outage", ""):
+            await self._fault("kill", f"{site}-engine")
+            await self._lose_disk(site)
+            async with self._paused(witness):
+                await self._fault("heal")
+                await self._fault("isolate", witness)
+            await self._cluster.require_running(f"{site}-engine")
+            with self._span("halt", site):
+                with contextlib.suppress(ClusterError):  # it starts the engine, then rightly says that it can't recover
+                    await self._cluster.halyard("up", "--patience", "4")
+                await self._cluster.require_running()
+                await asyncio.sleep(2)
+            await self._fault("heal")
+            await self._cluster.await_healthy()

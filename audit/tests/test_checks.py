@@ -1,0 +1,164 @@
+"""Each test plants one violation in a faultless record."""
+
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+from audit import record
+from audit.evidence import Promise
+from audit.record import Entry, Span, Trouble
+from audit.verdict import judge
+from audit.wire import Cause, Kind, Outcome, Reject, Status
+
+from .story import SELL, story
+
+_BOUGHT = ("bought", "north bought", "south bought", "west bought")
+
+
+class CheckTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.story = story()
+
+    def change(self, *names: str, **fields: object) -> None:
+        for name in names:
+            message: Any = self.story[name].message
+            self.story[name] = self.story[name]._replace(message=message._replace(**fields))
+
+    def drop(self, *names: str) -> None:
+        for name in names:
+            del self.story[name]
+
+    def delay_from(self, name: str, seconds: float) -> None:
+        start = self.story[name].time
+        self.story = {n: e._replace(time=e.time + seconds * (e.time >= start)) for n, e in self.story.items()}
+
+    def add(self, time: float, message: object, connection: int = 0) -> None:
+        self.story[f"added {len(self.story)}"] = Entry(time, "north" if connection else "", connection, message)
+
+    def broken(self) -> set[Promise]:
+        return set(judge(sorted(self.story.values(), key=lambda entry: entry.time))[1])
+
+    def test_faultless_record_passes_also_from_a_file(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            record.save(list(self.story.values()), Path(folder, "record"))
+            self.assertEqual(judge(record.load(Path(folder, "record")))[1], {})
+
+    def test_acked_order_forgotten_and_sequenced_again(self) -> None:
+        self.change("west sold", position=5, sequence=3, order_id=3, repeat=False, report_number=1)
+        self.assertLessEqual({Promise.DURABLE, Promise.ONCE}, self.broken())
+
+    def test_site_never_repeats_an_ack(self) -> None:
+        self.drop("west sold")
+        self.assertEqual(self.broken(), {Promise.DURABLE})
+
+    def test_feed_ends_early(self) -> None:
+        self.drop("traded", "idle")
+        self.assertEqual(self.broken(), {Promise.DURABLE})
+
+    def test_repeat_with_another_epoch(self) -> None:
+        self.change("south sold", epoch=2)
+        self.assertEqual(self.broken(), {Promise.ONCE})
+
+    def test_repeat_without_its_fill(self) -> None:
+        self.drop("west taken")
+        self.assertEqual(self.broken(), {Promise.ONCE})
+
+    def test_gap_in_the_sequence(self) -> None:
+        self.change(*_BOUGHT, sequence=3)
+        self.assertIn(Promise.SEQUENCE, self.broken())
+
+    def test_reused_sequence_number(self) -> None:
+        self.change(*_BOUGHT, sequence=1)
+        self.assertIn(Promise.SEQUENCE, self.broken())
+
+    def test_later_order_placed_before_an_acked_one(self) -> None:
+        self.change(*_BOUGHT, position=1, sequence=1)
+        self.change("sold", sequence=2)
+        self.drop("added", "added again", "traded")
+        self.assertIn(Promise.SEQUENCE, self.broken())
+
+    def test_gap_in_a_resumed_feed(self) -> None:
+        self.drop("added", "added again")
+        self.assertEqual(self.broken(), {Promise.STREAMS})
+
+    def test_feed_heartbeat_reveals_a_lost_update(self) -> None:
+        self.change("idle", instruments=((1, 3),))
+        self.assertEqual(self.broken(), {Promise.STREAMS})
+
+    def test_gap_in_reports(self) -> None:
+        self.change("made", report_number=3)
+        self.assertEqual(self.broken(), {Promise.STREAMS})
+
+    def test_maker_never_told(self) -> None:
+        self.drop("made")
+        self.assertEqual(self.broken(), {Promise.STREAMS})
+
+    def test_fill_from_a_fenced_epoch(self) -> None:
+        self.change("made", epoch=1)
+        self.assertIn(Promise.FENCED, self.broken())
+
+    def test_epoch_goes_back(self) -> None:
+        self.change("sold", "added", "added again", "north sold", "south sold", "west sold", epoch=3)
+        self.assertEqual(self.broken(), {Promise.FENCED})
+
+    def test_rejected_attempt_sequenced(self) -> None:
+        self.drop("retry")
+        self.assertEqual(self.broken(), {Promise.REFUSED})
+
+    def test_good_order_called_invalid(self) -> None:
+        self.change("bad buy", quantity=4)
+        self.assertEqual(self.broken(), {Promise.REFUSED})
+
+    def test_wrong_outcome_told_consistently(self) -> None:
+        self.change(*_BOUGHT, outcome=Outcome.CANCELLED_UNFILLED)
+        self.assertEqual(self.broken(), {Promise.MATCHED})
+
+    def test_trade_at_the_takers_price(self) -> None:
+        self.change("north taken", price=101)
+        self.assertEqual(self.broken(), {Promise.MATCHED})
+
+    def test_wrong_feed_event(self) -> None:
+        self.change("traded", events=())
+        self.assertEqual(self.broken(), {Promise.MATCHED})
+
+    def test_order_missing_from_a_snapshot(self) -> None:
+        self.change("book", orders=())
+        self.assertEqual(self.broken(), {Promise.MATCHED})
+
+    def test_wrong_status(self) -> None:
+        self.change("status", status=Status.FILLED)
+        self.assertEqual(self.broken(), {Promise.MATCHED})
+
+    def test_answer_from_an_old_disk(self) -> None:
+        self.change("status", position=2, open_quantity=10, filled_quantity=0)
+        self.assertEqual(self.broken(), {Promise.RECOVERED})
+
+    def test_vote_from_an_old_disk(self) -> None:
+        self.add(self.story["idle"].time, Span("halt", "south", self.story["sold"].time))
+        self.assertEqual(self.broken(), {Promise.RECOVERED})
+
+    def test_silent_queuing(self) -> None:
+        self.delay_from("bought", 2.1)
+        self.assertLessEqual({Promise.ANSWERED, Promise.AVAILABLE}, self.broken())
+
+    def test_only_its_own_gateways_pause_excuses_a_late_answer(self) -> None:
+        self.delay_from("bought", 2.1)
+        self.add(self.story["bought"].time, Span("paused", "north", self.story["retry"].time))
+        self.assertIn(Promise.ANSWERED, self.broken())
+        self.add(self.story["bought"].time, Span("paused", "south", self.story["retry"].time))
+        self.assertNotIn(Promise.ANSWERED, self.broken())
+
+    def test_cancels_shed_before_new_orders(self) -> None:
+        for request in range(100, 110):
+            self.add(0.1, SELL._replace(request=request, kind=Kind.CANCEL, client_id=str(request), ref_id="s"), 1)
+            self.add(0.1, Reject(request, 10, Cause.OVERLOAD, 3), 1)
+        self.assertEqual(self.broken(), {Promise.CANCELS})
+
+    def test_node_exits(self) -> None:
+        self.add(0.1, Trouble("west-engine exited by itself"))
+        self.assertEqual(self.broken(), {Promise.SOUND})
+
+    def test_unfinished_run_does_not_pass(self) -> None:
+        self.drop("ending")
+        self.assertEqual(self.broken(), {Promise.SOUND})

@@ -1,0 +1,50 @@
+"""Runs every check on a record, and says what they found and what they had to go on."""
+
+from collections import Counter
+
+from . import check_history, check_matching, check_service, check_streams
+from .evidence import Evidence, Promise
+from .record import Entry
+from .wire import Ack, Cause, FeedUpdate, Fill, Invalid, Kind, Outcome, Reject, Unknown
+
+Findings = dict[Promise, list[str]]
+
+
+def judge(entries: list[Entry]) -> tuple[Evidence, Findings]:
+    evidence = Evidence(entries)
+    findings: Findings = {}
+    for check in (*check_history.CHECKS, *check_matching.CHECKS, *check_streams.CHECKS, *check_service.CHECKS):
+        for promise, text in check(evidence):
+            findings.setdefault(promise, []).append(text)
+    return evidence, findings
+
+
+def _tally(names: Counter[str]) -> str:
+    return ", ".join(f"{count:,} {name}" for name, count in names.most_common()) or "none"
+
+
+def print_verdict(evidence: Evidence, findings: Findings) -> bool:
+    kinds = Counter(type(entry.message) for entry in evidence.entries)
+    acks = [action.ack for action in evidence.sequenced.values()]
+    epochs = {(evidence.scope.shard_of(ack.instrument), ack.epoch) for ack in acks}
+    gap, _, gap_start = max(check_service.ack_gaps(evidence), default=(0.0, 0, 0.0))
+    wait = max((wait for wait, _ in check_service.waits(evidence)), default=0.0)
+    print(
+        f"\n{len(acks):,} actions in {len(epochs)} epochs of {evidence.scope.shards} shards, through "
+        f"{len(evidence.spans('fault'))} faults and {len(evidence.connections):,} connections\n"
+        f"seen:     {kinds[Ack]:,} acks, {kinds[Fill]:,} fills, {kinds[FeedUpdate]:,} feed updates, "
+        f"{len(list(check_matching.views(evidence))):,} queries and snapshots, {kinds[Unknown]:,} unknown, "
+        f"{kinds[Invalid]:,} invalid\n"
+        f"outcomes: {_tally(Counter(Outcome(ack.outcome).name for ack in acks))}\n"
+        f"rejects:  {_tally(Counter(Cause(reject.cause).name for _, reject in evidence.each(Reject)))}\n"
+        "shed:     {:,} of {:,} new orders, {:,} of {:,} cancels\n".format(
+            *check_service.shed_share(evidence, Kind.NEW), *check_service.shed_share(evidence, Kind.CANCEL)
+        )
+        + f"longest:  {wait:.2f} s for an answer, {gap:.2f} s without an ack ({evidence.during(gap_start + gap / 2)})\n"
+    )
+    for promise in Promise:
+        texts = findings.get(promise, [])
+        print(f"FAILED  {promise.value}: {len(texts):,} times" if texts else f"ok      {promise.value}")
+        for text in texts[:3]:
+            print(f"        - {text[:1200]}")
+    return not findings

@@ -1,0 +1,266 @@
+"""The messages of docs/protocol.md, and their bytes."""
+
+import struct
+from enum import IntEnum
+from typing import Any, NamedTuple
+
+Kind = IntEnum("Kind", "NEW CANCEL REDUCE REPLACE", start=0)
+Side = IntEnum("Side", "BUY SELL", start=0)
+Tif = IntEnum("Tif", "GTC IOC FOK POST", start=0)
+Outcome = IntEnum(
+    "Outcome",
+    "RESTED TRADED CANCELLED CANCELLED_UNFILLED CANCELLED_SELF_TRADE CANCELLED_ON_ARRIVAL RESERVED "
+    "REFUSED_WOULD_CROSS REFUSED_NO_OPEN_ORDER",
+    start=0,
+)
+Cause = IntEnum("Cause", "OVERLOAD NO_PRIMARY EPOCH_ENDED UNREACHABLE DISK_FULL", start=0)
+Status = IntEnum("Status", "UNKNOWN OPEN FILLED CANCELLED REFUSED RESERVED", start=0)
+Change = IntEnum("Change", "ADD REMOVE RESIZE TRADE", start=0)
+Closing = IntEnum("Closing", "MALFORMED BAD_KEY BAD_CURSOR TOO_SLOW SILENT SUPERSEDED UNAVAILABLE", start=0)
+SITES = ("north", "south", "west")
+
+Rows = tuple[tuple[Any, ...], ...]
+"""A group's entries, each with its fields in the page's order."""
+
+Key = tuple[int, int, str]
+"""What names an action for ever: account, instrument and client ID."""
+
+
+class Logon(NamedTuple):
+    session: int
+    cursors: Rows
+
+
+class Submit(NamedTuple):
+    request: int
+    price: int
+    quantity: int
+    account: int
+    instrument: int
+    kind: int
+    side: int
+    tif: int
+    resubmission: bool
+    client_id: str
+    ref_id: str
+
+
+class StatusRequest(NamedTuple):
+    request: int
+    account: int
+    instrument: int
+    client_id: str
+
+
+class OpenOrdersRequest(NamedTuple):
+    request: int
+    account: int
+    instrument: int
+
+
+class Subscribe(NamedTuple):
+    request: int
+    snapshot: bool
+    instruments: Rows
+    cursors: Rows
+
+
+class LogonAccepted(NamedTuple):
+    venue_id: int
+    first_account: int
+    last_account: int
+    shard_count: int
+    site: int
+
+
+class Close(NamedTuple):
+    cause: int
+    reason: str
+
+
+class Heartbeat(NamedTuple):
+    silence_ms: int
+    shards: Rows
+
+
+class Ack(NamedTuple):
+    position: int
+    report_number: int
+    sequence: int
+    time_micros: int
+    order_id: int
+    open_quantity: int
+    filled_quantity: int
+    epoch: int
+    account: int
+    instrument: int
+    fill_count: int
+    kind: int
+    outcome: int
+    repeat: bool
+    client_id: str
+    ref_id: str
+
+
+class Fill(NamedTuple):
+    position: int
+    report_number: int
+    sequence: int
+    time_micros: int
+    order_id: int
+    price: int
+    quantity: int
+    open_quantity: int
+    epoch: int
+    account: int
+    instrument: int
+    fill_index: int
+    side: int
+    maker: bool
+    repeat: bool
+    client_id: str
+
+
+class Reject(NamedTuple):
+    request: int
+    retry_after_ms: int
+    cause: int
+    try_site: int
+
+
+class Invalid(NamedTuple):
+    request: int
+    reason: str
+
+
+class Unknown(NamedTuple):
+    request: int
+
+
+class StatusReply(NamedTuple):
+    request: int
+    position: int
+    order_id: int
+    price: int
+    open_quantity: int
+    filled_quantity: int
+    side: int
+    status: int
+
+
+class OpenOrders(NamedTuple):
+    request: int
+    position: int
+    shard: int
+    last: bool
+    orders: Rows
+
+
+class SnapshotPart(NamedTuple):
+    position: int
+    shard: int
+    first: bool
+    last: bool
+    sequences: Rows
+    orders: Rows
+
+
+class FeedUpdate(NamedTuple):
+    position: int
+    sequence: int
+    time_micros: int
+    epoch: int
+    instrument: int
+    last: bool
+    events: Rows
+
+
+class FeedHeartbeat(NamedTuple):
+    instruments: Rows
+
+
+Request = Submit | StatusRequest | OpenOrdersRequest | Subscribe
+
+# Each message's ID, block and tail. A tail holds "id", "text" or a group's block, with "+id" if an ID ends each entry.
+_LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
+    Logon: (1, "H", ("Hqq", "text")),
+    Submit: (3, "qqqiiBBB?", ("id", "id")),
+    StatusRequest: (4, "qii", ("id",)),
+    OpenOrdersRequest: (5, "qii", ()),
+    Subscribe: (6, "q?", ("i", "Hq")),
+    LogonAccepted: (21, "qiiHB", ()),
+    Close: (22, "B", ("text",)),
+    Heartbeat: (23, "H", ("Hqqq?",)),
+    Ack: (24, "qqqqqqqiiiiBB?", ("id", "id")),
+    Fill: (25, "qqqqqqqqiiiiB??", ("id",)),
+    Reject: (26, "qiBB", ()),
+    Invalid: (27, "q", ("text",)),
+    Unknown: (28, "q", ()),
+    StatusReply: (29, "qqqqqqBB", ()),
+    OpenOrders: (30, "qqH?", ("qqqqiiHB+id",)),
+    SnapshotPart: (32, "qH??", ("iq", "qqqqiB")),
+    FeedUpdate: (33, "qqqii?", ("qqqBB",)),
+    FeedHeartbeat: (34, "", ("iq",)),
+}
+MESSAGES = tuple(_LAYOUTS)
+_BY_ID = {layout[0]: message for message, layout in _LAYOUTS.items()}
+_STRING_LENGTHS = {"id": "<B", "text": "<H"}
+
+
+def key_of(action: Submit | Ack | StatusRequest) -> Key:
+    return action.account, action.instrument, action.client_id
+
+
+def _frame(message_id: int, block: bytes, tail: bytes) -> bytes:
+    return struct.pack("<IHHHH", 8 + len(block) + len(tail), len(block), message_id, 1, 0) + block + tail
+
+
+PING = _frame(2, b"", b"")
+
+
+def encode(message: Logon | Request, *more_fields: str) -> bytes:
+    """A logon's key comes in `more_fields`, so that no record holds it."""
+    message_id, block, parts = _LAYOUTS[type(message)]
+    fields: tuple[Any, ...] = (*message, *more_fields)
+    tail = b""
+    for part, value in zip(parts, fields[len(block):], strict=True):
+        if part in _STRING_LENGTHS:
+            tail += struct.pack(_STRING_LENGTHS[part], len(value.encode())) + value.encode()
+        else:
+            tail += struct.pack("<HH", struct.calcsize("<" + part), len(value))
+            tail += b"".join(struct.pack("<" + part, *row) for row in value)
+    return _frame(message_id, struct.pack("<" + block, *fields[:len(block)]), tail)
+
+
+def _read_part(part: str, body: bytes, at: int) -> tuple[str | Rows, int]:
+    if part in _STRING_LENGTHS:
+        (length,) = struct.unpack_from(_STRING_LENGTHS[part], body, at)
+        at += struct.calcsize(_STRING_LENGTHS[part])
+        return struct.unpack_from(f"{length}s", body, at)[0].decode(), at + length
+    block, _, string = part.partition("+")
+    length, count = struct.unpack_from("<HH", body, at)
+    at += 4
+    rows = []
+    for _index in range(count):
+        row = struct.unpack_from("<" + block, body, at)
+        at += length
+        if string:
+            text, at = _read_part(string, body, at)
+            row += (text,)
+        rows.append(row)
+    return tuple(rows), at
+
+
+def decode(body: bytes) -> object | None:
+    """Reads a frame without its length. None stands for a message that the audit has no use for."""
+    length, message_id = struct.unpack_from("<HH", body)
+    if message_id not in _BY_ID:
+        return None
+    _, block, parts = _LAYOUTS[_BY_ID[message_id]]
+    fields = list(struct.unpack_from("<" + block, body, 8))
+    at = 8 + length
+    for part in parts:
+        value, at = _read_part(part, body, at)
+        fields.append(value)
+    message: object = _BY_ID[message_id](*fields)
+    return message
