@@ -2,7 +2,6 @@ package halyard.simulator;
 
 import static halyard.simulator.SimulatedVenue.MS;
 
-import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
@@ -10,10 +9,7 @@ import halyard.fakeruntime.LogLine;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -67,11 +63,11 @@ final class RandomFaults {
     private final FakeLoop narrator;
     private final RandomGenerator random;
     private final List<Fault> deck = new ArrayList<>();
-    private final Map<SimulatedReplica, FakeDisk> oldDisks = new LinkedHashMap<>();
+    private final DiskTampering disks;
     private final long meanGapNs;
     private final long meanOutageNs;
     private final List<String> aimedSteps = new ArrayList<>();
-    private final Site rottingSite;
+
     private int aimed;
     private boolean stopped;
 
@@ -87,7 +83,7 @@ final class RandomFaults {
         if (random.nextInt(3) > 0) {
             STEPS.stream().filter(step -> random.nextBoolean()).forEach(aimedSteps::add);
         }
-        rottingSite = venue.anySite();
+        disks = new DiskTampering(venue, narrator);
         venue.onLog(this::aim);
         meanGapNs = random.nextLong(40, 600) * MS;
         meanOutageNs = random.nextLong(20, random.nextBoolean() ? 300 : 1200) * MS;
@@ -138,8 +134,8 @@ final class RandomFaults {
         FakeLoop loop = replica.loop();
         SimulatedGateway gateway = venue.gateway(replica.site);
         narrator.log(fault + " at " + replica + ", other site " + Site.at(other));
-        if (deck.contains(Fault.OLD_DISK) && (!oldDisks.containsKey(replica) || random.nextInt(4) == 0)) {
-            oldDisks.put(replica, replica.disk.copy());
+        if (deck.contains(Fault.OLD_DISK)) {
+            disks.perhapsCopy(replica);
         }
         switch (fault) {
             case KILL -> stopAndRestart(replica, replica::kill);
@@ -172,10 +168,14 @@ final class RandomFaults {
             }
             case HEAL -> network.heal();
             case RESET_LINK -> network.resetLinksOf(random.nextBoolean() ? loop : gateway.loop());
-            case EMPTY_DISK -> tamper(replica, FakeDisk::wipe);
-            case OLD_DISK -> tamper(replica, disk -> disk.restore(Objects.requireNonNull(oldDisks.get(replica))));
-            case FLIPPED_BIT -> tamper(replica, disk -> narrator.log("in " + disk.flipRandomBit(path -> true)));
-            case ROT -> rot(replica);
+            case EMPTY_DISK -> tamper(replica, disks::wipe);
+            case OLD_DISK -> tamper(replica, disks::restoreOldDisk);
+            case FLIPPED_BIT -> tamper(replica, disks::flipBitWhileDown);
+            case ROT -> {
+                if (disks.isAllowedAt(replica)) {
+                    disks.flipBitIn(replica, "history/");
+                }
+            }
             case FAILED_DISK -> lasting(() -> replica.failDisk(random.nextBoolean()), replica::startIfDown);
             case FULL_DISK ->
                 lasting(
@@ -203,17 +203,10 @@ final class RandomFaults {
         });
     }
 
-    /** The design survives one bad disk in a shard at a time. */
-    private void tamper(SimulatedReplica replica, Consumer<FakeDisk> change) {
-        if (venue.replicasOf(replica.shard).stream().noneMatch(peer -> peer != replica && peer.hasBadDisk())) {
-            stopAndRestart(replica, () -> replica.tamper(change));
+    private void tamper(SimulatedReplica replica, Consumer<SimulatedReplica> change) {
+        if (disks.isAllowedAt(replica)) {
+            stopAndRestart(replica, () -> change.accept(replica));
         }
-    }
-
-    /** Damages the history under a running replica. Only one site of a run is chosen, so a good copy always remains. */
-    private void rot(SimulatedReplica replica) {
-        narrator.log("in "
-                + venue.replica(rottingSite, replica.shard).disk.flipRandomBit(path -> path.startsWith("history/")));
     }
 
     private void stopAndRestart(SimulatedReplica replica, Runnable stop) {

@@ -1,0 +1,70 @@
+package halyard.simulator;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Changes disks behind the replicas' backs. The design survives one bad disk in a shard at a time, so nothing is done
+ * while a peer is still catching up from one, or has damage in its history that it has yet to find.
+ */
+final class DiskTampering {
+    private record OldDisk(FakeDisk disk, int hiddenFlips) {}
+
+    private final SimulatedVenue venue;
+    private final FakeLoop narrator;
+    private final Map<SimulatedReplica, OldDisk> oldDisks = new HashMap<>();
+    private final Map<SimulatedReplica, Integer> hiddenFlips = new HashMap<>();
+
+    DiskTampering(SimulatedVenue venue, FakeLoop narrator) {
+        this.venue = venue;
+        this.narrator = narrator;
+        venue.onLog(line -> {
+            if (line.text().startsWith("history: repaired")) {
+                hiddenFlips.replaceAll((replica, flips) -> replica.wrote(line) ? Math.max(0, flips - 1) : flips);
+            }
+        });
+    }
+
+    boolean isAllowedAt(SimulatedReplica replica) {
+        return venue.replicasOf(replica.shard).stream()
+                .noneMatch(peer -> peer != replica && (peer.hasBadDisk() || hiddenFlipsOf(peer) > 0));
+    }
+
+    /** Keeps a copy for {@link #restoreOldDisk}: the first time, and then now and again. */
+    void perhapsCopy(SimulatedReplica replica) {
+        if (!oldDisks.containsKey(replica) || venue.world.random().nextInt(4) == 0) {
+            oldDisks.put(replica, new OldDisk(replica.disk.copy(), hiddenFlipsOf(replica)));
+        }
+    }
+
+    void restoreOldDisk(SimulatedReplica replica) {
+        OldDisk old = Objects.requireNonNull(oldDisks.get(replica));
+        replica.tamper(disk -> disk.restore(old.disk));
+        hiddenFlips.put(replica, old.hiddenFlips);
+    }
+
+    void wipe(SimulatedReplica replica) {
+        replica.tamper(FakeDisk::wipe);
+        hiddenFlips.remove(replica);
+    }
+
+    void flipBitWhileDown(SimulatedReplica replica) {
+        String folder = venue.world.random().nextBoolean() ? "journal/" : "";
+        replica.tamper(disk -> flipBitIn(replica, folder));
+    }
+
+    void flipBitIn(SimulatedReplica replica, String folder) {
+        String path = replica.disk.flipRandomBit(each -> each.startsWith(folder));
+        narrator.log("in " + path);
+        if (path != null && path.startsWith("history/events")) {
+            hiddenFlips.merge(replica, 1, Integer::sum);
+        }
+    }
+
+    private int hiddenFlipsOf(SimulatedReplica replica) {
+        return hiddenFlips.getOrDefault(replica, 0);
+    }
+}
