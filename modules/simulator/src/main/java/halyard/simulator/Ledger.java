@@ -6,6 +6,7 @@ import halyard.journal.Journal;
 import halyard.journal.JournalReader;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
+import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -127,6 +128,9 @@ final class Ledger {
         private final ShardReplica replica;
         private final Journal journal;
         private final JournalReader reader;
+        /** What was final when it started, until it has caught up. */
+        private @Nullable Node owed = lastFinal;
+
         private Node tip;
         private long synced = -1;
         private long calledFinal = -1;
@@ -156,6 +160,10 @@ final class Ledger {
             if (replica.position() != position) {
                 position = replica.position();
                 compareState();
+            }
+            if (owed != null && replica.phase() != Phase.RECOVERING && replica.phase() != Phase.DIVERGED) {
+                require(tip.back(Math.min(synced, owed.end)) == owed, site + " serves again without the final " + owed);
+                owed = null;
             }
             return deadline;
         }

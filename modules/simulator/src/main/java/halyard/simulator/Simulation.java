@@ -22,6 +22,9 @@ import org.agrona.collections.LongArrayList;
  */
 public final class Simulation {
     private static final long TAKEOVER_LIMIT_NS = 2 * SECOND;
+    /** Slow disk writes, dead links and a backlog of orders may outlast the faults. */
+    private static final long AFTERMATH_LIMIT_NS = 10 * SECOND;
+
     private static final long RETURN_LIMIT_NS = 30 * SECOND;
 
     private final FakeWorld world;
@@ -85,6 +88,9 @@ public final class Simulation {
         world.runFor(random.nextLong(SECOND, 6 * SECOND));
         faults.stop();
         venue.healEverything();
+        if (random.nextInt(3) == 0) {
+            goOnWithTwoSoundSites();
+        }
         world.runFor(random.nextLong(SECOND));
         if (random.nextInt(16) == 0) {
             venue.await("each shard to return home", RETURN_LIMIT_NS, venue::isEachShardAtHome);
@@ -93,6 +99,17 @@ public final class Simulation {
         trading.stop();
         world.runFor(RandomTrading.MAX_DELAY_NS);
         venue.settle();
+    }
+
+    /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone. */
+    private void goOnWithTwoSoundSites() {
+        Site lost = venue.anySite();
+        if (venue.replicas.stream()
+                .allMatch(replica -> replica.site == lost || replica.isServing() || replica.isIn(Phase.SEEKING))) {
+            world.network().isolate(lost.ordinal());
+            requireAcksWithout(lost, AFTERMATH_LIMIT_NS);
+            world.network().heal();
+        }
     }
 
     private void loseOneSite() {
@@ -105,7 +122,7 @@ public final class Simulation {
                         .filter(other -> other != lost)
                         .forEach(other -> world.network().block(other.ordinal(), lost.ordinal()));
         }
-        requireAcksWithout(lost);
+        requireAcksWithout(lost, TAKEOVER_LIMIT_NS);
         venue.healEverything();
     }
 
@@ -129,7 +146,7 @@ public final class Simulation {
                 throw new SimulationFailure(replica + " won't resume: " + objection);
             }
         }
-        requireAcksWithout(lost);
+        requireAcksWithout(lost, TAKEOVER_LIMIT_NS);
         venue.tally.add(Milestone.OVERRIDE, 1);
         venue.replicasIn(lost).forEach(SimulatedReplica::expectAlarm);
         world.network().heal();
@@ -140,15 +157,12 @@ public final class Simulation {
         venue.healEverything();
     }
 
-    private void requireAcksWithout(Site lost) {
+    private void requireAcksWithout(Site lost, long limitNs) {
         SimulatedClient client = venue.clients.get(lost.nearest().ordinal());
         var tags = new LongArrayList();
         for (int instrument = 1; instrument <= venue.venue.shardCount(); instrument++) {
             tags.addLong(client.submit(trading.newOrder(instrument), false));
         }
-        venue.await(
-                "acks without " + lost,
-                TAKEOVER_LIMIT_NS,
-                () -> tags.stream().allMatch(tag -> client.answerTo(tag) != null));
+        venue.await("acks without " + lost, limitNs, () -> tags.stream().allMatch(tag -> client.answerTo(tag) != null));
     }
 }

@@ -59,7 +59,7 @@ final class RestartTest extends Scenario {
     void aRecoveryCopiesEvenWhatThePrimaryHasNotSynced() {
         slowSyncs(north, 450 * MS);
         block(north, west);
-        send(north, 40);
+        send(north, 90);
         world.runFor(10 * MS);
         long stamped = journal(north).end();
         north.loop().setSendWindow(1024);

@@ -5,17 +5,23 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
+import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TimeInForce;
+import halyard.runtime.DiskFile;
 import halyard.shardprotocol.sbe.Phase;
+import java.nio.ByteBuffer;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** What keeps a takeover from losing or doubling an order. */
 final class TakeoverTest extends Scenario {
+    private static final String SEGMENT = "segment-000000000000";
+
     @Test
     void aPromiseFencesOutTheOldPrimarysLateEntries() {
         block(north, south);
@@ -36,19 +42,25 @@ final class TakeoverTest extends Scenario {
     @Test
     void aLaterEpochBeatsALongerJournal() {
         strandOrdersInNorth(20);
-        trade(south, 1);
-        long acked = journal(south).end();
-        assertThat(journal(north).end()).isGreaterThan(acked);
+        slowSyncs(south, 100 * MS);
+        runUntil("South's takeover", SECOND, () -> south.isIn(Phase.PRIMARY));
+        world.runFor(MS);
+        Action order = send(south, 1).get(0);
+        world.runFor(45 * MS);
+        block(south, west); // West has the order, and never learns that it is final.
+        assertThat(ack(south, order).epoch()).isEqualTo(4);
+        assertThat(journal(north).end()).isGreaterThan(journal(west).end());
 
-        south.losePower();
+        venue.losePower(Site.SOUTH);
         join(north, west);
 
         assertThat(trade(west, 1).epoch()).isGreaterThan(4);
+        assertThat(ack(west, order).epoch()).isEqualTo(4);
     }
 
     @Test
     void anInheritedEntryIsNotFinalBeforeTheStartRecord() {
-        List<Action> stranded = strandOrdersInNorth(45);
+        List<Action> stranded = strandOrdersInNorth(90);
         long position = north.replica().position();
         runUntilLogged(south, "leads epoch 4");
         isolate(south); // Its start record is on no other disk, and would beat North's orders.
@@ -149,22 +161,32 @@ final class TakeoverTest extends Scenario {
     @Test
     void aTailThatWasCutDoesNotComeBackAfterACrash() {
         isolate(north);
-        long forkedAt = journal(north).end();
-        for (int i = 0; i < 20; i++) {
+        for (int i = 0; i < 4; i++) {
             send(north, 1);
-            world.runFor(MS);
+            world.runFor(2 * MS);
         }
-        venue.gateway(Site.NORTH).loop().killSilently();
-        runUntilLogged(south, "leads epoch 4");
+        FakeDisk beforeTheCut = north.disk.copy();
+        runUntil("South's takeover", SECOND, () -> south.isIn(Phase.PRIMARY));
+        world.runFor(MS);
+        send(south, 2); // With the start record, they end just where North's third order begins.
+        world.runFor(100 * MS);
+        long end = journal(south).end();
         join(north, south);
         runUntil(
                 "the cut",
                 SECOND,
-                () -> journal(north).lastEpoch() == 4 && journal(north).isDurable());
-        long end = journal(north).end();
-        assertThat(end).isGreaterThan(forkedAt);
+                () -> journal(north).end() == end && journal(north).isDurable());
 
-        restart(north);
+        restartWith(north, disk -> {
+            try (DiskFile old = beforeTheCut.folder("journal").open(SEGMENT);
+                    DiskFile torn = disk.folder("journal").open(SEGMENT)) {
+                var tail = ByteBuffer.allocate(512);
+                old.read(end, tail);
+                assertThat(new Batch(512).isIntact(new UnsafeBuffer(tail.array()), 0, 512, end))
+                        .isTrue();
+                torn.write(end, tail.flip());
+            }
+        });
 
         assertThat(journal(north).end()).isEqualTo(end);
     }
