@@ -8,6 +8,10 @@ import java.util.function.Consumer;
 
 /** All the order books of one shard. Deterministic, for one thread, and free of garbage once it has grown. */
 public final class Books {
+    /** The most actions that {@link #prefetch} takes. */
+    public static final int PREFETCH_GROUP = 32;
+
+    private final Prefetcher prefetcher;
     private final RestingOrders resting;
     private final Matcher matcher;
 
@@ -19,6 +23,12 @@ public final class Books {
     Books(RestingOrders resting) {
         this.resting = resting;
         this.matcher = new Matcher(resting);
+        this.prefetcher = new Prefetcher(resting);
+    }
+
+    /** Makes the next {@code count} actions quicker to match. It changes nothing, and may be left out. */
+    public void prefetch(Action[] actions, int count) {
+        prefetcher.prefetch(actions, count);
     }
 
     /**

@@ -60,6 +60,11 @@ final class Ladder {
         return rank(level) ^ rankMask;
     }
 
+    /** Reads the top of the tree, only to bring it into the cache. */
+    long touchRoot() {
+        return root == NONE ? 0 : nodes.get(root, PREFIX);
+    }
+
     int best() {
         return best;
     }

@@ -32,7 +32,7 @@ final class OrderIndex {
     }
 
     int find(int account, int instrument, ClientId id) {
-        int order = head(bucketOf(hash(account, instrument, id)));
+        int order = head(bucketOf(account, instrument, id));
         while (order != NONE && !orders.isNamed(order, account, instrument, id)) {
             order = orders.chain(order);
         }
@@ -102,7 +102,12 @@ final class OrderIndex {
         return bucket - (roundSize & allOnesIfNotSplitOff);
     }
 
-    private int head(int bucket) {
+    int bucketOf(int account, int instrument, ClientId id) {
+        return bucketOf(hash(account, instrument, id));
+    }
+
+    /** The first order in a bucket, if any. */
+    int head(int bucket) {
         return buckets.getHalf(firstWord + (bucket >>> 1), bucket & 1);
     }
 

@@ -73,10 +73,16 @@ final class NodeCommand implements Runnable {
         Map<String, Runner> runners = new LinkedHashMap<>();
         Path folder = data == null ? paths.data(name) : data;
         for (EngineNode engine : venue.engines()) {
-            runners.put(engine.name(), new Runner(NodeKind.ENGINE, () -> EngineProcess.run(venue, engine, folder)));
+            runners.put(engine.name(), new Runner(NodeKind.ENGINE, () -> {
+                WarmUp.startBeside(venue, NodeKind.ENGINE); // A shard is short of a replica until this node serves.
+                EngineProcess.run(venue, engine, folder);
+            }));
         }
         for (GatewayNode gateway : venue.gateways()) {
-            runners.put(gateway.name(), new Runner(NodeKind.GATEWAY, () -> GatewayProcess.run(venue, gateway)));
+            runners.put(gateway.name(), new Runner(NodeKind.GATEWAY, () -> {
+                WarmUp.run(venue, NodeKind.GATEWAY);
+                GatewayProcess.run(venue, gateway);
+            }));
         }
         for (SiteLink link : paths.readLinks()) {
             runners.put(link.name(), new Runner(NodeKind.LINK, () -> RelayProcess.run(venue, link.relaySettings())));

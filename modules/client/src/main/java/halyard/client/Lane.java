@@ -5,18 +5,18 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Submissions that wait to be sent, oldest first, so that the head's backoff holds back the rest. They leave in rounds
- * that grow until a reject comes: a shard that is down sees a few probes, and one that is back is refilled quickly.
+ * Submissions that wait to be sent, oldest first, so that the head's backoff holds back the rest. Only so many may be
+ * unanswered at once. Acks widen that window and rejects narrow it, so retries can't outrun a shard's answers.
  */
 final class Lane {
-    private static final long ROUND_NS = 2_000_000;
-    private static final int FIRST_ROUND = 16;
+    private static final int NARROWEST = 16;
+    private static final int FIRST_WINDOW = 128;
+    private static final int WIDEST = 1 << 14;
 
     private final PriorityQueue<Submission> queue =
             new PriorityQueue<>(Comparator.comparingLong(submission -> submission.serial));
-    private int roundSize = FIRST_ROUND;
-    private int leftInRound;
-    private long nextRoundNs;
+    private int window = FIRST_WINDOW;
+    private int unanswered;
 
     void add(Submission submission) {
         queue.add(submission);
@@ -29,32 +29,21 @@ final class Lane {
 
     void removeHead() {
         queue.remove();
-        if (queue.isEmpty()) {
-            roundSize = FIRST_ROUND;
-        }
     }
 
-    void slowDown() {
-        roundSize = Math.max(FIRST_ROUND, roundSize / 2);
-        leftInRound = 0;
+    /** Takes the right to send one, if there is any. */
+    boolean takeTurn() {
+        boolean free = unanswered < window;
+        unanswered += free ? 1 : 0;
+        return free;
     }
 
-    /** Takes the right to send one. If there is none, the next comes at {@link #nextRoundNs}. */
-    boolean takeTurn(long nowNs) {
-        if (nowNs >= nextRoundNs) {
-            // Only a round that was used up shows that a larger one is needed.
-            roundSize += leftInRound == 0 && nowNs < nextRoundNs + ROUND_NS * 4 ? FIRST_ROUND + roundSize / 8 : 0;
-            leftInRound = roundSize;
-            nextRoundNs = nowNs + ROUND_NS;
+    /** Gives back a turn, once its attempt has been answered or lost. */
+    void endTurn(boolean acked) {
+        unanswered--;
+        window = acked ? Math.min(WIDEST, window + 1) : Math.max(NARROWEST, window - 2);
+        if (acked && unanswered == 0 && queue.isEmpty()) {
+            window = FIRST_WINDOW;
         }
-        if (leftInRound == 0) {
-            return false;
-        }
-        leftInRound--;
-        return true;
-    }
-
-    long nextRoundNs() {
-        return nextRoundNs;
     }
 }

@@ -36,6 +36,8 @@ final class Submission {
     boolean reused;
     /** Later actions of its account and instrument must queue behind it. */
     boolean blocks;
+    /** Whether its attempt in flight came out of a {@link Lane}. */
+    boolean hasTurn;
 
     /** An action that was never sent counts as unable to reach the venue. */
     RejectCause lastCause = RejectCause.UNREACHABLE;

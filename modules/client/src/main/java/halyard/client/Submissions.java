@@ -151,13 +151,12 @@ final class Submissions {
         }
         observer.onReject(submission.tag, submission.action, submission.attempts, cause);
         submission.lastCause = cause;
+        endTurn(submission, false);
         if (settings.retries() != Retries.ALL && !submission.inDoubt) {
             fail(submission, Failure.rejected(cause));
             return;
         }
-        if (submission.attempts > 1) {
-            laneOf(submission.action).slowDown();
-        }
+
         enqueue(submission, loop.nanoTime() + backoffNs(submission, retryAfterNs));
     }
 
@@ -212,13 +211,14 @@ final class Submissions {
                 return expiryNs;
             } else if (nowNs < head.notBeforeNs) {
                 return Math.min(head.notBeforeNs, expiryNs);
-            } else if (lane.takeTurn(nowNs)) {
+            } else if (lane.takeTurn()) {
+                head.hasTurn = true;
                 lane.removeHead();
                 queued--;
                 unblock(head);
                 send(open, head);
             } else {
-                return lane.nextRoundNs();
+                return expiryNs;
             }
         }
         return Long.MAX_VALUE;
@@ -249,6 +249,7 @@ final class Submissions {
     private void doubt(Submission submission, long delayNs) {
         observer.onUnknown(submission.tag, submission.action, submission.attempts);
         submission.inDoubt = true;
+        endTurn(submission, false);
         if (settings.retries() == Retries.NONE) {
             submission.state = Submission.State.WAITING;
             submission.notBeforeNs = loop.nanoTime() + LISTEN_NS;
@@ -304,8 +305,16 @@ final class Submissions {
     private boolean close(Submission submission) {
         boolean wasInFlight = submission.state == Submission.State.IN_FLIGHT;
         unblock(submission);
+        endTurn(submission, true);
         table.close(submission);
         return wasInFlight;
+    }
+
+    private void endTurn(Submission submission, boolean acked) {
+        if (submission.hasTurn) {
+            submission.hasTurn = false;
+            laneOf(submission.action).endTurn(acked);
+        }
     }
 
     private int shardOf(Action action) {

@@ -14,10 +14,11 @@ import org.agrona.collections.Int2ObjectHashMap;
  * one, sessions take turns, cancels and reduces go first, and {@link FairShare} says whom to reject.
  */
 final class Admission {
-    private static final int ACTIONS_A_TURN = 1024;
+    private static final int ACTIONS_A_TURN = 2048;
     private static final int URGENT_SHARE = 16;
     private static final int NORMAL_SHARE = 2;
-    private static final long URGENT_MAX_WAIT_NS = 1_000_000_000;
+
+    private static final long MAX_AGE_NS = 1_000_000_000;
 
     private final ReplicaParts parts;
     private final Sequencer sequencer;
@@ -32,6 +33,7 @@ final class Admission {
     private final ArrayDeque<SessionQueue> normalLane = new ArrayDeque<>();
     private final ArrayDeque<SessionQueue> awaitingDisk = new ArrayDeque<>();
     private int budget = ACTIONS_A_TURN;
+    private int heldUpThisTurn;
     private int openEpoch;
     private long seenProgress;
     private long nextStepNs;
@@ -59,16 +61,25 @@ final class Admission {
         return share.isShedding();
     }
 
-    /** Takes an attempt that was sent to an epoch. It is copied if it has to wait. */
-    void offer(Attempt attempt, int epoch) {
+    /** Whether an attempt would now pass straight through. */
+    boolean isFlowing() {
+        return budget > 0 && urgentLane.isEmpty() && normalLane.isEmpty() && isOpen();
+    }
+
+    /** Takes an attempt, which is copied if it has to wait. */
+    void offer(Attempt attempt, long nowNs) {
         Action action = attempt.action;
+        int epoch = attempt.epoch;
         boolean urgent = action.kind.isUrgent();
         if (epoch != openEpoch || !sequencer.isReadyIn(epoch)) {
             refuse(attempt, causeOfRefusal(epoch));
         } else if (!urgent && space.isLow()) {
             refuse(attempt, RejectCause.DISK_FULL);
+        } else if (nowNs - attempt.arrivedNs > MAX_AGE_NS) {
+            refuse(attempt, RejectCause.OVERLOAD);
         } else if (!passesStraightThrough(attempt, urgent)) {
-            enqueue(attempt, urgent);
+            heldUpThisTurn++;
+            enqueue(attempt, urgent, nowNs);
         }
     }
 
@@ -85,6 +96,9 @@ final class Admission {
             seenProgress = parts.history().progress();
             wakeDiskWaiters();
         }
+        // However many attempts it must turn away, most of a turn goes to those that it takes.
+        budget += heldUpThisTurn / 4;
+        heldUpThisTurn = 0;
         boolean moved = true;
         while (moved && budget > 0) {
             moved = serve(urgentLane, true);
@@ -107,7 +121,7 @@ final class Admission {
     }
 
     private boolean passesStraightThrough(Attempt attempt, boolean urgent) {
-        if (budget <= 0 || !urgentLane.isEmpty() || !normalLane.isEmpty() || !sequencer.hasRoom(urgent)) {
+        if (!isFlowing() || !sequencer.hasRoom(urgent)) {
             return false;
         }
         if (pool.inUse() > 0 && !queueOf(attempt.action.session).isEmpty()) {
@@ -117,7 +131,7 @@ final class Admission {
         return sequencer.offer(attempt);
     }
 
-    private void enqueue(Attempt attempt, boolean urgent) {
+    private void enqueue(Attempt attempt, boolean urgent, long nowNs) {
         Action action = attempt.action;
         SessionQueue queue = queueOf(action.session);
         ArrayDeque<Attempt> into = action.kind == ActionKind.CANCEL ? queue.cancels : queue.others;
@@ -125,18 +139,22 @@ final class Admission {
                 ? !pool.isExhausted() && into.size() < maxWaiting / 8
                 : pool.inUse() < maxWaiting * 3 / 4
                         && into.size() < maxWaiting / 2
-                        && share.allows(into.size())
-                        && share.allows(waitingByInstrument.get(action.instrument));
+                        && isWithinShare(into.size(), action.instrument);
         if (!fits) {
             refuse(attempt, RejectCause.OVERLOAD);
             return;
         }
         into.addLast(pool.copyOf(attempt));
+        into.getLast().queuedNs = nowNs;
         count(action, 1);
-        if (queue.awaitsDisk) {
-            sequencer.prefetch(action);
-        }
+
         schedule(queue);
+    }
+
+    /** A turn's worth may always wait, so that shedding never leaves the sequencer idle. */
+    private boolean isWithinShare(int ofSession, int instrument) {
+        return pool.inUse() < ACTIONS_A_TURN
+                || (share.allows(ofSession) && share.allows(waitingByInstrument.get(instrument)));
     }
 
     /** Gives each session in a lane one turn. Returns whether anything was sequenced. */
@@ -150,10 +168,12 @@ final class Admission {
             while (left-- > 0 && mayGo(queue, urgent)) {
                 if (sequencer.offer(queue.front().getFirst())) {
                     release(queue.front().removeFirst());
+                    queue.lookedAhead--;
                     budget--;
                 } else {
                     queue.awaitsDisk = true;
                     awaitingDisk.addLast(queue);
+                    queue.readAhead(parts.history());
                 }
             }
             schedule(queue);
@@ -206,14 +226,14 @@ final class Admission {
     }
 
     private void expireHeads(ArrayDeque<Attempt> attempts, long nowNs) {
-        while (!attempts.isEmpty()) {
-            Attempt head = attempts.getFirst();
-            if (nowNs - head.arrivedNs <= (head.action.kind.isUrgent() ? URGENT_MAX_WAIT_NS : share.maxWaitNs())) {
-                return;
-            }
-            refuse(head, RejectCause.OVERLOAD);
+        while (!attempts.isEmpty() && hasExpired(attempts.getFirst(), nowNs)) {
+            refuse(attempts.getFirst(), RejectCause.OVERLOAD);
             release(attempts.removeFirst());
         }
+    }
+
+    private boolean hasExpired(Attempt attempt, long nowNs) {
+        return nowNs - attempt.queuedNs > (attempt.action.kind.isUrgent() ? MAX_AGE_NS : share.maxWaitNs());
     }
 
     private void refuseAll(RejectCause cause) {

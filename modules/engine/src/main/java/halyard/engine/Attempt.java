@@ -8,8 +8,14 @@ final class Attempt {
     final Action action = new Action();
     Replies replies;
     long number;
+    /** The only epoch that may sequence it. */
+    int epoch;
+
     boolean resubmission;
+    /** When it would have arrived if no buffer had held it up. */
     long arrivedNs;
+
+    long queuedNs;
     /** For a repeat of an action in flight: that action's batch. */
     long awaitedBatch;
     /** What to answer if its ID turns out to be new. */

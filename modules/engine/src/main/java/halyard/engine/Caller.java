@@ -39,7 +39,7 @@ final class Caller implements LinkHandler {
     private static final int MAX_BACKLOG = 256 << 20;
 
     private final ReplicaParts parts;
-    private final Admission admission;
+    private final Arrivals arrivals;
     private final Link link;
     private final Replies replies;
     private final EventStream events;
@@ -48,7 +48,7 @@ final class Caller implements LinkHandler {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final SubmitDecoder submit = new SubmitDecoder();
     private final ByteReader in = new ByteReader();
-    private final Attempt attempt;
+    private final TransitClock transit = new TransitClock();
     private @Nullable LinkHandler peer;
     private boolean greeted;
     private boolean closed;
@@ -56,15 +56,15 @@ final class Caller implements LinkHandler {
     private long maxSilenceNs = MAX_SILENCE_NS;
     private boolean statusDue;
 
-    Caller(ReplicaParts parts, Admission admission, Checkpoints checkpoints, Link link) {
+    Caller(ReplicaParts parts, Arrivals arrivals, Checkpoints checkpoints, Link link) {
         this.parts = parts;
-        this.admission = admission;
+        this.arrivals = arrivals;
         this.link = link;
         replies = new Replies(link);
         events = new EventStream(parts.history(), link, replies);
         queries = new Queries(parts, replies);
         checkpoint = new CheckpointSender(parts, checkpoints, replies);
-        attempt = new Attempt(replies);
+
         heardNs = parts.loop().nanoTime();
     }
 
@@ -120,7 +120,7 @@ final class Caller implements LinkHandler {
             return;
         }
         if (isSubmit) {
-            admission.offer(attempt, submit.epoch()); // Outside the try: its failures must stop the replica.
+            arrivals.accept(heardNs); // Outside the try: its failures must stop the replica.
         }
     }
 
@@ -145,6 +145,7 @@ final class Caller implements LinkHandler {
             return false;
         }
         submit.wrapAndApplyHeader(frame, 0, header);
+        Attempt attempt = arrivals.next(replies);
         Action action = attempt.action;
         action.read(wrapRest(frame, submit.limit(), length));
         String problem = action.problem();
@@ -156,7 +157,8 @@ final class Caller implements LinkHandler {
         }
         attempt.number = submit.attempt();
         attempt.resubmission = submit.resubmissionRaw() != 0;
-        attempt.arrivedNs = heardNs;
+        attempt.epoch = submit.epoch();
+        attempt.arrivedNs = transit.unhinderedArrival(submit.sentNs(), heardNs);
         return true;
     }
 

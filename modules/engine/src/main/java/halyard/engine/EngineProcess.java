@@ -40,13 +40,14 @@ public final class EngineProcess {
 
     private static Running start(Venue venue, EngineNode node, int shard, Disk disk) {
         var started = new CompletableFuture<ShardReplica>();
-        var loop = new NettyLoop("shard-" + shard, venue.tuning().spinMicros() * 1000L, failure -> {
+        var loop = new NettyLoop("shard-" + shard, venue.tuning().spinNs(node.site()), failure -> {
             if (started.isDone()) {
                 System.err.println("shard " + shard + " has failed, so the node stops");
                 failure.printStackTrace();
                 Runtime.getRuntime().halt(1);
             }
         });
+        loop.setBeat(venue.tuning().beatNs(node.site()));
         loop.start(self -> {
             started.complete(
                     new ShardReplica(venue, node.site(), shard, self, disk, ReplicaSettings.of(venue.tuning())));

@@ -73,11 +73,15 @@ final class Sequencer {
         }
     }
 
-    /** The last eighth of the room is kept for cancels and reduces. */
+    /**
+     * The last eighth of the room is kept for cancels and reduces. A matcher that is behind takes no new orders either,
+     * so that they wait where they can still be rejected.
+     */
     boolean hasRoom(boolean urgent) {
         long batchEnd = journal.end() + out.offset() + Action.MAX_ENCODED_LENGTH + Batch.HEADER_LENGTH;
         return batchEnd <= journal.appendLimit()
                 && batchEnd - matcher.offset() <= maxInFlightBytes - (urgent ? 0 : maxInFlightBytes / 8)
+                && (urgent || journal.knownFinal() - matcher.offset() <= maxInFlightBytes / 32)
                 && inFlight.free() >= (urgent ? 2 : inFlight.capacity() / 8);
     }
 
@@ -107,11 +111,6 @@ final class Sequencer {
         action.write(out);
         inFlight.add(action, journal.end());
         return true;
-    }
-
-    /** Starts the disk read that an attempt will need, so that those of one session overlap. */
-    void prefetch(Action action) {
-        history.lookUp(action.account, action.instrument, action.clientId);
     }
 
     /** Appends what has been sequenced as one batch. */

@@ -1,14 +1,22 @@
 package halyard.engine;
 
+import halyard.history.History;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 
 /** One session's attempts that wait to be sequenced. Its cancels may pass the rest, and nothing else is reordered. */
 final class SessionQueue {
+    private static final int READ_AHEAD = 64;
+
     final ArrayDeque<Attempt> cancels = new ArrayDeque<>();
     final ArrayDeque<Attempt> others = new ArrayDeque<>();
     boolean inUrgentLane;
     boolean inNormalLane;
     boolean awaitsDisk;
+    /** About how many at the front have had their disk reads started. */
+    long lookedAhead;
 
     boolean isEmpty() {
         return cancels.isEmpty() && others.isEmpty();
@@ -17,6 +25,21 @@ final class SessionQueue {
     /** The queue whose head goes next. */
     ArrayDeque<Attempt> front() {
         return cancels.isEmpty() ? others : cancels;
+    }
+
+    /** Starts the disk reads that the next attempts may need, so that they overlap with the one that is awaited. */
+    void readAhead(History history) {
+        if (lookedAhead > 0) {
+            return;
+        }
+        lookedAhead = 0;
+        for (Iterator<Attempt> next = front().iterator(); next.hasNext() && lookedAhead < READ_AHEAD; lookedAhead++) {
+            Action action = next.next().action;
+            history.prefetch(action.account, action.instrument, action.clientId);
+            if (action.kind == ActionKind.CANCEL) {
+                history.prefetch(action.account, action.instrument, action.refId);
+            }
+        }
     }
 
     boolean isUrgent() {

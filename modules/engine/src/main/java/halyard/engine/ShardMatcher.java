@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.book.Books;
 import halyard.book.FillListener;
 import halyard.events.EventBlock;
 import halyard.events.EventWriter;
@@ -13,12 +14,14 @@ import halyard.orders.ByteWriter;
 import halyard.orders.Fill;
 import halyard.orders.Result;
 import halyard.replication.Replication;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /** Runs final batches through the books and appends the events to the history. It runs alike on all three replicas. */
 final class ShardMatcher {
-    private static final int BYTES_A_TURN = 32 << 10;
+    private static final int BYTES_A_TURN = 24 << 10;
+    private static final int MAX_BYTES_A_TURN = 128 << 10;
 
     private final Journal journal;
     private final JournalReader reader;
@@ -27,7 +30,7 @@ final class ShardMatcher {
     private final int markEvery;
     private final EventWriter events = new EventWriter(this::onBlock);
     private final ByteReader entries = new ByteReader();
-    private final Action action = new Action();
+    private final Action[] group = new Action[Books.PREFETCH_GROUP];
     private final Result result = new Result();
     // An ack goes before its fills, and is known only after them.
     private final ExpandableArrayBuffer heldFills = new ExpandableArrayBuffer();
@@ -44,6 +47,7 @@ final class ShardMatcher {
         this.replication = replication;
         this.markEvery = markEvery;
         reader = journal.newReader();
+        Arrays.setAll(group, unused -> new Action());
     }
 
     MatchedState state() {
@@ -66,7 +70,7 @@ final class ShardMatcher {
 
     /** Returns whether more could be matched at once. */
     boolean work() {
-        long stopAt = offset() + BYTES_A_TURN;
+        long stopAt = offset() + Math.min(MAX_BYTES_A_TURN, BYTES_A_TURN + (journal.knownFinal() - offset()) / 4);
         while (offset() < journal.knownFinal() && hasWholeHistory() && !history.isBackedUp()) {
             if (offset() >= stopAt) {
                 return true;
@@ -94,9 +98,15 @@ final class ShardMatcher {
         }
         entries.wrap(buffer, batch + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
         while (entries.hasMore()) {
-            action.read(entries);
-            matchAction();
-            state.position++;
+            int count = 0;
+            while (count < group.length && entries.hasMore()) {
+                group[count++].read(entries);
+            }
+            state.books.prefetch(group, count);
+            for (int i = 0; i < count; i++) {
+                matchAction(group[i]);
+            }
+            state.position += count;
         }
         events.flush();
         state.journalOffset += length;
@@ -107,7 +117,7 @@ final class ShardMatcher {
         }
     }
 
-    private void matchAction() {
+    private void matchAction(Action action) {
         fillsOut.wrap(heldFills, 0);
         state.books.apply(action, result, holdFill);
         events.action(action, result, state.nextReportNumber(action.session));

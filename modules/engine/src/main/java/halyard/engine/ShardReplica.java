@@ -30,6 +30,7 @@ public final class ShardReplica implements Duty {
     private final Sequencer sequencer;
     private final DiskSpace space;
     private final Admission admission;
+    private final Arrivals arrivals;
     private final Checkpoints checkpoints;
     private final Catchup catchup;
     private final List<Caller> callers = new ArrayList<>();
@@ -49,6 +50,7 @@ public final class ShardReplica implements Duty {
         sequencer = new Sequencer(parts, repeats);
         space = new DiskSpace(parts, files);
         admission = new Admission(parts, sequencer, repeats, space);
+        arrivals = new Arrivals(parts, admission);
         checkpoints = new Checkpoints(parts, files);
         catchup = new Catchup(parts, checkpoints);
         statusIntervalNs = venue.tuning().takeoverTimeoutNs() / 4;
@@ -58,6 +60,7 @@ public final class ShardReplica implements Duty {
 
     @Override
     public long work(long nowNs) {
+        arrivals.flush(nowNs);
         sequencer.seal();
         replication.decide(nowNs, matcher.offset());
         sequencer.work();
@@ -115,7 +118,7 @@ public final class ShardReplica implements Duty {
     }
 
     private LinkHandler accept(Link link) {
-        var caller = new Caller(parts, admission, checkpoints, link);
+        var caller = new Caller(parts, arrivals, checkpoints, link);
         callers.add(caller);
         if (callers.size() > MAX_CALLERS) {
             link.close();

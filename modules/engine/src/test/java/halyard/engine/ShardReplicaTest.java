@@ -25,7 +25,7 @@ class ShardReplicaTest {
 
     @Test
     void aRepeatHasAllOfAHundredThousandFillsAlsoAfterAPowerCut() {
-        ReplicaSettings settings = ReplicaSettings.of(new Tuning(120, 0, 16, 1));
+        ReplicaSettings settings = ReplicaSettings.of(new Tuning(120, 0, 16, 1, 0));
         var shard = new TestShard(world, disks, settings);
         List<Action> makers = sells(100_000);
         Action taker = order(2, "taker", Side.BUY, makers.size(), 100);

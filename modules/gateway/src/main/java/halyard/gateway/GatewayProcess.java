@@ -12,7 +12,8 @@ public final class GatewayProcess {
     /** Serves clients. It ends only by throwing. */
     public static void run(Venue venue, GatewayNode node) {
         var failure = new CompletableFuture<Throwable>();
-        try (var loop = new NettyLoop(node.name(), venue.tuning().spinMicros() * 1000L, failure::complete)) {
+        try (var loop = new NettyLoop(node.name(), venue.tuning().spinNs(node.site()), failure::complete)) {
+            loop.setBeat(venue.tuning().beatNs(node.site()));
             loop.start(started -> new Gateway(venue, node, started, GatewaySettings.DEFAULT));
             throw new IllegalStateException("the gateway failed", failure.join());
         }

@@ -107,7 +107,8 @@ final class IdIndex {
         if (!indexer.hasCaughtUp()) {
             return null;
         }
-        if (!mayBeInRuns || indexer.isAboveMarks(account, id)) {
+        // A reservation shows that no earlier action had the ID, and any later one would be in memory too.
+        if (!mayBeInRuns || !inMemory.lacks(Place.RESERVATION) || indexer.isAboveMarks(account, id)) {
             return inMemory;
         }
         Probe probe = probes.ask(key, inMemory);

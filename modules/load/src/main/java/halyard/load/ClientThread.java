@@ -40,6 +40,7 @@ final class ClientThread implements AutoCloseable {
     ClientThread(String name, Troubles troubles, @Nullable RecordWriter record) {
         this.troubles = troubles;
         loop = new NettyLoop(name, 0, troubles::onCrash);
+
         loop.start(started -> {
             recorder = record == null ? null : record.recorderFor(started);
             return this::work;

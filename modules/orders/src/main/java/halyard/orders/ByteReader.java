@@ -37,6 +37,25 @@ public final class ByteReader {
 
     /** Reads a number that is not negative, seven bits to a byte. */
     public long readVarLong() {
+        if (offset + Long.BYTES > buffer.capacity()) {
+            return readVarLongByBytes();
+        }
+        // Lengths are too random for branches, so all bytes are gathered at once.
+        long word = buffer.getLong(offset, ByteOrder.LITTLE_ENDIAN);
+        long lastBytes = ~word & 0x8080808080808080L;
+        if (lastBytes == 0) {
+            return readVarLongByBytes();
+        }
+        int count = (Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
+        require(count);
+        offset += count;
+        long bits = word & (lastBytes ^ (lastBytes - 1));
+        bits = (bits & 0x007F007F007F007FL) | ((bits & 0x7F007F007F007F00L) >>> 1);
+        bits = (bits & 0x00003FFF00003FFFL) | ((bits & 0x3FFF00003FFF0000L) >>> 2);
+        return (bits & 0x000000000FFFFFFFL) | ((bits & 0x0FFFFFFF00000000L) >>> 4);
+    }
+
+    private long readVarLongByBytes() {
         long value = 0;
         for (int shift = 0; shift < 63; shift += 7) {
             int next = readByte();

@@ -1,6 +1,7 @@
 package halyard.relay;
 
 import halyard.runtime.NettyLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,8 @@ import java.util.function.Consumer;
 public final class Relay implements AutoCloseable {
     private static final int CORES_PER_LANE = 8;
     private static final int MAX_LANES = 2;
+    /** Nodes send few, large writes down a link this long, and one lane carries them. */
+    private static final Duration LONG_LINK = Duration.ofMillis(20);
 
     private final RelaySettings settings;
     private final Consumer<Throwable> onFailure;
@@ -28,7 +31,8 @@ public final class Relay implements AutoCloseable {
     public void start(List<Route> routes) {
         var conditions = new LinkConditions(settings.roundTrip(), settings.jitter(), Set.of());
         // One thread would add its own queueing to the delay at the venue's peak.
-        int laneCount = Math.max(1, Math.min(MAX_LANES, Runtime.getRuntime().availableProcessors() / CORES_PER_LANE));
+        int maxLanes = settings.roundTrip().compareTo(LONG_LINK) < 0 ? MAX_LANES : 1;
+        int laneCount = Math.max(1, Math.min(maxLanes, Runtime.getRuntime().availableProcessors() / CORES_PER_LANE));
         for (int i = 0; i < Math.min(laneCount, routes.size()); i++) {
             Lane lane = new Lane(new NettyLoop(name() + "-" + i, 0, onFailure), settings, conditions);
             lanes.add(lane);

@@ -9,6 +9,8 @@ import halyard.runtime.Link;
 /** All that this replica sends to its peers in a turn: its status, and then whichever batches each is owed. */
 final class Outbox {
     private static final long BACKLOG_RETRY_NS = 500_000;
+    /** A peer that finality isn't waiting for gets fewer, larger writes. */
+    private static final long SPARED_SEND_INTERVAL_NS = 400_000;
 
     private final Standing self;
     private final Peer[] peers;
@@ -18,6 +20,7 @@ final class Outbox {
     private final Leadership leadership;
     private final StatusSender[] statuses = new StatusSender[Site.COUNT];
     private final Shipper[] shippers = new Shipper[Site.COUNT];
+    private long nextSparedSendNs;
 
     Outbox(
             Standing self,
@@ -52,15 +55,23 @@ final class Outbox {
             if (link == null || !link.isOpen()) {
                 continue;
             }
+            boolean spared = self.role == Role.PRIMARY && leadership.canSpare(peer, nowNs);
+            if (spared && nowNs < nextSparedSendNs) {
+                deadline = Math.min(deadline, nextSparedSendNs);
+                continue;
+            }
             StatusSender status = statuses[peer.site.ordinal()];
             Role shown = self.role == Role.CANDIDATE && !campaign.hasAsked() ? Role.BACKUP : self.role;
             StatusEncoder fields = status.begin(nowNs, shown)
-                    .relaxed(StatusSender.flag(shown == Role.PRIMARY && leadership.canSpare(peer, nowNs)))
+                    .relaxed(StatusSender.flag(spared))
                     .wanted(intake.wantedFrom(peer))
                     .rewinds(intake.rewinds());
             ballot.describe(fields, peer);
             status.send(link, nowNs, intake.received(), matched, marks);
             deadline = Math.min(deadline, Math.min(status.dueNs(), ship(peer, link, nowNs)));
+            if (spared && link.backlog() > 0) {
+                nextSparedSendNs = nowNs + SPARED_SEND_INTERVAL_NS;
+            }
             link.flush();
         }
         return deadline;

@@ -23,6 +23,7 @@ final class StatusSender {
     private final StatusEncoder triggers = new StatusEncoder().wrapAndApplyHeader(next, 0, new MessageHeaderEncoder());
     private final StatusEncoder rest = new StatusEncoder().wrap(whole, MessageHeaderEncoder.ENCODED_LENGTH);
     private long dueNs;
+    private long finalToAnnounce;
 
     StatusSender(Standing self, Peer peer, Timeouts timeouts) {
         this.self = self;
@@ -42,6 +43,10 @@ final class StatusSender {
     StatusEncoder begin(long nowNs, Role shownRole) {
         Journal journal = self.journal;
         boolean leading = shownRole == Role.PRIMARY;
+        // A backup works out for itself what is final on its own disk and the primary's.
+        if (leading && Math.min(peer.said.synced(), self.countedSync()) < journal.knownFinal()) {
+            finalToAnnounce = journal.knownFinal();
+        }
         return triggers.role(shownRole)
                 .recovering(flag(self.recovering))
                 .incomplete(flag(journal.state().isIncomplete()))
@@ -52,7 +57,7 @@ final class StatusSender {
                 .silenceNs(self.silenceNs(nowNs) >= timeouts.pollNs() ? 1 : 0)
                 .nonce(self.nonce)
                 .nonceHeard(peer.said.nonce())
-                .knownFinal(leading ? journal.knownFinal() : 0)
+                .knownFinal(finalToAnnounce)
                 .synced(leading || peer.leads(self.epoch) ? self.countedSync() : 0)
                 .startRecordEnd(self.startRecordEnd)
                 .campaign(self.campaign)

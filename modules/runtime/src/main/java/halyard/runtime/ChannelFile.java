@@ -6,13 +6,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** An open file of a {@link FileDisk}. Reads always go through the page cache, so they need no alignment. */
+/** An open file of a {@link FileDisk}. Reads need no alignment. */
 final class ChannelFile implements DiskFile {
     private final Path path;
     private final FileChannel cached;
     private final @Nullable FileChannel writeThrough;
 
-    ChannelFile(Path path, FileChannel cached, @Nullable FileChannel writeThrough) {
+    private final boolean durable;
+
+    ChannelFile(Path path, FileChannel cached, @Nullable FileChannel writeThrough, boolean durable) {
+        this.durable = durable;
         this.path = path;
         this.cached = cached;
         this.writeThrough = writeThrough;
@@ -31,6 +34,10 @@ final class ChannelFile implements DiskFile {
     public int read(long position, ByteBuffer into) {
         try {
             int total = 0;
+            if (writeThrough != null && into.isDirect() && isAligned(position, into)) {
+                // The page cache's read-ahead could race with a write that passes it by, and keep the old bytes.
+                total = Math.max(0, writeThrough.read(into, position));
+            }
             while (into.hasRemaining()) {
                 int count = cached.read(into, position + total);
                 if (count < 0) {
@@ -63,12 +70,16 @@ final class ChannelFile implements DiskFile {
 
     /** Checked here so that a mistake shows on every file system, not only on those that take O_DIRECT. */
     private void requireAligned(long position, ByteBuffer from) {
-        if (position % Disk.BLOCK_SIZE != 0
-                || from.remaining() % Disk.BLOCK_SIZE != 0
-                || (from.isDirect() && from.alignmentOffset(from.position(), Disk.BLOCK_SIZE) != 0)) {
+        if (!isAligned(position, from)) {
             throw new IllegalArgumentException("a write of " + from.remaining() + " bytes at " + position + " to "
                     + path + " is not aligned to " + Disk.BLOCK_SIZE + " in position, length and memory");
         }
+    }
+
+    private static boolean isAligned(long position, ByteBuffer bytes) {
+        return position % Disk.BLOCK_SIZE == 0
+                && bytes.remaining() % Disk.BLOCK_SIZE == 0
+                && (!bytes.isDirect() || bytes.alignmentOffset(bytes.position(), Disk.BLOCK_SIZE) == 0);
     }
 
     @Override
@@ -83,7 +94,9 @@ final class ChannelFile implements DiskFile {
     @Override
     public void sync() {
         try {
-            cached.force(false);
+            if (durable) {
+                cached.force(false);
+            }
         } catch (IOException e) {
             throw FileDisk.failure("sync", path, e);
         }

@@ -21,6 +21,7 @@ import org.agrona.BufferUtil;
 public final class FileDisk implements Disk {
     private final Path folder;
     private final boolean triesDirectIo;
+    private final boolean durable;
 
     /** Creates the folder, durably, if need be. */
     public FileDisk(Path folder) {
@@ -28,9 +29,19 @@ public final class FileDisk implements Disk {
     }
 
     FileDisk(Path folder, boolean triesDirectIo) {
+        this(folder, triesDirectIo, true);
+    }
+
+    private FileDisk(Path folder, boolean triesDirectIo, boolean durable) {
+        this.durable = durable;
         this.folder = folder.toAbsolutePath();
         this.triesDirectIo = triesDirectIo;
         createDurably(this.folder);
+    }
+
+    /** A disk that never syncs, for data that is about to be thrown away. */
+    public static FileDisk scratch(Path folder) {
+        return new FileDisk(folder, false, false);
     }
 
     /** Claims a folder until the result is closed or the process ends. Throws if it is claimed already. */
@@ -43,7 +54,7 @@ public final class FileDisk implements Disk {
     public DiskFile open(String name) {
         Path path = resolve(name);
         try {
-            return new ChannelFile(path, FileChannel.open(path, CREATE, READ, WRITE), null);
+            return new ChannelFile(path, FileChannel.open(path, CREATE, READ, WRITE), null, durable);
         } catch (IOException e) {
             throw failure("open", path, e);
         }
@@ -55,7 +66,7 @@ public final class FileDisk implements Disk {
         try {
             FileChannel cached = FileChannel.open(path, CREATE, READ, WRITE);
             try {
-                return new ChannelFile(path, cached, openSynchronous(path));
+                return new ChannelFile(path, cached, durable ? openSynchronous(path) : cached, durable);
             } catch (IOException e) {
                 cached.close();
                 throw e;
@@ -69,12 +80,12 @@ public final class FileDisk implements Disk {
     private FileChannel openSynchronous(Path path) throws IOException {
         try {
             if (triesDirectIo && BLOCK_SIZE % Files.getFileStore(path).getBlockSize() == 0) {
-                return FileChannel.open(path, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
+                return FileChannel.open(path, READ, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
             }
         } catch (IOException | UnsupportedOperationException refused) {
             // Any cause other than O_DIRECT will show again below.
         }
-        return FileChannel.open(path, WRITE, DSYNC);
+        return FileChannel.open(path, READ, WRITE, DSYNC);
     }
 
     @Override
@@ -112,12 +123,14 @@ public final class FileDisk implements Disk {
 
     @Override
     public void syncFolder() {
-        sync(folder);
+        if (durable) {
+            sync(folder);
+        }
     }
 
     @Override
     public Disk folder(String name) {
-        return new FileDisk(resolve(name), triesDirectIo);
+        return new FileDisk(resolve(name), triesDirectIo, durable);
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -27,6 +28,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private static final long ORIGIN_NS = Math.min(0, System.nanoTime());
     private static final long MAX_SLEEP_NS = TimeUnit.HOURS.toNanos(1);
     private static final long WALL_CLOCK_REFRESH_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LIVELINESS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final int LIVELY_TURNS = 50;
+    private static final long LONG_TURN_NS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final int MAX_COMMANDS_PER_TURN = 4096;
     private static final DateTimeFormatter LOG_TIME = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT)
@@ -47,12 +51,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private volatile boolean running = true;
     private boolean closing;
+    private boolean muted;
+    private long beatNs;
+    private long periodEndNs;
+    private int busyTurns;
+    private boolean wasLively;
     private @Nullable RandomGenerator random;
     private long wallOffsetMicros;
     private long wallRefreshNs;
 
     /**
-     * @param spinNs how long the loop and its workers poll after their last work before they sleep
+     * @param spinNs how long a busy loop polls after its last work before it sleeps
      * @param onFailure hears, once and on the loop's thread, the exception that stopped the loop
      */
     public NettyLoop(String name, long spinNs, Consumer<Throwable> onFailure) {
@@ -168,7 +177,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public Worker worker(String workerName) {
-        ThreadWorker worker = new ThreadWorker(this, name + "-" + workerName, spinNs);
+        ThreadWorker worker = new ThreadWorker(this, name + "-" + workerName);
         workers.add(worker);
         worker.start();
         return worker;
@@ -176,7 +185,22 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public void log(String line) {
-        System.out.println(LOG_TIME.format(Instant.now()) + " " + name + " " + line);
+        if (!muted) {
+            System.out.println(LOG_TIME.format(Instant.now()) + " " + name + " " + line);
+        }
+    }
+
+    /**
+     * Makes the loop rest after a short turn, so that turns come about this far apart and each carries more. A system
+     * call costs as much as ten actions. Call it before {@link #start}.
+     */
+    public void setBeat(long beatNs) {
+        this.beatNs = beatNs;
+    }
+
+    /** Drops this loop's log lines. Call it before {@link #start}. */
+    public void mute() {
+        muted = true;
     }
 
     @Override
@@ -223,6 +247,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         }
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // Yielding only helps, and nothing relies on it.
     private void takeTurns(Duty duty) {
         long deadlineNs = 0;
         long spinUntilNs = 0;
@@ -232,12 +257,33 @@ public final class NettyLoop implements Loop, AutoCloseable {
             int handled = polls ? events.runNow() : events.run(Math.min(deadlineNs - nowNs, MAX_SLEEP_NS));
             boolean hasWork = (woken.get() && woken.getAndSet(false)) || handled > 0;
             if (hasWork || nanoTime() >= deadlineNs) {
+                long beganNs = nanoTime();
                 deadlineNs = finishTurn(duty);
+                long tookNs = nanoTime() - (polls ? nowNs : beganNs);
+                if (tookNs > LONG_TURN_NS && spinNs > 0) {
+                    log("took " + TimeUnit.NANOSECONDS.toMillis(tookNs) + " ms over one turn");
+                }
+                if (beatNs > 0 && deadlineNs > nanoTime()) {
+                    LockSupport.parkNanos(Math.min(deadlineNs, Math.max(nowNs, beganNs - beatNs / 2) + beatNs)
+                            - nanoTime());
+                }
             }
-            if (hasWork && spinNs > 0) {
+            if (hasWork && spinNs > 0 && isLively(nowNs)) {
                 spinUntilNs = nanoTime() + spinNs;
+            } else if (!hasWork && nowNs < spinUntilNs) {
+                Thread.yield(); // The scheduler may have put a worker behind this thread.
             }
         }
+    }
+
+    /** Heartbeats alone are too few to be worth a core. */
+    private boolean isLively(long nowNs) {
+        if (nowNs >= periodEndNs) {
+            wasLively = busyTurns >= LIVELY_TURNS && nowNs < periodEndNs + LIVELINESS_PERIOD_NS;
+            periodEndNs = nowNs + LIVELINESS_PERIOD_NS;
+            busyTurns = 0;
+        }
+        return ++busyTurns >= LIVELY_TURNS || wasLively;
     }
 
     private long finishTurn(Duty duty) {

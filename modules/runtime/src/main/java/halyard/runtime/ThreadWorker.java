@@ -20,7 +20,7 @@ final class ThreadWorker implements Worker {
     }
 
     private final NettyLoop loop;
-    private final long spinNs;
+
     private final Thread thread;
     private final ArrayDeque<Job> spare = new ArrayDeque<>();
     private Job lastQueued = new Job();
@@ -28,9 +28,9 @@ final class ThreadWorker implements Worker {
     private volatile Job lastRun = lastQueued;
     private volatile boolean asleep;
 
-    ThreadWorker(NettyLoop loop, String name, long spinNs) {
+    ThreadWorker(NettyLoop loop, String name) {
         this.loop = loop;
-        this.spinNs = spinNs;
+
         thread = new Thread(this::serve, name);
         thread.setDaemon(true);
     }
@@ -89,21 +89,17 @@ final class ThreadWorker implements Worker {
     }
 
     private @Nullable Job awaitAfter(Job job) {
-        long idleSinceNs = System.nanoTime();
+
         while (loop.isRunning()) {
             Job next = job.next;
             if (next != null) {
                 return next;
             }
-            if (System.nanoTime() - idleSinceNs < spinNs) {
-                Thread.onSpinWait();
-            } else {
-                asleep = true;
-                if (job.next == null) {
-                    LockSupport.park(this);
-                }
-                asleep = false;
+            asleep = true;
+            if (job.next == null) {
+                LockSupport.park(this);
             }
+            asleep = false;
         }
         return null;
     }

@@ -6,6 +6,7 @@ import java.util.List;
 
 /** The JVM flags of each kind of node. Memory limits are caps, set so that one machine can hold all three sites. */
 public final class NodeJvm {
+
     private NodeJvm() {}
 
     public static List<String> flags(NodeKind kind, Machine machine) {
@@ -14,11 +15,11 @@ public final class NodeJvm {
                 "-XX:+ExitOnOutOfMemoryError",
                 // The shared counters are a mapped file, so a busy disk can stall a safepoint.
                 "-XX:+PerfDisableSharedMem",
-                "-XX:CICompilerCount=2"));
+                "-XX:CICompilerCount=" + (machine.isSmall() ? 2 : 4)));
         long memoryMb = machine.memoryMb();
         flags.addAll(
                 switch (kind) {
-                    case ENGINE -> collected(machine, Math.max(512, memoryMb / 5), Math.max(1024, memoryMb / 4));
+                    case ENGINE -> collected(machine, share(memoryMb / 16, 512, 8192), Math.max(1024, memoryMb / 4));
                     case GATEWAY ->
                         collected(machine, share(memoryMb / 32, 256, 2048), share(memoryMb / 16, 512, 8192));
                     case LINK -> List.of("-XX:+UseSerialGC", "-Xmn8m", "-Xmx256m", "-XX:MaxDirectMemorySize=1g");
@@ -41,13 +42,21 @@ public final class NodeJvm {
         return flags;
     }
 
-    /** G1 never copies a big array, so a table's growth can't cause a pause that looks like a lost primary. */
+    /** A pause of the collector would look like a lost primary, and ZGC has none to speak of. */
     private static List<String> collected(Machine machine, long heapMb, long directMb) {
         return List.of(
-                "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=10",
-                "-XX:ParallelGCThreads=" + (machine.isSmall() ? 1 : 3),
-                "-XX:ConcGCThreads=1",
+                "-XX:+UseZGC",
+                "-XX:-ZProactive",
+                "-XX:ConcGCThreads=" + (machine.isSmall() ? 1 : 2),
+                // A branch that is first taken in a takeover must not throw compiled code away.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                // Less inlining of large methods, which shortens the warm-up.
+                "-XX:InlineSmallCode=1000",
+                // The warm-up's compiler directives would print a line for each method that they cover.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-DisplayVMOutput",
+                "-XX:+AlwaysPreTouch",
                 "-Xms" + heapMb / 8 + "m",
                 "-Xmx" + heapMb + "m",
                 "-XX:MaxDirectMemorySize=" + directMb + "m");

@@ -1,15 +1,27 @@
 package halyard.venue;
 
+import halyard.orders.Site;
+
 /**
  * The few settings that depend on the machines.
  *
  * @param takeoverTimeoutMs the silence after which a primary counts as lost; other timeouts are multiples of it
- * @param spinMicros how long a thread on the ack path polls after its last work before it sleeps
+ * @param spinMicros how long a busy thread in North or South polls after its last work before it sleeps
  * @param idMemoryMb the cap on each replica's memory for client IDs
  * @param journalSegmentMb the size of a journal file
+ * @param warmUpSeconds the longest that a starting node rehearses, to have its code compiled before the first order
  */
-public record Tuning(int takeoverTimeoutMs, int spinMicros, int idMemoryMb, int journalSegmentMb) {
-    public static final Tuning DEFAULT = new Tuning(120, 0, 1024, 32);
+public record Tuning(int takeoverTimeoutMs, int spinMicros, int idMemoryMb, int journalSegmentMb, int warmUpSeconds) {
+    public static final Tuning DEFAULT = new Tuning(120, 500, 1024, 32, 12);
+
+    /** The least time between a busy loop's turns. West is 70 ms from any ack, so it can afford to save its cores. */
+    public long beatNs(Site site) {
+        return site == Site.WEST ? 400_000 : 0;
+    }
+
+    public long spinNs(Site site) {
+        return site == Site.WEST ? 0 : spinMicros * 1000L;
+    }
 
     public long takeoverTimeoutNs() {
         return takeoverTimeoutMs * 1_000_000L;

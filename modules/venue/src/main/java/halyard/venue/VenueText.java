@@ -24,7 +24,8 @@ final class VenueText {
                 .put("takeover_timeout_ms", venue.tuning().takeoverTimeoutMs())
                 .put("spin_micros", venue.tuning().spinMicros())
                 .put("id_memory_mb", venue.tuning().idMemoryMb())
-                .put("journal_segment_mb", venue.tuning().journalSegmentMb());
+                .put("journal_segment_mb", venue.tuning().journalSegmentMb())
+                .put("warm_up_seconds", venue.tuning().warmUpSeconds());
         for (EngineNode engine : venue.engines()) {
             out.node("[[engine]]", engine.name(), engine.site(), engine.address())
                     .put("shards", engine.shards());
