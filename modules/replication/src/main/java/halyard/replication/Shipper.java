@@ -27,6 +27,9 @@ final class Shipper {
     private int epoch;
     private int rewinds;
     private long cursor;
+    /** Whether the cursor is only the peer's word, and may lie inside a batch. */
+    private boolean unproven;
+
     private long lastKnown;
     private long knownMovedNs;
 
@@ -75,7 +78,10 @@ final class Shipper {
             rewound = true; // It dropped what came before it was listening, and nothing since has shown it the gap.
             knownMovedNs = nowNs;
         }
-        cursor = same && !rewound ? Math.max(cursor, known) : known;
+        if (!same || rewound || known > cursor) {
+            cursor = known;
+            unproven = true;
+        }
         rewinds = asked ? peer.said.rewinds() : 0;
         stream = kind;
         epoch = forEpoch;
@@ -113,6 +119,13 @@ final class Shipper {
         if (batch == JournalReader.UNREADABLE) {
             journal.forgetBefore(cursor + 1); // The peer then asks for a checkpoint instead.
         }
-        return batch >= 0 && cursor + Batch.length(reader.buffer(), batch) <= peer.said.appendLimit() ? batch : -1;
+        if (batch < 0
+                || (unproven
+                        && !journal.isIntact(
+                                reader.buffer(), batch, reader.buffer().capacity(), cursor))) {
+            return -1;
+        }
+        unproven = false;
+        return cursor + Batch.length(reader.buffer(), batch) <= peer.said.appendLimit() ? batch : -1;
     }
 }
