@@ -69,6 +69,7 @@ final class TakeoverTest extends Scenario {
 
         runUntilLogged(north, "leads epoch");
         long startRecordEnd = journal(north).end();
+        slowSyncs(west, 100 * MS);
         runUntil(
                 "the start record's finality", 2 * SECOND, () -> north.replica().position() > position);
 

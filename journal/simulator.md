@@ -1,0 +1,80 @@
+# The simulator
+
+The model of replication covers the rules, but not the code that carries them out, and has no gateways, time or
+checkpoints. So the simulator runs the production classes. [docs/simulator.md](../docs/simulator.md) says how.
+
+## Watching replicas, not only clients
+
+The first version judged a run by the clients' record and the replicas' last state. A wrong step then shows only if
+later faults happen to expose it. `Ledger` follows every batch on every replica after each turn, and asks of each newly
+final batch whether a takeover could still undo it. It costs three read-only accessors on `ShardReplica`. Comparing
+state digests alone would miss a replica that matches past a wrong entry within one turn.
+
+## Cost
+
+A seed seemed to cost 0.5 s of CPU. Most of that was the JIT compiler: 600 seeds took 0.22 s each, and 8,000 took
+0.042 s each (6 cores of a busy machine). The profile was flat apart from the ID index's sort, at 12% in one sample.
+So nothing was tuned, and nothing was taken out.
+
+## What it found
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| seeds | With only the way to its gateway cut, a client still got heartbeats, and its requests went unanswered until the gateway's 10 s limit. | A heartbeat says how long the gateway has heard nothing. A deadline on answers in the client would have hidden a gateway's silent drops from the check. |
+| the 300 ms scenario | A West that was a little behind asked the new primary for final batches only, so the start record waited one more round trip: 332 ms. | A primary always ships its whole journal. |
+| the North–South cut | A South client probed North's gateway for 2 s before it tried West's. | A probe without an answer gives way after 500 ms. |
+| the one-way cut | A gateway that heard the primary but couldn't reach it kept sending for 5 s. | A replica closes a link 1.2 s after its pings stop. |
+| two mutants | A peer with another history named an offset inside a batch, and the healthy sender crashed. | The offset is checked first. |
+
+No seed found a lost or replaced entry. Three stalls were the test's own mistake: it had made two disks bad at once.
+Twice the other was a folder that had never caught up since first start, and once a history with an unnoticed flipped
+bit. The shard halted, as it should.
+
+## Mutants
+
+`tools/mutate --seeds 600` removes each rule in `tools/mutants.txt`. "Seeds" gives the first that failed when this was
+written; any change to the code moves it.
+
+| Rule | Seeds | Scenario |
+| --- | --- | --- |
+| twoDisks, syncedNotJustReceived, matchOnlyFinal | 1: final before two syncs | all |
+| fence | 143: stall | a promise fences out late entries, and 2 more |
+| recovering | 1: serves without a final batch | 25 |
+| recoveringSyncsDoNotCount | pass | a restarted replica's syncs do not count |
+| bothPeers | 315: no halt | the same, and 1 more |
+| stampedEnd | pass | a recovery copies what the primary has not synced |
+| unconfirmedPrimary | 1: stall | all |
+| allThree | 2: no halt | the old disk, and 3 more |
+| twoEmptyDisksHalt | pass | two empty disks |
+| leaveWithJournal | 8: stall | 8 |
+| startRule, backupStartRule | pass | an inherited entry is not final before the start record |
+| matchedSync | 92: final before two syncs | none |
+| backupComparesFirst | 43: final before two syncs | a replica that restarts ahead |
+| rankByEpoch | RANK | a later epoch beats a longer journal |
+| pinFetch | 28: an epoch without a final batch | a candidate that cannot reach the promised end, and 2 more |
+| ownPromiseFirst | pass | a candidate syncs its own promise |
+| promiseAfterSync | pass | a voter syncs all that it took |
+| promiseNonce | 5: stall | 4 |
+| agreeOnlyIfLost | pass | a cut between North and South, and 1 more |
+| stopUnanswered | pass | a primary that can send but not hear |
+| stopOnHigherPromise | 82: stall | a primary that learns of a higher promise |
+| fetchCompares | 95: the sender's crash above | final entries replace an old tail, and 1 more |
+| fetchRaisesPromise | pass | the same |
+| leftOutStaysOut | 1: not refused | 2 |
+| divergenceStops | pass | a replica whose state differs |
+| cutOnlyAtDifference | 363: an epoch without a final batch | none |
+| chain | pass | a tail that was cut does not come back |
+| idTail | 3: an ID sequenced twice | a new primary knows the IDs that are not yet final |
+| attemptsKeepTheirEpoch | 302: a rejected attempt was sequenced | none |
+
+Where the seeds pass, most scenarios assert the rule itself, and don't go on to the loss that the model shows.
+
+Two mutants survive, because links here are streams and all that a peer said is forgotten with its link. The model's
+messages can outlive a process; these can't. Both rules stay, as they cost nothing and don't depend on that.
+
+- **freshHello:** any status was sent on a link that opened after this process started, so it is fresh anyway.
+- **strictPromise:** a candidate asks for an epoch above each promise that it has heard on its present links, and only
+  its own site can ask for that number.
+
+At first `stampedEnd`, `startRule` and `chain` survived too. Their scenarios were too gentle: the tail fitted in one
+frame, so there was no moment between its parts, and no cut ended exactly where an old batch began.
