@@ -12,8 +12,8 @@ state digests alone would miss a replica that matches past a wrong entry within 
 
 ## Cost
 
-A seed seemed to cost 0.5 s of CPU. Most of that was the JIT compiler: 600 seeds took 0.22 s each, and 8,000 took
-0.042 s each (6 cores of a busy machine). The profile was flat apart from the ID index's sort, at 12% in one sample.
+A seed seemed to cost 0.5 s of CPU. Most of that was the JIT compiler: 600 seeds took 0.22 s each, 8,000 took
+0.042 s each and 25,000 took 0.036 s (6 cores of a busy machine). The profile was flat apart from the ID index's sort, at 12% in one sample.
 So nothing was tuned, and nothing was taken out.
 
 ## What it found
@@ -50,7 +50,7 @@ written; any change to the code moves it.
 | startRule, backupStartRule | pass | an inherited entry is not final before the start record |
 | matchedSync | 92: final before two syncs | none |
 | backupComparesFirst | 43: final before two syncs | a replica that restarts ahead |
-| rankByEpoch | RANK | a later epoch beats a longer journal |
+| rankByEpoch | 86: an epoch without a final batch | a later epoch beats a longer journal |
 | pinFetch | 28: an epoch without a final batch | a candidate that cannot reach the promised end, and 2 more |
 | ownPromiseFirst | pass | a candidate syncs its own promise |
 | promiseAfterSync | pass | a voter syncs all that it took |
@@ -58,7 +58,7 @@ written; any change to the code moves it.
 | agreeOnlyIfLost | pass | a cut between North and South, and 1 more |
 | stopUnanswered | pass | a primary that can send but not hear |
 | stopOnHigherPromise | 82: stall | a primary that learns of a higher promise |
-| fetchCompares | 95: the sender's crash above | final entries replace an old tail, and 1 more |
+| fetchCompares | 95: the sender's crash above; since its fix, 150 pass | final entries replace an old tail, and 1 more |
 | fetchRaisesPromise | pass | the same |
 | leftOutStaysOut | 1: not refused | 2 |
 | divergenceStops | pass | a replica whose state differs |

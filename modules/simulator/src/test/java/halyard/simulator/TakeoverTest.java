@@ -69,6 +69,9 @@ final class TakeoverTest extends Scenario {
 
         runUntilLogged(north, "leads epoch");
         long startRecordEnd = journal(north).end();
+        long shared = journal(west).end();
+        runUntil("part of the tail on West's disk", SECOND, () -> journal(west).synced() > shared);
+        assertThat(journal(west).end()).isLessThan(startRecordEnd);
         slowSyncs(west, 100 * MS);
         runUntil(
                 "the start record's finality", 2 * SECOND, () -> north.replica().position() > position);
