@@ -1,0 +1,23 @@
+# Design decisions
+
+Each page gives a problem, what was tried or only considered, and why the code is as it is. The manual is in [docs/](../README.md#documents).
+
+| page | decision |
+| --- | --- |
+| [prior-art](prior-art.md) | What other sequencers taught us, and why there is no consensus library or coordinator. |
+| [replication](replication.md) | Offsets, one status message, recovery and the operator's override. |
+| [storage](storage.md) | The journal and checkpoints. |
+| [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
+| [order-book](order-book.md) | The books' structures. |
+| [gateway](gateway.md) | Slow readers, attempts in doubt, and how a FIX session will resume. |
+| [overload](overload.md) | Holding a spike, and shedding past it. |
+| [latency](latency.md) | Where an ack's time goes. |
+| [runtime](runtime.md) | The loop, the disk, and the least that an ack can cost. |
+| [baseline](baseline.md) | The commit and figures that later versions are timed against. |
+| [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
+| [check](check.md) | Recording and checking what clients saw. |
+| [fuzzing](fuzzing.md) | The fuzz targets and their findings. |
+| [load-profiles](load-profiles.md) | Making generated flow as uneven as real flow. |
+| [load-generator](load-generator.md) | Keeping the generator out of the latency. |
+| [link-relay](link-relay.md) | Delay and partitions between local processes. |
+| [test-bed](test-bed.md) | Twelve processes on two cores. |
