@@ -48,7 +48,7 @@ A session may have only as many attempts pending as the table has free. One alon
 ## Timeouts
 
 They run on a clock that counts at most 30 ms of any gap between turns. On the real clock, a gateway that wakes from
-a pause would find every replica silent before reading what they had sent. A replica reports every 40 ms and may
+a pause would find every replica silent before reading what they had sent. A replica reports every 30 ms and may
 pause for 80, so it counts as silent after 180 ms.
 
 Lag is judged by time, since West is always some positions behind: a replica is left when it takes over 240 ms to reach a

@@ -59,3 +59,4 @@ The floor's median in ms, at 400,000 records a second over four journals with no
 
 An earlier round, while the machine's load doubled, gave 3.1 to 6.5 ms in no useful order. One lane can't keep up, and
 four gain nothing over two. So a relay has two lanes on 16 cores or more, and else one. Under load each takes a core.
+A link of 20 ms or more always has one, since nodes send few, large writes down it.

@@ -1,7 +1,7 @@
 # The simulator
 
-The model of replication covers the rules, but not the code that carries them out, and has no gateways, time or
-checkpoints. So the simulator runs the production classes. [docs/simulator.md](../docs/simulator.md) says how.
+The rules of replication were first checked in an abstract model, which is not in this repository. It doesn't cover the
+code that carries them out, and has no gateways, time or checkpoints. So the simulator runs the production classes. [docs/simulator.md](../docs/simulator.md) says how.
 
 ## Watching replicas, not only clients
 
