@@ -15,8 +15,8 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class Admission {
     private static final int ACTIONS_A_TURN = 2048;
-    private static final int URGENT_SHARE = 16;
-    private static final int NORMAL_SHARE = 2;
+    private static final int URGENT_SHARE = 32;
+    private static final int NORMAL_SHARE = 4;
 
     private static final long MAX_AGE_NS = 1_000_000_000;
 
@@ -159,12 +159,13 @@ final class Admission {
 
     /** Gives each session in a lane one turn. Returns whether anything was sequenced. */
     private boolean serve(ArrayDeque<SessionQueue> lane, boolean urgent) {
-        int before = budget;
+    int before = budget;
         for (int turns = lane.size(); turns > 0 && budget > 0 && sequencer.hasRoom(urgent); turns--) {
             SessionQueue queue = lane.removeFirst();
             queue.inUrgentLane &= !urgent;
             queue.inNormalLane &= urgent;
             int left = urgent ? URGENT_SHARE : NORMAL_SHARE;
+queue.readAhead(parts.history(), parts.matcher().state().books);
             while (left-- > 0 && mayGo(queue, urgent)) {
                 if (sequencer.offer(queue.front().getFirst())) {
                     release(queue.front().removeFirst());
@@ -173,7 +174,6 @@ final class Admission {
                 } else {
                     queue.awaitsDisk = true;
                     awaitingDisk.addLast(queue);
-                    queue.readAhead(parts.history());
                 }
             }
             schedule(queue);

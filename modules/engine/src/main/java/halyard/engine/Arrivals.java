@@ -41,7 +41,7 @@ final class Arrivals {
     }
 
     void flush(long nowNs) {
-        if (count > 0 && admission.isOpen() && !admission.isShedding()) {
+        if (count > 0 && admission.isFlowing()) {
             prefetch();
         }
         for (int i = 0; i < count; i++) {

@@ -18,6 +18,8 @@ final class InFlightIds {
     private static final int BATCH = 2;
     private static final int ID = 3;
     private static final long RESERVATION = Long.MIN_VALUE;
+/** Below its newest entry's number, a bucket has a bit for each entry's hash, so most lookups read no entry. */
+private static final int SUMMARY_BITS = 16;
 
     private final long hashSeed;
     private final int capacity;
@@ -30,7 +32,7 @@ final class InFlightIds {
         this.capacity = BitUtil.findNextPositivePowerOfTwo(capacity);
         this.hashSeed = hashSeed;
         entries = new long[this.capacity * STRIDE];
-        newestByHash = new long[Math.max(1, this.capacity / 4)];
+        newestByHash = new long[Math.max(1, this.capacity / 8)];
     }
 
     int free() {
@@ -69,20 +71,28 @@ final class InFlightIds {
     }
 
     private void add(Action scope, ClientId id, long kind, long batchOffset) {
-        int bucket = bucketOf(scope, id);
-        int entry = indexOf(next);
-        entries[entry + OLDER] = newestByHash[bucket];
+        long hash = id.hash(hashSeed, scope.account, scope.instrument);
+int bucket = bucketOf(hash);
+long older = newestByHash[bucket] >>> SUMMARY_BITS;
+long summary = older < oldest ? 0 : newestByHash[bucket] & ((1 << SUMMARY_BITS) - 1);
+int entry = indexOf(next);
+entries[entry + OLDER] = older;
         entries[entry + SCOPE] = scopeOf(scope) | kind;
         entries[entry + BATCH] = batchOffset;
         for (int i = 0; i < ClientId.WORDS; i++) {
             entries[entry + ID + i] = id.word(i);
         }
-        newestByHash[bucket] = next++;
+        newestByHash[bucket] = next++ << SUMMARY_BITS | summary | summaryBit(hash);
     }
 
     private long find(Action scope, ClientId id, long kind) {
         long wanted = scopeOf(scope) | kind;
-        for (long at = newestByHash[bucketOf(scope, id)]; at >= oldest; at = entries[indexOf(at) + OLDER]) {
+        long hash = id.hash(hashSeed, scope.account, scope.instrument);
+long newest = newestByHash[bucketOf(hash)];
+if ((newest & summaryBit(hash)) == 0) {
+    return ABSENT;
+}
+for (long at = newest >>> SUMMARY_BITS; at >= oldest; at = entries[indexOf(at) + OLDER]) {
             int entry = indexOf(at);
             long difference = entries[entry + SCOPE] ^ wanted;
             for (int i = 0; i < ClientId.WORDS; i++) {
@@ -95,9 +105,13 @@ final class InFlightIds {
         return ABSENT;
     }
 
-    private int bucketOf(Action scope, ClientId id) {
-        return (int) id.hash(hashSeed, scope.account, scope.instrument) & (newestByHash.length - 1);
-    }
+    private int bucketOf(long hash) {
+    return (int) hash & (newestByHash.length - 1);
+}
+
+private static long summaryBit(long hash) {
+    return 1L << (hash >>> 60);
+}
 
     private int indexOf(long number) {
         return ((int) number & (capacity - 1)) * STRIDE;

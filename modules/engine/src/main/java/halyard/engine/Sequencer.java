@@ -74,14 +74,14 @@ final class Sequencer {
     }
 
     /**
-     * The last eighth of the room is kept for cancels and reduces. A matcher that is behind takes no new orders either,
-     * so that they wait where they can still be rejected.
+     * The last eighth of the room is kept for cancels and reduces. While the matcher is behind, attempts wait where
+     * they can still be rejected.
      */
     boolean hasRoom(boolean urgent) {
         long batchEnd = journal.end() + out.offset() + Action.MAX_ENCODED_LENGTH + Batch.HEADER_LENGTH;
         return batchEnd <= journal.appendLimit()
                 && batchEnd - matcher.offset() <= maxInFlightBytes - (urgent ? 0 : maxInFlightBytes / 8)
-                && (urgent || journal.knownFinal() - matcher.offset() <= maxInFlightBytes / 32)
+                && journal.knownFinal() - matcher.offset() <= maxInFlightBytes / (urgent ? 16 : 32)
                 && inFlight.free() >= (urgent ? 2 : inFlight.capacity() / 8);
     }
 

@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.book.Books;
 import halyard.history.History;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -8,14 +9,14 @@ import java.util.Iterator;
 
 /** One session's attempts that wait to be sequenced. Its cancels may pass the rest, and nothing else is reordered. */
 final class SessionQueue {
-    private static final int READ_AHEAD = 64;
+    private static final int READ_AHEAD = 32;
 
     final ArrayDeque<Attempt> cancels = new ArrayDeque<>();
     final ArrayDeque<Attempt> others = new ArrayDeque<>();
     boolean inUrgentLane;
     boolean inNormalLane;
     boolean awaitsDisk;
-    /** About how many at the front have had their disk reads started. */
+    /** About how many at the front have been read ahead. */
     long lookedAhead;
 
     boolean isEmpty() {
@@ -27,8 +28,8 @@ final class SessionQueue {
         return cancels.isEmpty() ? others : cancels;
     }
 
-    /** Starts the disk reads that the next attempts may need, so that they overlap with the one that is awaited. */
-    void readAhead(History history) {
+    /** Starts the cache misses and disk reads that the next attempts will need, so that they overlap. */
+void readAhead(History history, Books books) {
         if (lookedAhead > 0) {
             return;
         }
@@ -36,7 +37,7 @@ final class SessionQueue {
         for (Iterator<Attempt> next = front().iterator(); next.hasNext() && lookedAhead < READ_AHEAD; lookedAhead++) {
             Action action = next.next().action;
             history.prefetch(action.account, action.instrument, action.clientId);
-            if (action.kind == ActionKind.CANCEL) {
+            if (action.kind == ActionKind.CANCEL && !books.isOpen(action.account, action.instrument, action.refId)) {
                 history.prefetch(action.account, action.instrument, action.refId);
             }
         }

@@ -20,7 +20,7 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** Runs final batches through the books and appends the events to the history. It runs alike on all three replicas. */
 final class ShardMatcher {
-    private static final int BYTES_A_TURN = 24 << 10;
+    private static final int BYTES_A_TURN = 8 << 10;
     private static final int MAX_BYTES_A_TURN = 128 << 10;
 
     private final Journal journal;
@@ -70,7 +70,7 @@ final class ShardMatcher {
 
     /** Returns whether more could be matched at once. */
     boolean work() {
-        long stopAt = offset() + Math.min(MAX_BYTES_A_TURN, BYTES_A_TURN + (journal.knownFinal() - offset()) / 4);
+        long stopAt = offset() + Math.min(MAX_BYTES_A_TURN, BYTES_A_TURN + (journal.knownFinal() - offset()) / 2);
         while (offset() < journal.knownFinal() && hasWholeHistory() && !history.isBackedUp()) {
             if (offset() >= stopAt) {
                 return true;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Link} on a Netty channel. It is the last handler of the pipeline, so TLS can go in front of it. */
 final class NettyLink extends ChannelInboundHandlerAdapter implements Link, FrameReader.Sink {
-    private static final int MAX_READ_PER_TURN = 256 * 1024;
+    private static final int MAX_READ_PER_TURN = 96 * 1024;
 
     /** With this mark, "writable" means that the operating system has taken everything. */
     private static final WriteBufferWaterMark UNTIL_DRAINED = new WriteBufferWaterMark(1, 1);
