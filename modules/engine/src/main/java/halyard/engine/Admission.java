@@ -24,7 +24,7 @@ final class Admission {
     private final Sequencer sequencer;
     private final Repeats repeats;
     private final DiskSpace space;
-    private final AttemptPool pool;
+    private final AttemptQueue.Unpacker unpacker;
     private final int maxWaiting;
     private final FairShare share;
     private final Int2ObjectHashMap<SessionQueue> sessions = new Int2ObjectHashMap<>();
@@ -33,6 +33,7 @@ final class Admission {
     private final ArrayDeque<SessionQueue> normalLane = new ArrayDeque<>();
     private final ArrayDeque<SessionQueue> awaitingDisk = new ArrayDeque<>();
     private int budget = ACTIONS_A_TURN;
+    private int waiting;
     private int heldUpThisTurn;
     private int openEpoch;
     private long seenProgress;
@@ -44,7 +45,7 @@ final class Admission {
         this.repeats = repeats;
         this.space = space;
         maxWaiting = parts.settings().maxWaiting();
-        pool = new AttemptPool(maxWaiting);
+        unpacker = new AttemptQueue.Unpacker(new Lookahead(parts));
         share = new FairShare(maxWaiting * 3 / 4);
     }
 
@@ -54,7 +55,7 @@ final class Admission {
 
     /** Whether something waits, or nothing is let in yet. */
     boolean isHeldUp() {
-        return !isOpen() || pool.inUse() > 0;
+        return !isOpen() || waiting > 0;
     }
 
     boolean isShedding() {
@@ -106,7 +107,7 @@ final class Admission {
         }
         boolean outOfBudget = budget <= 0;
         budget = ACTIONS_A_TURN;
-        if (pool.inUse() == 0) {
+        if (waiting == 0) {
             share.onNothingWaiting(nowNs);
             if (!share.isShedding()) {
                 return Long.MAX_VALUE;
@@ -115,7 +116,7 @@ final class Admission {
         if (nowNs >= nextStepNs) {
             nextStepNs = nowNs + FairShare.STEP_NS;
             expire(awaitingDisk, nowNs);
-            share.step(nowNs, Math.max(expire(urgentLane, nowNs), expire(normalLane, nowNs)), pool.inUse());
+            share.step(nowNs, Math.max(expire(urgentLane, nowNs), expire(normalLane, nowNs)), waiting);
         }
         return outOfBudget ? nowNs : nextStepNs;
     }
@@ -124,7 +125,7 @@ final class Admission {
         if (!isFlowing() || !sequencer.hasRoom(urgent)) {
             return false;
         }
-        if (pool.inUse() > 0 && !queueOf(attempt.action.session).isEmpty()) {
+        if (waiting > 0 && !queueOf(attempt.action.session).isEmpty()) {
             return false;
         }
         budget--;
@@ -134,18 +135,18 @@ final class Admission {
     private void enqueue(Attempt attempt, boolean urgent, long nowNs) {
         Action action = attempt.action;
         SessionQueue queue = queueOf(action.session);
-        ArrayDeque<Attempt> into = action.kind == ActionKind.CANCEL ? queue.cancels : queue.others;
+        AttemptQueue into = action.kind == ActionKind.CANCEL ? queue.cancels : queue.others;
         boolean fits = urgent
-                ? !pool.isExhausted() && into.size() < maxWaiting / 8
-                : pool.inUse() < maxWaiting * 3 / 4
+                ? waiting < maxWaiting && into.size() < maxWaiting / 8
+                : waiting < maxWaiting * 3 / 4
                         && into.size() < maxWaiting / 2
                         && isWithinShare(into.size(), action.instrument);
         if (!fits) {
             refuse(attempt, RejectCause.OVERLOAD);
             return;
         }
-        into.addLast(pool.copyOf(attempt));
-        into.getLast().queuedNs = nowNs;
+        into.add(attempt, nowNs);
+
         count(action, 1);
 
         schedule(queue);
@@ -153,23 +154,23 @@ final class Admission {
 
     /** A turn's worth may always wait, so that shedding never leaves the sequencer idle. */
     private boolean isWithinShare(int ofSession, int instrument) {
-        return pool.inUse() < ACTIONS_A_TURN
+        return waiting < ACTIONS_A_TURN
                 || (share.allows(ofSession) && share.allows(waitingByInstrument.get(instrument)));
     }
 
     /** Gives each session in a lane one turn. Returns whether anything was sequenced. */
     private boolean serve(ArrayDeque<SessionQueue> lane, boolean urgent) {
-    int before = budget;
+        int before = budget;
         for (int turns = lane.size(); turns > 0 && budget > 0 && sequencer.hasRoom(urgent); turns--) {
             SessionQueue queue = lane.removeFirst();
             queue.inUrgentLane &= !urgent;
             queue.inNormalLane &= urgent;
             int left = urgent ? URGENT_SHARE : NORMAL_SHARE;
-queue.readAhead(parts.history(), parts.matcher().state().books);
+
             while (left-- > 0 && mayGo(queue, urgent)) {
-                if (sequencer.offer(queue.front().getFirst())) {
-                    release(queue.front().removeFirst());
-                    queue.lookedAhead--;
+                if (sequencer.offer(queue.front().first())) {
+                    dropFirst(queue.front());
+
                     budget--;
                 } else {
                     queue.awaitsDisk = true;
@@ -214,7 +215,7 @@ queue.readAhead(parts.history(), parts.matcher().state().books);
             SessionQueue queue = lane.removeFirst();
             lane.addLast(queue);
             if (!queue.others.isEmpty()) {
-                longest = Math.max(longest, nowNs - queue.others.getFirst().arrivedNs);
+                longest = Math.max(longest, nowNs - queue.others.first().arrivedNs);
             }
             expireHeads(queue.cancels, nowNs);
             expireHeads(queue.others, nowNs);
@@ -225,10 +226,10 @@ queue.readAhead(parts.history(), parts.matcher().state().books);
         return longest;
     }
 
-    private void expireHeads(ArrayDeque<Attempt> attempts, long nowNs) {
-        while (!attempts.isEmpty() && hasExpired(attempts.getFirst(), nowNs)) {
-            refuse(attempts.getFirst(), RejectCause.OVERLOAD);
-            release(attempts.removeFirst());
+    private void expireHeads(AttemptQueue attempts, long nowNs) {
+        while (!attempts.isEmpty() && hasExpired(attempts.first(), nowNs)) {
+            refuse(attempts.first(), RejectCause.OVERLOAD);
+            dropFirst(attempts);
         }
     }
 
@@ -243,8 +244,8 @@ queue.readAhead(parts.history(), parts.matcher().state().books);
                 queue.inUrgentLane = false;
                 queue.inNormalLane = false;
                 while (!queue.isEmpty()) {
-                    refuse(queue.front().getFirst(), cause);
-                    release(queue.front().removeFirst());
+                    refuse(queue.front().first(), cause);
+                    dropFirst(queue.front());
                 }
             }
             lane.clear();
@@ -266,23 +267,29 @@ queue.readAhead(parts.history(), parts.matcher().state().books);
         return ended ? RejectCause.EPOCH_ENDED : RejectCause.NO_PRIMARY;
     }
 
-    private void release(Attempt attempt) {
-        count(attempt.action, -1);
-        pool.release(attempt);
+    private void dropFirst(AttemptQueue attempts) {
+        count(attempts.first().action, -1);
+        attempts.removeFirst();
     }
 
     private void count(Action action, int change) {
+        waiting += change;
         if (!action.kind.isUrgent()) {
-            int waiting = waitingByInstrument.get(action.instrument) + change;
-            if (waiting == 0) {
+            int ofInstrument = waitingByInstrument.get(action.instrument) + change;
+            if (ofInstrument == 0) {
                 waitingByInstrument.remove(action.instrument);
             } else {
-                waitingByInstrument.put(action.instrument, waiting);
+                waitingByInstrument.put(action.instrument, ofInstrument);
             }
         }
     }
 
     private SessionQueue queueOf(int session) {
-        return sessions.computeIfAbsent(session, (int unused) -> new SessionQueue());
+        SessionQueue queue = sessions.get(session);
+        if (queue == null) {
+            queue = new SessionQueue(unpacker);
+            sessions.put(session, queue);
+        }
+        return queue;
     }
 }

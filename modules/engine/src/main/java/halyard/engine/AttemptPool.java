@@ -12,10 +12,6 @@ final class AttemptPool {
         this.capacity = capacity;
     }
 
-    int inUse() {
-        return inUse;
-    }
-
     boolean isExhausted() {
         return inUse == capacity;
     }

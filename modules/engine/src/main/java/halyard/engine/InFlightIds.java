@@ -18,8 +18,8 @@ final class InFlightIds {
     private static final int BATCH = 2;
     private static final int ID = 3;
     private static final long RESERVATION = Long.MIN_VALUE;
-/** Below its newest entry's number, a bucket has a bit for each entry's hash, so most lookups read no entry. */
-private static final int SUMMARY_BITS = 16;
+    /** Below its newest entry's number, a bucket has a bit for each entry's hash, so most lookups read no entry. */
+    private static final int SUMMARY_BITS = 16;
 
     private final long hashSeed;
     private final int capacity;
@@ -72,11 +72,11 @@ private static final int SUMMARY_BITS = 16;
 
     private void add(Action scope, ClientId id, long kind, long batchOffset) {
         long hash = id.hash(hashSeed, scope.account, scope.instrument);
-int bucket = bucketOf(hash);
-long older = newestByHash[bucket] >>> SUMMARY_BITS;
-long summary = older < oldest ? 0 : newestByHash[bucket] & ((1 << SUMMARY_BITS) - 1);
-int entry = indexOf(next);
-entries[entry + OLDER] = older;
+        int bucket = bucketOf(hash);
+        long older = newestByHash[bucket] >>> SUMMARY_BITS;
+        long summary = older < oldest ? 0 : newestByHash[bucket] & ((1 << SUMMARY_BITS) - 1);
+        int entry = indexOf(next);
+        entries[entry + OLDER] = older;
         entries[entry + SCOPE] = scopeOf(scope) | kind;
         entries[entry + BATCH] = batchOffset;
         for (int i = 0; i < ClientId.WORDS; i++) {
@@ -88,11 +88,11 @@ entries[entry + OLDER] = older;
     private long find(Action scope, ClientId id, long kind) {
         long wanted = scopeOf(scope) | kind;
         long hash = id.hash(hashSeed, scope.account, scope.instrument);
-long newest = newestByHash[bucketOf(hash)];
-if ((newest & summaryBit(hash)) == 0) {
-    return ABSENT;
-}
-for (long at = newest >>> SUMMARY_BITS; at >= oldest; at = entries[indexOf(at) + OLDER]) {
+        long newest = newestByHash[bucketOf(hash)];
+        if ((newest & summaryBit(hash)) == 0) {
+            return ABSENT;
+        }
+        for (long at = newest >>> SUMMARY_BITS; at >= oldest; at = entries[indexOf(at) + OLDER]) {
             int entry = indexOf(at);
             long difference = entries[entry + SCOPE] ^ wanted;
             for (int i = 0; i < ClientId.WORDS; i++) {
@@ -106,12 +106,12 @@ for (long at = newest >>> SUMMARY_BITS; at >= oldest; at = entries[indexOf(at) +
     }
 
     private int bucketOf(long hash) {
-    return (int) hash & (newestByHash.length - 1);
-}
+        return (int) hash & (newestByHash.length - 1);
+    }
 
-private static long summaryBit(long hash) {
-    return 1L << (hash >>> 60);
-}
+    private static long summaryBit(long hash) {
+        return 1L << (hash >>> 60);
+    }
 
     private int indexOf(long number) {
         return ((int) number & (capacity - 1)) * STRIDE;

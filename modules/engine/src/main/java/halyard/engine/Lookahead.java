@@ -1,0 +1,41 @@
+package halyard.engine;
+
+import halyard.book.Books;
+import halyard.history.History;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+
+/** Starts the cache misses and disk reads that a group of actions will need when they are sequenced, so they overlap. */
+final class Lookahead {
+    static final int GROUP = Books.PREFETCH_GROUP;
+
+    private final History history;
+    private final ShardMatcher matcher;
+    private final Action[] cancels = new Action[GROUP];
+    private int cancelCount;
+
+    Lookahead(ReplicaParts parts) {
+        history = parts.history();
+        matcher = parts.matcher();
+    }
+
+    /** At most {@link #GROUP} between two calls of {@link #load}. */
+    void add(Action action) {
+        history.prefetch(action.account, action.instrument, action.clientId);
+        if (action.kind == ActionKind.CANCEL) {
+            cancels[cancelCount++] = action;
+        }
+    }
+
+    void load() {
+        Books books = matcher.state().books;
+        books.prefetch(cancels, cancelCount);
+        for (int i = 0; i < cancelCount; i++) {
+            Action cancel = cancels[i];
+            if (!books.isOpen(cancel.account, cancel.instrument, cancel.refId)) {
+                history.prefetch(cancel.account, cancel.instrument, cancel.refId);
+            }
+        }
+        cancelCount = 0;
+    }
+}
