@@ -24,19 +24,27 @@ final class AckGaps {
      * brings late say nothing of the shard now.
      *
      * @param position that of its ack, or 0 for a repeat or no ack
+     * @return the gap that this ends, or 0
      */
-    void onAnswered(int shard, long nowNs, long position) {
+    long onAnswered(int shard, long nowNs, long position) {
         boolean progress = position > positions[shard];
+        long gapNs = 0;
         if (--waiting[shard] == 0 || progress) {
-            longestNs = Math.max(longestNs, nowNs - sinceNs[shard]);
+            gapNs = nowNs - sinceNs[shard];
+            longestNs = Math.max(longestNs, gapNs);
             sinceNs[shard] = Math.max(sinceNs[shard], nowNs);
             positions[shard] = Math.max(positions[shard], position);
         }
+        return gapNs;
     }
 
     /** Gaps that are still open count up to now. */
     long longestNs(long nowNs) {
-        long longest = longestNs;
+        return Math.max(longestNs, longestOpenNs(nowNs));
+    }
+
+    long longestOpenNs(long nowNs) {
+        long longest = 0;
         for (int shard = 0; shard < waiting.length; shard++) {
             longest = Math.max(longest, waiting[shard] > 0 ? nowNs - sinceNs[shard] : 0);
         }

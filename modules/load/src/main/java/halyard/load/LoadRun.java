@@ -37,6 +37,7 @@ public final class LoadRun {
     private final Tally tally;
     private volatile long startNs;
     private volatile boolean started;
+    private volatile long stopRequestedNs;
     private volatile boolean stopRequested;
     private volatile boolean over;
 
@@ -87,9 +88,15 @@ public final class LoadRun {
         }
     }
 
-    /** Sends no more rows. The run ends when those already sent have their answers. Safe from any thread. */
-    public void stop() {
-        stopRequested = true;
+    /**
+     * Sends no more rows. The run ends when those already sent have their answers, and after its patience at the latest.
+     * Safe from any thread.
+     */
+    public synchronized void stop() {
+        if (!stopRequested) {
+            stopRequestedNs = System.nanoTime();
+            stopRequested = true;
+        }
     }
 
     /** The time in the run, on the scale of {@link LoadReport#window}, or 0 before it starts. Safe from any thread. */
@@ -120,7 +127,7 @@ public final class LoadRun {
                 fleet.stopSending();
                 tally.catchUp(elapsedNs());
             }
-            boolean allSent = feeder.isFinished() && tally.offered() == feeder.queued();
+            boolean allSent = feeder.isFinished() && tally.taken() == feeder.queued();
             if ((allSent || !sending) && tally.outstanding() == 0) {
                 return !allSent ? LoadReport.Ending.STOPPED : flowEnding();
             }
@@ -128,11 +135,19 @@ public final class LoadRun {
                 fleet.stopSending();
                 return LoadReport.Ending.STALLED;
             }
+            if (!sending && isStopOverdue()) {
+                return LoadReport.Ending.STOPPED;
+            }
             if (elapsedNs() >= nextProgressNs) {
                 nextProgressNs = (elapsedNs() / PROGRESS_NS + 1) * PROGRESS_NS;
                 onProgress.accept(tally.progress(elapsedNs()));
             }
         }
+    }
+
+    /** A trickle of answers to retries keeps a run from counting as stalled, so a stop has a deadline of its own. */
+    private boolean isStopOverdue() {
+        return stopRequested && System.nanoTime() - stopRequestedNs > settings.patienceNs;
     }
 
     private LoadReport.Ending flowEnding() {
@@ -172,7 +187,7 @@ public final class LoadRun {
         long deadlineNs = System.nanoTime() + maxNs;
         while (!condition.getAsBoolean()) {
             troubles.throwIfFatal();
-            if (System.nanoTime() - deadlineNs >= 0) {
+            if (System.nanoTime() - deadlineNs >= 0 || isStopOverdue()) {
                 return false;
             }
             LockSupport.parkNanos(POLL_NS);

@@ -20,6 +20,7 @@ public final class LoadSettings {
     final Function<Firm, String> keys;
     double speed = 1;
     boolean retry = true;
+    boolean forgetRejected;
     boolean oneAtATime;
     boolean warmUp = true;
     int threads = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 5));
@@ -53,6 +54,12 @@ public final class LoadSettings {
     /** Whether rejected and unknown actions are sent again. */
     public LoadSettings retry(boolean retry) {
         this.retry = retry;
+        return this;
+    }
+
+    /** With retries off, whether the later rows about an order are left out once that order is rejected. */
+    public LoadSettings forgetRejected(boolean forgetRejected) {
+        this.forgetRejected = forgetRejected;
         return this;
     }
 

@@ -3,6 +3,8 @@ package halyard.load;
 /** What happened to a row, as a sending thread tells the tally. */
 enum Sample {
     OFFERED,
+    /** The row was left out, because the order that it names was rejected. */
+    SKIPPED,
     /** Its detail is the ack's position, or 0 for a repeat. */
     ACKED,
     /** The row's first attempt was rejected. The detail is the cause's ordinal. */

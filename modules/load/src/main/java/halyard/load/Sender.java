@@ -18,6 +18,7 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.ControlledMessageHandler;
 import org.agrona.concurrent.ringbuffer.RingBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One sending thread's work: submits each row at its time, and tells the tally what becomes of it. */
 final class Sender implements Duty {
@@ -36,6 +37,7 @@ final class Sender implements Duty {
     private final ControlledMessageHandler onRow = this::onRow;
     private final ByteReader in = new ByteReader();
     private final Action action = new Action();
+    private final @Nullable RejectedOrders rejectedOrders;
     private long startNs;
     private boolean sending;
     private long turnNs;
@@ -48,6 +50,7 @@ final class Sender implements Duty {
         this.settings = settings;
         this.rows = rows;
         this.samples = samples;
+        rejectedOrders = settings.forgetRejected ? new RejectedOrders() : null;
     }
 
     ClientCore addSeat(int seat, Loop clientLoop, ClientSettings client, Troubles troubles) {
@@ -84,6 +87,10 @@ final class Sender implements Duty {
         Seat seat = Objects.requireNonNull(seats.get(row.getInt(offset + Feeder.SEAT)));
         action.read(in.wrap(row, offset + Feeder.ACTION, length - Feeder.ACTION));
         long tag = scheduledNs << 1 | (action.kind == ActionKind.CANCEL ? 1 : 0);
+        if (rejectedOrders != null && rejectedOrders.makesMoot(action)) {
+            seat.tell(Sample.SKIPPED, tag, action.instrument, 0);
+            return ControlledMessageHandler.Action.CONTINUE;
+        }
         // A row that doesn't fit its window waits here, and the wait counts in its latency.
         if ((settings.oneAtATime && outstanding > 0) || seat.core.isClosed() || !seat.core.submit(action, tag)) {
             return ControlledMessageHandler.Action.ABORT;
@@ -118,6 +125,9 @@ final class Sender implements Duty {
                 case UNKNOWN -> Sample.UNKNOWN;
             };
             tell(sample, tag, failed.instrument, 0);
+            if (sample == Sample.REJECTED && rejectedOrders != null) {
+                rejectedOrders.add(failed);
+            }
             if (sample == Sample.INVALID && warnings++ < MAX_WARNINGS) {
                 settings.warnings.accept("the venue refused " + failed + ": " + failure.reason());
             }

@@ -57,6 +57,11 @@ final class Tally {
         return count(Sample.OFFERED);
     }
 
+    /** The rows that were sent or left out. */
+    synchronized long taken() {
+        return count(Sample.OFFERED) + count(Sample.SKIPPED);
+    }
+
     synchronized long outstanding() {
         return count(Sample.OFFERED) - answered;
     }
@@ -77,6 +82,7 @@ final class Tally {
     }
 
     synchronized LoadReport report(long nowNs, LoadReport.Health health) {
+        timeline.at(nowNs).noteAckGap(gaps.longestOpenNs(nowNs));
         var latency = new EnumMap<Site, Latency>(Site.class);
         for (Site site : Site.values()) {
             latency.put(site, Latency.of(latencyBySite[site.ordinal()]));
@@ -117,6 +123,7 @@ final class Tally {
         long micros = Latency.micros(nowNs - scheduledNs);
         int shard = in.getInt(offset + Sample.SHARD);
         int site = in.getByte(offset + Sample.SITE);
+        boolean isCancel = in.getByte(offset + Sample.IS_CANCEL) != 0;
         switch (sample) {
             case OFFERED -> {
                 lastAnswerNs = count(Sample.OFFERED) == answered ? nowNs : lastAnswerNs;
@@ -125,18 +132,22 @@ final class Tally {
                 gaps.onOffered(shard, nowNs);
             }
             case ACKED -> {
-                onAcked(timeline.at(scheduledNs), site, in.getByte(offset + Sample.IS_CANCEL) != 0, micros);
+                onAcked(timeline.at(scheduledNs), site, isCancel, micros);
+                timeline.at(nowNs).acksArrived++;
                 onAnswered(shard, nowNs, detail);
             }
             case FIRST_REJECT -> {
-                timeline.at(scheduledNs).rejected++;
+                Timeline.Slice slice = timeline.at(scheduledNs);
+                slice.rejected++;
+                slice.cancelsRejected += isCancel ? 1 : 0;
                 rejectsByCause[(int) detail]++;
                 if (site != Site.WEST.ordinal()) {
                     rejectLatency.recordValue(micros);
+                    slice.latencyOf(Timeline.REJECTS).recordValue(micros);
                 }
             }
             case REJECTED, INVALID, UNKNOWN -> onAnswered(shard, nowNs, 0);
-            case RETRIED, DOUBTED -> {}
+            case SKIPPED, RETRIED, DOUBTED -> {}
         }
         counts[sample.ordinal()]++;
         return ControlledMessageHandler.Action.CONTINUE;
@@ -144,12 +155,14 @@ final class Tally {
 
     private void onAcked(Timeline.Slice slice, int site, boolean isCancel, long micros) {
         slice.acked++;
+        slice.cancelsAcked += isCancel ? 1 : 0;
         slice.latencyOf(site).recordValue(micros);
         latencyBySite[site].recordValue(micros);
         if (site != Site.WEST.ordinal()) {
             recent.recordValue(micros);
             if (isCancel) {
                 cancelLatency.recordValue(micros);
+                slice.latencyOf(Timeline.CANCELS).recordValue(micros);
             }
         }
     }
@@ -157,7 +170,7 @@ final class Tally {
     private void onAnswered(int shard, long nowNs, long position) {
         answered++;
         lastAnswerNs = nowNs;
-        gaps.onAnswered(shard, nowNs, position);
+        timeline.at(nowNs).noteAckGap(gaps.onAnswered(shard, nowNs, position));
     }
 
     private long count(Sample sample) {

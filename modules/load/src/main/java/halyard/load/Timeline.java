@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts and latencies in slices of scheduled time. Slices start at 100 ms and double to keep their number bounded. */
 final class Timeline {
+    /** A slice has a latency for each site, and then these two. */
+    static final int CANCELS = Site.COUNT;
+
+    static final int REJECTS = CANCELS + 1;
+
     private static final int MAX_SLICES = 2048;
     private static final int DIGITS = 2;
 
@@ -43,7 +48,19 @@ final class Timeline {
             }
         }
         return new Window(
-                first * sliceNs, end * sliceNs, sum.offered, sum.acked, sum.rejected, latency, Latency.of(near));
+                first * sliceNs,
+                end * sliceNs,
+                sum.offered,
+                sum.acked,
+                sum.rejected,
+                latency,
+                Latency.of(near),
+                sum.cancelsAcked,
+                sum.cancelsRejected,
+                Latency.of(sum.latencyOf(CANCELS)),
+                Latency.of(sum.latencyOf(REJECTS)),
+                sum.acksArrived,
+                Latency.micros(sum.longestAckGapNs) / 1e3);
     }
 
     List<Window> slices() {
@@ -75,13 +92,21 @@ final class Timeline {
         long offered;
         long acked;
         long rejected;
-        private final @Nullable AbstractHistogram[] latencies = new AbstractHistogram[Site.COUNT];
+        long cancelsAcked;
+        long cancelsRejected;
+        long acksArrived;
+        private long longestAckGapNs;
+        private final @Nullable AbstractHistogram[] latencies = new AbstractHistogram[REJECTS + 1];
 
-        AbstractHistogram latencyOf(int site) {
-            AbstractHistogram latency = latencies[site];
+        void noteAckGap(long ns) {
+            longestAckGapNs = Math.max(longestAckGapNs, ns);
+        }
+
+        AbstractHistogram latencyOf(int kind) {
+            AbstractHistogram latency = latencies[kind];
             if (latency == null) {
                 latency = new IntCountsHistogram(Latency.MAX_MICROS, DIGITS);
-                latencies[site] = latency;
+                latencies[kind] = latency;
             }
             return latency;
         }
@@ -90,9 +115,13 @@ final class Timeline {
             offered += other.offered;
             acked += other.acked;
             rejected += other.rejected;
-            for (int site = 0; site < Site.COUNT; site++) {
-                if (other.latencies[site] != null) {
-                    latencyOf(site).add(other.latencies[site]);
+            cancelsAcked += other.cancelsAcked;
+            cancelsRejected += other.cancelsRejected;
+            acksArrived += other.acksArrived;
+            noteAckGap(other.longestAckGapNs);
+            for (int kind = 0; kind < latencies.length; kind++) {
+                if (other.latencies[kind] != null) {
+                    latencyOf(kind).add(other.latencies[kind]);
                 }
             }
         }

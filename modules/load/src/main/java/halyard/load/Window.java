@@ -9,6 +9,10 @@ import java.util.Map;
  * @param rejected rows whose first attempt got a retryable reject
  * @param latency by the client's site
  * @param northAndSouth the latency of those two sites together
+ * @param cancelLatency of cancels from North and South
+ * @param rejectLatency until a first attempt's reject, from North and South
+ * @param acksArrived the acks that came in this stretch, whenever their rows were scheduled
+ * @param longestAckGapMs of the gaps that ended in this stretch
  */
 public record Window(
         long fromNs,
@@ -17,4 +21,20 @@ public record Window(
         long acked,
         long rejected,
         Map<Site, Latency> latency,
-        Latency northAndSouth) {}
+        Latency northAndSouth,
+        long cancelsAcked,
+        long cancelsRejected,
+        Latency cancelLatency,
+        Latency rejectLatency,
+        long acksArrived,
+        double longestAckGapMs) {
+
+    /** Scales a count of this stretch to one second. */
+    public double perSecond(long count) {
+        return count * 1e9 / Math.max(1, toNs - fromNs);
+    }
+
+    public double rejectedPercent() {
+        return 100.0 * rejected / Math.max(1, offered);
+    }
+}

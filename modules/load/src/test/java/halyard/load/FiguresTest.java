@@ -37,6 +37,20 @@ class FiguresTest {
     }
 
     @Test
+    void aWindowHasTheLongestGapThatEndedInIt() {
+        var gaps = new AckGaps(1);
+        var timeline = new Timeline();
+        gaps.onOffered(0, 0);
+        gaps.onOffered(0, 0);
+        timeline.at(250 * MS).noteAckGap(gaps.onAnswered(0, 250 * MS, 1));
+        timeline.at(310 * MS).noteAckGap(gaps.onAnswered(0, 310 * MS, 2));
+
+        assertThat(timeline.window(0, 200 * MS).longestAckGapMs()).isZero();
+        assertThat(timeline.window(0, 400 * MS).longestAckGapMs()).isEqualTo(250);
+        assertThat(timeline.window(300 * MS, 400 * MS).longestAckGapMs()).isEqualTo(60);
+    }
+
+    @Test
     void aLongTimelineCoarsensAndLosesNothing() {
         var timeline = new Timeline();
         for (long second = 0; second < 1000; second++) {

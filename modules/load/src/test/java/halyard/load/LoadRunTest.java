@@ -11,6 +11,7 @@ import halyard.flow.FlowSource;
 import halyard.flow.Phase;
 import halyard.flow.Profile;
 import halyard.runtime.Address;
+import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Firm;
 import halyard.venue.Tuning;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,7 @@ class LoadRunTest {
     private final NettyLoop gatewayLoop = new NettyLoop("stand-in", 0, cause -> warnings.add(cause.toString()));
     private StandInGateway gateway;
     private LoadSettings settings;
+    private volatile long gatewayTurnNs;
 
     @BeforeEach
     void startGateway() throws IOException {
@@ -48,7 +51,13 @@ class LoadRunTest {
                 new Venue(
                         7, 4, List.of(), List.of(), FlowScope.DEFAULT.instruments(), firms, Map.of(), Tuning.DEFAULT));
         gateway = new StandInGateway(venue);
-        gatewayLoop.start(loop -> gateway.listen(loop, address));
+        gatewayLoop.start(loop -> {
+            Duty duty = gateway.listen(loop, address);
+            return nowNs -> {
+                LockSupport.parkNanos(gatewayTurnNs);
+                return duty.work(nowNs);
+            };
+        });
         settings = new LoadSettings(venue, Firm::name)
                 .threads(2)
                 .warmUp(false)
@@ -156,6 +165,33 @@ class LoadRunTest {
         assertThat(report.health().ending()).isEqualTo(LoadReport.Ending.STOPPED);
         assertThat(report.acked()).isPositive().isEqualTo(report.offered());
         assertThat(report.problems()).isEmpty();
+    }
+
+    @Test
+    void aStoppedRunDoesNotWaitOutATrickleOfAnswers() {
+        var run = new LoadRun(
+                settings.threads(1).sessionsPerSite(1).speed(20).patience(Duration.ofSeconds(2)), profile(10_000, 40));
+
+        LoadReport report = run.run(progress -> {
+            // Each turn of the gateway answers a few more rows, and its rejects bring retries.
+            gatewayTurnNs = 400_000_000;
+            if (progress.outstanding() > 100_000) {
+                run.stop();
+            }
+        });
+
+        assertThat(report.health().ending()).isEqualTo(LoadReport.Ending.STOPPED);
+        assertThat(report.unresolved()).isPositive();
+    }
+
+    @Test
+    void rowsAboutARejectedOrderCanBeLeftOut() {
+        LoadReport report =
+                new LoadRun(settings.retry(false).forgetRejected(true), profile(10_000, 2)).run(progress -> {});
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.health().ending()).isEqualTo(LoadReport.Ending.FINISHED);
+        assertThat(report.offered()).isBetween(19_000L, 19_999L).isEqualTo(report.acked() + report.rejected());
     }
 
     @Test
