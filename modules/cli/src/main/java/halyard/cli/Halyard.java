@@ -22,6 +22,8 @@ import picocli.CommandLine.TypeConversionException;
             FaultCommand.class,
             MatchCommand.class,
             ChaosCommand.class,
+            ScenarioCommand.class,
+            BenchCommand.class,
             NodeCommand.class,
             HandoverCommand.class,
             ResumeCommand.class,

@@ -29,6 +29,12 @@ final class ScratchOptions {
         List<String> run(ScratchCluster scratch, Consumer<String> narrator) throws IOException;
     }
 
+    /** Prints the last line, and returns the exit status. */
+    static int conclude(List<String> problems, PrintWriter out) {
+        out.println(problems.isEmpty() ? "\nPASSED" : "\nFAILED: " + String.join("; ", problems));
+        return problems.isEmpty() ? 0 : 1;
+    }
+
     /** Returns the exit status. A run that fails leaves its logs behind. */
     int run(String name, PrintWriter out, Trial trial) throws IOException {
         try (ScratchCluster scratch = new ScratchCluster(parent, name, plan.plan())) {
@@ -39,8 +45,7 @@ final class ScratchOptions {
             try {
                 List<String> problems = trial.run(scratch, out::println);
                 passed = problems.isEmpty();
-                out.println(passed ? "\nPASSED" : "\nFAILED: " + String.join("; ", problems));
-                return passed ? 0 : 1;
+                return conclude(problems, out);
             } finally {
                 if (keep) {
                     out.println("The data, the logs and the record are in " + scratch.path());

@@ -4,6 +4,7 @@ import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;
 import halyard.flow.FlowScope;
+import halyard.flow.FlowSource;
 import halyard.flow.Profile;
 import halyard.load.LoadReport;
 import halyard.load.LoadRun;
@@ -11,36 +12,64 @@ import halyard.load.LoadSettings;
 import halyard.load.Progress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Recorded load on a new cluster while a script breaks things, and then the check of that record. */
 final class CheckedLoad {
     private final ScratchCluster scratch;
     private final Consumer<String> narrator;
+    private final @Nullable Path record;
     private final LoadRun load;
+    private long offered;
     private volatile boolean over;
 
     /** The problems are those of the script, the load and the check, in that order. */
     record Findings(LoadReport report, CheckResult check, List<String> problems) {}
 
     CheckedLoad(ScratchCluster scratch, Profile profile, Duration patience, Consumer<String> narrator) {
+        this(
+                scratch,
+                profile.withScope(FlowScope.of(scratch.cluster().venue())).source(),
+                scratch.recordFile(),
+                settings -> settings.patience(patience),
+                narrator);
+    }
+
+    /** Load without a record can't be checked. */
+    CheckedLoad(
+            ScratchCluster scratch,
+            FlowSource flow,
+            @Nullable Path record,
+            UnaryOperator<LoadSettings> tuning,
+            Consumer<String> narrator) {
         this.scratch = scratch;
+        this.record = record;
         this.narrator = narrator;
         ClusterFolder folder = scratch.cluster().folder();
         LoadSettings settings = new LoadSettings(folder.venue(), folder::keyOf)
-                .patience(patience)
-                .record(scratch.recordFile())
+                .clusterFolder(folder.path())
+                .record(record)
                 .warnings(this::say);
-        load = new LoadRun(
-                settings, profile.withScope(FlowScope.of(folder.venue())).source());
+        load = new LoadRun(tuning.apply(settings), flow);
+    }
+
+    /** Sends all that the cluster ever gets, and checks it. */
+    Findings run(Runnable script, Consumer<Progress> onProgress) throws IOException {
+        List<String> problems = new ArrayList<>();
+        LoadReport report = send(script, onProgress, problems);
+        return new Findings(report, check(true, problems), problems);
     }
 
     /** The script runs on its own thread once the first rows are out. If it throws, the load stops early. */
-    Findings run(Runnable script, Consumer<Progress> onProgress) throws IOException {
+    LoadReport send(Runnable script, Consumer<Progress> onProgress, List<String> problems) {
         CompletableFuture<List<String>> scripted = CompletableFuture.supplyAsync(() -> play(script), task -> {
             Thread thread = new Thread(task, "faults");
             thread.setDaemon(true);
@@ -52,17 +81,23 @@ final class CheckedLoad {
         } finally {
             over = true;
         }
-        List<String> problems = new ArrayList<>(scripted.join());
+        problems.addAll(scripted.join());
         problems.addAll(report.problems());
+        offered = report.offered();
+        return report;
+    }
+
+    /** Stops the cluster first, because the check needs its cores and memory. */
+    CheckResult check(boolean wholeHistory, List<String> problems) throws IOException {
         scratch.cluster().crashes().stream()
                 .filter(crash -> !problems.contains(crash))
                 .forEach(problems::add);
         scratch.stopNodes();
-        narrator.accept(Text.format("Checking what the clients saw of %,d actions...", report.offered()));
-        CheckResult check =
-                Checker.check(scratch.recordFile(), CheckSettings.standard().withWholeHistory(true));
+        narrator.accept(Text.format("Checking what the clients saw of %,d actions...", offered));
+        CheckResult check = Checker.check(
+                Objects.requireNonNull(record), CheckSettings.standard().withWholeHistory(wholeHistory));
         check.violations().forEach(violation -> problems.add("promise " + violation.promise() + " was broken"));
-        return new Findings(report, check, problems);
+        return check;
     }
 
     long elapsedNs() {
@@ -70,10 +105,14 @@ final class CheckedLoad {
     }
 
     void awaitElapsed(long ns) {
-        while (load.elapsedNs() < ns) {
-            if (over) {
-                throw new ClusterException("the load ended before the faults did");
-            }
+        awaitElapsedOrEnd(ns);
+        if (load.elapsedNs() < ns) {
+            throw new ClusterException("the load ended before the faults did");
+        }
+    }
+
+    void awaitElapsedOrEnd(long ns) {
+        while (load.elapsedNs() < ns && !over) {
             Wait.sleep(Duration.ofMillis(5));
         }
     }

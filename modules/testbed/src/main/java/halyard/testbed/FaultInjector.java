@@ -188,11 +188,7 @@ final class FaultInjector {
     }
 
     private String engine(Site site) {
-        return cluster.venue().engines().stream()
-                .filter(engine -> engine.site() == site)
-                .findFirst()
-                .orElseThrow()
-                .name();
+        return cluster.engineIn(site);
     }
 
     private Path data(Site site) {

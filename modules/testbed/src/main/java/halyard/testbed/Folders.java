@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,6 +20,14 @@ final class Folders {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The bytes in the files below a path. Files may come and go meanwhile. */
+    static long size(Path path) {
+        File[] entries = path.toFile().listFiles();
+        return entries == null
+                ? path.toFile().length()
+                : Stream.of(entries).mapToLong(entry -> size(entry.toPath())).sum();
     }
 
     static void delete(Path folder) {

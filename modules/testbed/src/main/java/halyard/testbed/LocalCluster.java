@@ -70,6 +70,23 @@ public final class LocalCluster {
         return folder.venue();
     }
 
+    /** The name of a site's engine. */
+    String engineIn(Site site) {
+        return venue().engines().stream()
+                .filter(engine -> engine.site() == site)
+                .findFirst()
+                .orElseThrow()
+                .name();
+    }
+
+    /** The running nodes of one kind. */
+    List<ProcessId> processesOf(NodeKind kind) {
+        return nodes.stream()
+                .filter(node -> node.kind() == kind)
+                .flatMap(node -> processes.running(node.name()).stream())
+                .toList();
+    }
+
     /** Starts whatever isn't running, and returns those nodes once every shard serves. */
     public List<Node> up(Duration patience) {
         List<Node> started = startMissing(patience);

@@ -1,0 +1,83 @@
+package halyard.testbed;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A named failure on real processes. Each kind has its full size: how long its fault or spike lasts, and how often. */
+public enum Scenario {
+    SITE_LOSS(5, 20, SiteLoss::new),
+    HANDOVER(2, 20, Handovers::new),
+    REBUILD(90, 1, Rebuild::new),
+    LONG_MEMORY(5, 1, LongMemory::new),
+    SURGE(90, 1, Surge::new),
+    PARTITIONED_PRIMARY(3, 5, PartitionedPrimary::new),
+    LAGGING_STANDBY(3, 20, LaggingStandby::new);
+
+    public final int fullSeconds;
+    public final int fullRuns;
+
+    @SuppressWarnings("ImmutableEnumChecker") // A constructor reference.
+    private final BiFunction<Trial, ScenarioSize, Script> script;
+
+    /** What one scenario does to a new cluster. */
+    interface Script {
+        /** A rough guess at how long it sends load, from which the time limit follows. */
+        double expectedSeconds();
+
+        /** Puts its figures on the trial's scorecard. */
+        void play();
+    }
+
+    Scenario(int fullSeconds, int fullRuns, BiFunction<Trial, ScenarioSize, Script> script) {
+        this.fullSeconds = fullSeconds;
+        this.fullRuns = fullRuns;
+        this.script = script;
+    }
+
+    /** Refuses a size at which this scenario's figures would mean nothing. */
+    public void requireFits(ScenarioSize size) {
+        if (this == SITE_LOSS || this == PARTITIONED_PRIMARY || this == LAGGING_STANDBY) {
+            ScenarioSize.requireWithin("--seconds", size.seconds(), Outages.TAKEOVER_NS / Trial.SECOND_NS + 1, 3_600);
+        }
+        if ((this == SURGE || this == LONG_MEMORY) && size.runs() > 1) {
+            throw new ClusterException(this + " needs a new venue, so it can't be repeated with --runs");
+        }
+    }
+
+    /** Returns what went wrong. A missed target is only reported. */
+    public List<String> run(
+            ScratchCluster scratch,
+            ScenarioSize size,
+            @Nullable Duration limit,
+            @Nullable Path plot,
+            Consumer<String> narrator) {
+        Trial trial = new Trial(scratch, narrator);
+        Script chosen = script.apply(trial, size);
+        Duration allowed = limit == null ? TimeLimit.forLoad(size.rate(), chosen.expectedSeconds()) : limit;
+        String title = Text.format(
+                "%s at %,d actions/s, %d shards, %d cores",
+                this,
+                size.rate(),
+                scratch.cluster().venue().shardCount(),
+                Machine.here().cores());
+        narrator.accept(Text.format("%s, for at most %,d s, in %s", title, allowed.toSeconds(), scratch.path()));
+        return TimeLimit.within(allowed, () -> {
+            chosen.play();
+            if (plot != null) {
+                Files.writeString(plot, trial.plot.toSvg(title));
+            }
+            return trial.conclude(title);
+        });
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

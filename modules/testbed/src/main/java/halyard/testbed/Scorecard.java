@@ -1,0 +1,73 @@
+package halyard.testbed;
+
+import halyard.load.Window;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Figures beside their targets. A figure that could not be measured is NaN, and misses its target. */
+final class Scorecard {
+    private static final String ROW = "%-42s %11s %12s %s";
+
+    private final List<String> notes = new ArrayList<>();
+    private final List<String> rows = new ArrayList<>();
+
+    void atMost(String figure, double value, double target) {
+        judge(figure, value, "<= " + number(target), value <= target);
+    }
+
+    void atLeast(String figure, double value, double target) {
+        judge(figure, value, ">= " + number(target), value >= target);
+    }
+
+    void show(String figure, double value) {
+        rows.add(Text.format(ROW, figure, number(value), "", ""));
+    }
+
+    void note(String line) {
+        notes.add(line);
+    }
+
+    void noteEach(String what, double[] values) {
+        note(what + ": "
+                + Arrays.stream(values)
+                        .mapToObj(value -> Long.toString(Math.round(value)))
+                        .collect(Collectors.joining(" ")));
+    }
+
+    List<String> lines() {
+        List<String> lines = new ArrayList<>(notes);
+        lines.add(Text.format(ROW, "figure", "measured", "target", ""));
+        lines.addAll(rows);
+        return lines;
+    }
+
+    static double median(double[] values) {
+        double[] sorted = Arrays.stream(values).sorted().toArray();
+        return sorted.length == 0 ? Double.NaN : (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+    }
+
+    static double worst(double[] values) {
+        return Arrays.stream(values).max().orElse(Double.NaN);
+    }
+
+    /** Of North's and South's clients. */
+    static double p99(Window window) {
+        return window.northAndSouth().count() == 0
+                ? Double.NaN
+                : window.northAndSouth().p99();
+    }
+
+    private void judge(String figure, double value, String target, boolean met) {
+        rows.add(Text.format(ROW, figure, number(value), target, met ? "met" : "MISSED"));
+    }
+
+    private static String number(double value) {
+        if (!Double.isFinite(value)) {
+            return "-";
+        }
+        double size = Math.abs(value);
+        return Text.format(size >= 100 || value == Math.rint(value) ? "%,.0f" : size >= 1 ? "%.1f" : "%.2g", value);
+    }
+}

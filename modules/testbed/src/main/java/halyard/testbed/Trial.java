@@ -1,0 +1,217 @@
+package halyard.testbed;
+
+import halyard.check.CheckResult;
+import halyard.check.Verdict;
+import halyard.flow.FlowScope;
+import halyard.flow.FlowSource;
+import halyard.flow.Profile;
+import halyard.load.LoadReport;
+import halyard.load.LoadSettings;
+import halyard.load.Progress;
+import halyard.orders.Site;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+
+/** What the scenarios share: a new cluster, loads one after another, and the check of their records at the end. */
+final class Trial {
+    static final long SECOND_NS = 1_000_000_000;
+    static final Duration WARM_UP = Duration.ofSeconds(5);
+
+    private static final Duration LOAD_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(30);
+    private static final long CLIENTS_RETURN_NS = 3 * SECOND_NS;
+    private static final long DISK_RESERVE = 10_000_000_000L;
+    private static final long PROGRESS_NS = 10 * SECOND_NS;
+
+    final LocalCluster cluster;
+    final Scorecard card = new Scorecard();
+    final Plot plot = new Plot();
+
+    private final ScratchCluster scratch;
+    private final Consumer<String> narrator;
+    private final long diskReserve;
+    private final List<String> problems = new ArrayList<>();
+    private final List<CheckedLoad> recorded = new ArrayList<>();
+    private int loads;
+    private int returns;
+    private boolean firstIsRecorded;
+    private long nextProgressNs;
+    private boolean diskRanLow;
+
+    Trial(ScratchCluster scratch, Consumer<String> narrator) {
+        this.scratch = scratch;
+        this.narrator = narrator;
+        cluster = scratch.cluster();
+        diskReserve = Math.min(DISK_RESERVE, freeBytes() / 2);
+    }
+
+    void start() {
+        cluster.up(LocalCluster.DEFAULT_PATIENCE);
+    }
+
+    FlowSource flow(Profile profile) {
+        return profile.withScope(FlowScope.of(cluster.venue())).source();
+    }
+
+    LoadReport load(FlowSource flow, Consumer<CheckedLoad> script) {
+        return load(flow, UnaryOperator.identity(), script);
+    }
+
+    /** Sends recorded load to its end, while the script runs on another thread. */
+    LoadReport load(FlowSource flow, UnaryOperator<LoadSettings> tuning, Consumer<CheckedLoad> script) {
+        Path record = scratch.path().resolve("record-" + (recorded.size() + 1));
+        CheckedLoad load = new CheckedLoad(
+                scratch, flow, record, settings -> tuning.apply(settings.patience(LOAD_PATIENCE)), narrator);
+        firstIsRecorded |= loads == 0;
+        LoadReport report = send(load, script);
+        recorded.add(load);
+        return report;
+    }
+
+    LoadReport loadUnrecorded(FlowSource flow, Consumer<CheckedLoad> script) {
+        return send(
+                new CheckedLoad(scratch, flow, null, settings -> settings.patience(LOAD_PATIENCE), narrator), script);
+    }
+
+    /** Tells of an event under load, marks it in the plot, and returns its time. */
+    long announce(CheckedLoad load, String event) {
+        load.say(event);
+        long nowNs = load.elapsedNs();
+        plot.mark(nowNs, event);
+        return nowNs;
+    }
+
+    void say(String line) {
+        narrator.accept(line);
+    }
+
+    void fail(String problem) {
+        problems.add(problem);
+    }
+
+    /** Does what follows a load. If the cluster fails in it, the figures so far and the check still count. */
+    void attempt(Runnable steps) {
+        try {
+            steps.run();
+        } catch (ClusterException e) {
+            fail(String.valueOf(e.getMessage()));
+        }
+    }
+
+    boolean diskRanLow() {
+        return diskRanLow;
+    }
+
+    /** Heals the links and starts what is missing. Returns the seconds until every replica serves. */
+    double restore() {
+        long startNs = System.nanoTime();
+        cluster.crashes().stream().findFirst().ifPresent(crash -> {
+            throw new ClusterException(crash);
+        });
+        cluster.heal();
+        cluster.startMissing(LocalCluster.DEFAULT_PATIENCE);
+        cluster.awaitWhole(LocalCluster.DEFAULT_PATIENCE);
+        return (System.nanoTime() - startNs) / 1e9;
+    }
+
+    /**
+     * Gets the shards and the clients home after a fault. The shards go by themselves the first time. After that they
+     * are handed home, because each return that doesn't last doubles their wait.
+     */
+    void returnHome(CheckedLoad load) {
+        if (returns++ == 0
+                && !Wait.until(HANDOVER_LIMIT, () -> cluster.shards().stream().allMatch(this::isHome))) {
+            card.note("The shards did not return home by themselves within " + HANDOVER_LIMIT.toSeconds() + " s.");
+        }
+        placePrimaries(cluster.venue()::homeOf);
+        load.awaitElapsed(load.elapsedNs() + CLIENTS_RETURN_NS);
+    }
+
+    /** A primary refuses while the other replica is still catching up, so this asks again for a while. */
+    void placePrimaries(IntFunction<Site> siteOfShard) {
+        long deadlineNs = System.nanoTime() + HANDOVER_LIMIT.toNanos();
+        for (int shard = 0; shard < cluster.venue().shardCount(); shard++) {
+            while (cluster.shards().get(shard).primary() != siteOfShard.apply(shard)) {
+                try {
+                    new ShardOperator(cluster.venue(), shard).handOver(siteOfShard.apply(shard));
+                } catch (ClusterException refusal) {
+                    if (System.nanoTime() > deadlineNs) {
+                        throw refusal;
+                    }
+                    Wait.sleep(Duration.ofMillis(200));
+                }
+            }
+        }
+    }
+
+    Path dataOf(Site site) {
+        return cluster.folder().paths().data(cluster.engineIn(site));
+    }
+
+    /** Stops the cluster and checks the records. */
+    List<CheckResult> check() throws IOException {
+        List<CheckResult> results = new ArrayList<>();
+        for (CheckedLoad load : recorded) {
+            results.add(load.check(firstIsRecorded && results.isEmpty(), problems));
+        }
+        results.stream().filter(result -> !result.passed()).forEach(result -> narrator.accept(result.toString()));
+        return results;
+    }
+
+    List<String> problems() {
+        return List.copyOf(problems);
+    }
+
+    /** Checks the records, tells the result and returns the problems. */
+    List<String> conclude(String title) throws IOException {
+        List<CheckResult> results = check();
+        card.atMost(
+                "promises that check found broken",
+                results.stream().mapToInt(result -> result.violations().size()).sum(),
+                0);
+        card.show(
+                "actions that check fully verified",
+                results.stream()
+                        .mapToDouble(result -> (double) result.count(Verdict.VERIFIED))
+                        .sum());
+        narrator.accept("\n" + title);
+        card.lines().forEach(narrator);
+        return problems();
+    }
+
+    private boolean isHome(ShardState shard) {
+        return shard.primary() == cluster.venue().homeOf(shard.id());
+    }
+
+    private LoadReport send(CheckedLoad load, Consumer<CheckedLoad> script) {
+        loads++;
+        nextProgressNs = PROGRESS_NS;
+        LoadReport report = load.send(() -> script.accept(load), progress -> watch(load, progress), problems);
+        plot.append(report.timeline());
+        return report;
+    }
+
+    private void watch(CheckedLoad load, Progress progress) {
+        if (!diskRanLow && freeBytes() < diskReserve) {
+            diskRanLow = true;
+            card.note(Text.format("The load was stopped early, to leave %.0f GB of disk free.", diskReserve / 1e9));
+            load.stop();
+        }
+        if (progress.elapsedNs() >= nextProgressNs) {
+            nextProgressNs += PROGRESS_NS;
+            load.say(Text.format(
+                    "acked %,d  rejected %,d  waiting %,d",
+                    progress.acked(), progress.rejected(), progress.outstanding()));
+        }
+    }
+
+    private long freeBytes() {
+        return scratch.path().toFile().getUsableSpace();
+    }
+}

@@ -1,0 +1,98 @@
+package halyard.testbed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.flow.FlowRow;
+import halyard.flow.FlowSource;
+import halyard.flow.Phase;
+import halyard.flow.Profile;
+import halyard.load.Latency;
+import halyard.load.Window;
+import java.io.StringReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
+import org.xml.sax.InputSource;
+
+class ScenarioPartsTest {
+    private static final long MS = 1_000_000;
+
+    @Test
+    void aFigureThatWasNotMeasuredMissesItsTarget() {
+        Scorecard card = new Scorecard();
+        card.atMost("median", Scorecard.median(new double[] {400, 100, 200, 300}), 250);
+        card.atMost("worst", Scorecard.worst(new double[] {400, 100}), 250);
+        card.atMost("none", Scorecard.median(new double[0]), 250);
+        card.atLeast("tiny", 0.0042, 0.01);
+
+        assertThat(card.lines().stream().skip(1).map(line -> line.replaceAll(" +", " ")))
+                .containsExactly(
+                        "median 250 <= 250 met",
+                        "worst 400 <= 250 MISSED",
+                        "none - <= 250 MISSED",
+                        "tiny 0.0042 >= 0.010 MISSED");
+    }
+
+    @Test
+    void workThatOverrunsItsLimitIsGivenUp() {
+        assertThat(TimeLimit.within(Duration.ofMinutes(1), () -> 7)).isEqualTo(7);
+        assertThatThrownBy(() ->
+                        TimeLimit.within(Duration.ofMillis(50), () -> Wait.until(Duration.ofDays(1), () -> false)))
+                .isInstanceOf(ClusterException.class)
+                .hasMessageContaining("time limit");
+    }
+
+    @Test
+    void aChainedFlowGoesOnWhereTheFirstEnds() {
+        List<Long> times = new ArrayList<>();
+        FlowRow row = new FlowRow();
+        try (FlowSource chain = new FlowChain(
+                Profile.fill(1, 500).withRate(500).source(),
+                Profile.of(2, Phase.of(700, 1)).source())) {
+            while (chain.next(row)) {
+                times.add(row.timeMicros);
+            }
+        }
+
+        assertThat(times).hasSize(1_200).isSorted();
+        assertThat(times.get(1_199)).isBetween(1_500_000L, 2_500_000L);
+    }
+
+    @Test
+    void aPlotIsWellFormedEvenWhereNothingWasAcked() throws Exception {
+        Plot plot = new Plot();
+        plot.mark(150 * MS, "kill north");
+        plot.append(List.of(slice(0, 40), slice(1, 0), slice(2, 40)));
+        plot.append(List.of(slice(0, 40)));
+
+        String svg = plot.toSvg("title");
+
+        var document =
+                DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new InputSource(new StringReader(svg)));
+        assertThat(document.getDocumentElement().getTextContent())
+                .contains("kill north", "p99", "acked", "rejected", "400");
+        assertThat(svg).doesNotContain("NaN", "Infinity");
+    }
+
+    private static Window slice(long index, long acked) {
+        Latency latency = new Latency(acked, 3, 5, 7, 9);
+        return new Window(
+                index * 100 * MS,
+                (index + 1) * 100 * MS,
+                40,
+                acked,
+                40 - acked,
+                Map.of(),
+                latency,
+                0,
+                0,
+                latency,
+                latency,
+                acked,
+                0);
+    }
+}
