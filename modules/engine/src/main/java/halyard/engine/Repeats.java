@@ -87,6 +87,10 @@ final class Repeats {
             attempt.reject(attempt.missCause);
             return true;
         }
+        if (attempt.replies.isBackedUp()) {
+            attempt.reject(RejectCause.OVERLOAD); // One repeat may hold megabytes of fills.
+            return true;
+        }
         if (!history.readAction(action.account, action.instrument, action.clientId, stored)) {
             return false;
         }

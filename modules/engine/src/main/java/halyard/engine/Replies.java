@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Replies {
     private static final int ROOM_FOR_FIELDS = 96;
     private static final int MAX_REPEAT_PART = 64 << 10;
+    private static final int MAX_BACKLOG_FOR_REPEATS = 32 << 20;
 
     private final Link link;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -44,6 +45,10 @@ final class Replies {
 
     Replies(Link link) {
         this.link = link;
+    }
+
+    boolean isBackedUp() {
+        return link.backlog() > MAX_BACKLOG_FOR_REPEATS;
     }
 
     void reject(long attempt, RejectCause cause) {

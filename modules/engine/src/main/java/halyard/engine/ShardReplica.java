@@ -37,6 +37,8 @@ public final class ShardReplica implements Duty {
     private final long statusIntervalNs;
     private Phase announcedPhase = Phase.RECOVERING;
     private int announcedEpoch;
+    private String announcedNote = "";
+    private long logNoteNs = Long.MAX_VALUE;
     private long nextStatusNs;
     private long lastTurnNs;
 
@@ -133,6 +135,7 @@ public final class ShardReplica implements Duty {
             nextStatusNs = nowNs + statusIntervalNs;
             announcedPhase = phase;
             announcedEpoch = replication.epoch();
+            announceNote(note(nowNs), nowNs);
         }
         long deadline = nextStatusNs;
         boolean serving = parts.isServing();
@@ -144,10 +147,22 @@ public final class ShardReplica implements Duty {
             }
             deadline = Math.min(deadline, caller.publish(nowNs, serving));
             if (announce || caller.isStatusDue()) {
-                caller.sendStatus(phase, note(nowNs));
+                caller.sendStatus(phase, announcedNote);
             }
         }
         return deadline;
+    }
+
+    /** A note that lasts is logged too, because it may be all that tells an operator why a shard is halted. */
+    private void announceNote(String note, long nowNs) {
+        if (!note.equals(announcedNote)) {
+            announcedNote = note;
+            logNoteNs =
+                    note.isEmpty() ? Long.MAX_VALUE : nowNs + parts.timeouts().deadLinkNs();
+        } else if (nowNs >= logNoteNs) {
+            logNoteNs = Long.MAX_VALUE;
+            parts.loop().log("note: " + note);
+        }
     }
 
     private long keepHouse(long nowNs) {

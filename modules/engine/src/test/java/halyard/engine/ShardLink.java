@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.book.Books;
 import halyard.book.OrderFilter;
 import halyard.book.OrderView;
+import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fakeruntime.FakeLoop;
@@ -17,17 +18,22 @@ import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.FollowEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
+import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.SubmitEncoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -44,9 +50,14 @@ final class ShardLink implements LinkHandler {
     String refusal;
 
     boolean closed;
+    /** The numbers of the attempts that were rejected, which count from 0 in the order sent. */
+    final Set<Long> rejected = new HashSet<>();
+    /** The IDs of the actions that have been matched since {@link #follow}, in order. */
+    final List<String> matched = new ArrayList<>();
 
     private final TestShard shard;
     private final ShardReplica replica;
+    private final FakeLoop loop;
     private final Link link;
     private final MessageHeaderEncoder out = new MessageHeaderEncoder();
     private final MessageHeaderDecoder in = new MessageHeaderDecoder();
@@ -54,11 +65,12 @@ final class ShardLink implements LinkHandler {
     private final List<String> makerIds = new ArrayList<>();
     private final List<String> orders = new ArrayList<>();
     private boolean answered;
+    private long attempts;
 
     ShardLink(TestShard shard, Site site) {
         this.shard = shard;
         replica = shard.replicas.get(site.ordinal());
-        FakeLoop loop = shard.world.newLoop("link", site.ordinal());
+        loop = shard.world.newLoop("link", site.ordinal());
         loop.start(unused -> nowNs -> Long.MAX_VALUE);
         link = loop.connect(TestShard.VENUE.replicaAddress(0, site), 1 << 20, this);
         shard.await(link::isOpen);
@@ -94,16 +106,27 @@ final class ShardLink implements LinkHandler {
         return orders;
     }
 
-    void submit(Action action) {
+    void follow() {
+        send(frame -> new FollowEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .historyOffset(0)
+                .limit());
+    }
+
+    /** Returns the attempt's number. */
+    long submit(Action action) {
         var bytes = new ExpandableArrayBuffer();
         var writer = new ByteWriter().wrap(bytes, 0);
         action.write(writer);
         send(frame -> new SubmitEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
+                .attempt(attempts)
                 .epoch(replica.epoch())
+                .sentNs(loop.nanoTime())
                 .resubmission(Bool.YES)
                 .putAction(bytes, 0, writer.offset())
                 .limit());
+        return attempts++;
     }
 
     Repeat resubmit(Action action) {
@@ -139,6 +162,19 @@ final class ShardLink implements LinkHandler {
                         makerIds.add(events.fill.makerId.toString());
                     }
                     answered = events.endsGroup;
+                }
+            }
+            case RejectDecoder.TEMPLATE_ID ->
+                rejected.add(
+                        new RejectDecoder().wrapAndApplyHeader(frame, 0, in).attempt());
+            case EventsDecoder.TEMPLATE_ID -> {
+                new EventsDecoder().wrapAndApplyHeader(frame, 0, in).wrapBlocks(bytes);
+                for (int block = 0; block < bytes.capacity(); block += EventBlock.length(bytes, block)) {
+                    for (events.wrapBlock(bytes, block); events.next(); ) {
+                        if (events.kind == EventKind.ACTION) {
+                            matched.add(events.action.clientId.toString());
+                        }
+                    }
                 }
             }
             case ViewPageDecoder.TEMPLATE_ID -> {

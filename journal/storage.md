@@ -1,0 +1,48 @@
+# Three stores: journal, history and checkpoint
+
+## The problem
+
+Four things need the disk: making an input safe, resuming a stream from far back, giving a resubmitted ID its first outcome for
+ever, and restarting quickly. Only the first is on the ack path. These choices were made by reasoning, before any code. The
+losing options were not built, so they have no numbers.
+
+## Store events, or make them again?
+
+| option | why not, or why |
+| --- | --- |
+| Keep only the journal, and replay from a checkpoint to answer a resume | Fewest bytes. But a repeat of an old ID would need a replay of minutes, so outcomes must be stored anyway. |
+| Store each outcome in the ID index, and events in a short-lived log | Every ID and outcome is written twice, and merges rewrite them. |
+| **Keep every event for good, and let the index point into it** | One log is the stream, the store of outcomes and the audit trail. The index needs only a hash and an offset. |
+
+So the journal is short-lived and recycled, and the history is permanent. The history can be made again from the journal, so it is
+synced only before a checkpoint and never holds up an ack.
+
+One journal batch always makes the same event blocks, so the history is the same bytes on every replica. That paid off three times.
+A gateway changes replica by naming a byte offset. A damaged block is repaired by copying it from a peer. And a running digest of
+block checksums, with the books' hash, is the divergence alarm.
+
+The price is disk: [the history](../docs/history.md) grows for good, and nothing trims it yet. Copying it to an emptied replica also
+takes longer each day. The index is not copied; the receiver builds it as the blocks arrive.
+
+## Checkpoints without a pause
+
+| option | why not, or why |
+| --- | --- |
+| One whole book at a time | A book of 2.5 million orders would still stop the shard for a tenth of a second or more. |
+| Copy pages on write | Orders are touched at random, so just after the start nearly every action would copy about three pages. |
+| **Emit an order before its first change** | It costs one comparison of a stamp for each change. The file is unordered, and loading sorts it by priority. |
+
+Since the stamp belongs to the order and not to the checkpoint, any number of such views can be open. Feed snapshots and open-order
+queries use the same mechanism.
+
+A peer that is too far behind always gets a fresh checkpoint, not the last one. That needs the least journal afterwards, and a
+damaged file on the sender can't be sent for ever.
+
+## The journal
+
+Batches, not entries, carry the header and the checksum, so an entry is only its packed fields. The newest 32 MB stay in a ring
+that shipping, matching and comparing all read. One write is in flight at a time: on the bare path, two were slower in all four
+pairs of runs ([the runtime](runtime.md)).
+
+A wrong guess: we first read old segments through the page cache while writing them past it. Read-ahead could then race with a
+write and keep the old bytes. We never saw it happen, and aligned reads now pass the cache by too.

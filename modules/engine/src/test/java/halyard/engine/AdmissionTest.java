@@ -1,0 +1,95 @@
+package halyard.engine;
+
+import static halyard.engine.TestShard.MS;
+import static halyard.engine.TestShard.order;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Side;
+import halyard.venue.Tuning;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+    private final FakeWorld world = new FakeWorld(1);
+    private final TestShard shard = new TestShard(world, TestShard.emptyDisks(world), narrow());
+    private final ShardLink link = shard.connect(shard.primary());
+    private int ids;
+
+    AdmissionTest() {
+        link.follow();
+    }
+
+    @Test
+    void aBurstOfManyTimesTheRoomIsQueuedAndKeepsItsOrder() {
+        List<String> sent = IntStream.range(0, 5000).mapToObj(unused -> send(1)).toList();
+
+        shard.await(() -> link.matched.size() == sent.size());
+
+        assertThat(link.matched).isEqualTo(sent);
+        assertThat(link.rejected).isEmpty();
+    }
+
+    @Test
+    void aCancelPassesItsSessionsBacklogAndAReduceDoesNot() {
+        IntStream.range(0, 3000).forEach(unused -> send(1));
+        link.submit(change(ActionKind.REDUCE, 1, "own-reduce"));
+        link.submit(change(ActionKind.CANCEL, 1, "cancel"));
+        link.submit(change(ActionKind.REDUCE, 2, "other-reduce"));
+
+        shard.await(() -> link.matched.size() == 3003);
+
+        assertThat(link.matched.subList(0, 1000)).contains("cancel", "other-reduce");
+        assertThat(link.matched).last().isEqualTo("own-reduce");
+    }
+
+    @Test
+    void aFloodingSessionTakesTheRejectsAndEveryAttemptIsAnswered() {
+        var quiet = new ArrayList<String>();
+        for (int ms = 0; ms < 1000; ms++) {
+            IntStream.range(0, 200).forEach(unused -> send(1));
+            quiet.add(send(2));
+            world.runFor(MS);
+        }
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == ids);
+
+        assertThat(link.rejected.size()).isGreaterThan(ids / 3);
+        assertThat(new HashSet<>(link.matched).containsAll(quiet)).isTrue();
+    }
+
+    private String send(int session) {
+        String id = "order-" + ++ids;
+        Action action = order(session, id, Side.BUY, 1, 100);
+        action.instrument = session;
+        link.submit(action);
+        return id;
+    }
+
+    private static Action change(ActionKind kind, int session, String id) {
+        Action action = order(session, id, Side.BUY, 1, 100);
+        action.kind = kind;
+        action.refId.setText("order-1");
+        return action;
+    }
+
+    /** Room in flight for about 60,000 actions a second, and the usual queues. */
+    private static ReplicaSettings narrow() {
+        ReplicaSettings usual = ReplicaSettings.of(new Tuning(120, 0, 16, 1, 0));
+        return new ReplicaSettings(
+                usual.journal(),
+                usual.history(),
+                3 << 10,
+                usual.maxWaiting(),
+                usual.checkpointBytes(),
+                usual.maxKeptBytes(),
+                usual.chunkBytes(),
+                usual.markEvery(),
+                usual.reservedDiskBytes());
+    }
+}
