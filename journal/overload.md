@@ -27,7 +27,7 @@ Two changes ended it, and we didn't measure them apart:
 - **Retries are clocked by answers.** The client had sent rounds that grew by an eighth every 2 ms until a reject came. With
   answers hundreds of milliseconds late, that overshoots without bound. It now has a window of unanswered retries.
 
-After that a 12 s spike at 400,000/s drained in 26.5 s, on the same overloaded machine.
+After that, and with the first warm-up, a 12 s spike at 400,000/s drained in 26.5 s, on the same overloaded machine.
 
 ## 3. A backlog made the shard slower
 
