@@ -254,10 +254,10 @@ final class Admission {
 
     /** A resubmission is looked up whatever the cause, so that it gets its first outcome if there is one. */
     private void refuse(Attempt attempt, RejectCause cause) {
-        if (attempt.resubmission && parts.isServing()) {
-            repeats.lookUp(attempt, cause);
-        } else {
+        if (!attempt.resubmission || !parts.isServing()) {
             attempt.reject(cause);
+        } else if (!sequencer.awaitsFirstAttempt(attempt)) {
+            repeats.lookUp(attempt, cause);
         }
     }
 

@@ -88,9 +88,7 @@ final class Sequencer {
     /** Sequences an attempt or passes it on as a repeat. Returns false if that must wait for a disk read. */
     boolean offer(Attempt attempt) {
         Action action = attempt.action;
-        long firstBatch = inFlight.batchOf(action, action.clientId);
-        if (firstBatch != InFlightIds.ABSENT) {
-            repeats.await(attempt, firstBatch);
+        if (awaitsFirstAttempt(attempt)) {
             return true;
         }
         IdState own = history.lookUp(action.account, action.instrument, action.clientId);
@@ -111,6 +109,16 @@ final class Sequencer {
         action.write(out);
         inFlight.add(action, journal.end());
         return true;
+    }
+
+    /** If the attempt's ID is in flight, has it answered as a repeat once that is final, and returns true. */
+    boolean awaitsFirstAttempt(Attempt attempt) {
+        long firstBatch =
+                isReadyIn(epoch) ? inFlight.batchOf(attempt.action, attempt.action.clientId) : InFlightIds.ABSENT;
+        if (firstBatch != InFlightIds.ABSENT) {
+            repeats.await(attempt, firstBatch);
+        }
+        return firstBatch != InFlightIds.ABSENT;
     }
 
     /** Appends what has been sequenced as one batch. */

@@ -63,6 +63,29 @@ class AdmissionTest {
         assertThat(new HashSet<>(link.matched).containsAll(quiet)).isTrue();
     }
 
+    @Test
+    void anOrderThatWasHeldUpForOverASecondNeverEntersTheMarket() {
+        String prompt = send(1);
+        link.delayNs = 900 * MS;
+        String late = send(1);
+        link.delayNs = 1100 * MS;
+        send(1);
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == ids);
+
+        assertThat(link.matched).containsExactly(prompt, late);
+    }
+
+    @Test
+    void aResubmissionThatIsTurnedAwayStillWaitsForItsFirstAttempt() {
+        Action order = order(1, "twice", Side.BUY, 1, 100);
+        link.submit(order);
+        link.delayNs = 1100 * MS;
+
+        assertThat(link.resubmit(order).sequence()).isEqualTo(1);
+        assertThat(link.rejected).isEmpty();
+    }
+
     private String send(int session) {
         String id = "order-" + ++ids;
         Action action = order(session, id, Side.BUY, 1, 100);

@@ -50,6 +50,8 @@ final class ShardLink implements LinkHandler {
     String refusal;
 
     boolean closed;
+    /** How long each attempt from now on seems to have been held up on its way. */
+    long delayNs;
     /** The numbers of the attempts that were rejected, which count from 0 in the order sent. */
     final Set<Long> rejected = new HashSet<>();
     /** The IDs of the actions that have been matched since {@link #follow}, in order. */
@@ -122,7 +124,7 @@ final class ShardLink implements LinkHandler {
                 .wrapAndApplyHeader(frame, 0, out)
                 .attempt(attempts)
                 .epoch(replica.epoch())
-                .sentNs(loop.nanoTime())
+                .sentNs(loop.nanoTime() - delayNs)
                 .resubmission(Bool.YES)
                 .putAction(bytes, 0, writer.offset())
                 .limit());

@@ -36,7 +36,7 @@ public final class Simulation {
     private Simulation(long seed, Consumer<LogLine> log) {
         world = new FakeWorld(seed);
         random = world.random();
-        venue = new SimulatedVenue(world, random.nextInt(6) == 0 ? 2 : 1, log);
+        venue = new SimulatedVenue(world, random.nextInt(4) == 0 ? 2 : 1, log);
         queries = new QueryAudit(venue);
         trading = new RandomTrading(venue, queries);
     }
