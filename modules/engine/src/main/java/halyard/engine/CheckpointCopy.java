@@ -80,7 +80,7 @@ final class CheckpointCopy extends HistoryCopy {
         received += bytes.length;
         onWorker(() -> write(position, bytes), () -> written += bytes.length);
         if (received >= fileLength) {
-            onWorker(this::load, () -> checked = true);
+            onWorker(this::load, this::onLoaded);
         }
     }
 
@@ -104,6 +104,19 @@ final class CheckpointCopy extends HistoryCopy {
             }
             end();
         });
+    }
+
+    /**
+     * A checkpoint shows what is final. If this journal already reaches it, matching makes the same history, which may
+     * be the only way to get a block that is damaged on the peer.
+     */
+    private void onLoaded() {
+        checked = true;
+        MatchedState state = loaded;
+        if (state != null && parts.journal().holdsInTail(state.anchor())) {
+            parts.replication().adopt(state.anchor());
+            end();
+        }
     }
 
     private void onWorker(Runnable task, Runnable then) {

@@ -143,14 +143,19 @@ public final class Journal {
         return true;
     }
 
-    /** Goes on from a peer's checkpoint, which is on this disk now. What follows it here is kept. */
-    public void adopt(Anchor checkpoint) {
+    /** Whether a batch that is not yet known to be final ends at this very place. */
+    public boolean holdsInTail(Anchor place) {
         long offset = knownFinal;
-        while (offset < Math.min(end, checkpoint.offset())) {
+        while (offset < Math.min(end, place.offset())) {
             offset += Batch.length(ring.buffer(), ring.indexOf(offset));
         }
-        if (offset == checkpoint.offset() && checksumEndingAt(offset) == checkpoint.checksum()) {
-            knownFinal = offset;
+        return offset == place.offset() && checksumEndingAt(offset) == place.checksum();
+    }
+
+    /** Goes on from a peer's checkpoint, which is on this disk now. What follows it here is kept. */
+    public void adopt(Anchor checkpoint) {
+        if (holdsInTail(checkpoint)) {
+            knownFinal = checkpoint.offset();
         } else if (knownFinal < checkpoint.offset()) {
             rewrites++;
             moveTo(checkpoint);

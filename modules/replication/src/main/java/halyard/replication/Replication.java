@@ -120,7 +120,7 @@ public final class Replication {
         return backing.checkpointSource();
     }
 
-    /** Goes on from a peer's checkpoint, which is now on this disk. */
+    /** Goes on from a peer's checkpoint, which is now on this disk or which the journal already reaches. */
     public void adopt(Anchor checkpoint) {
         if (checkpoint.offset() > journal.knownFinal()) {
             if (self.role != Role.BACKUP) {

@@ -13,13 +13,15 @@ final class SeedsTest {
     void aFixedSetOfSeedsPassesAndReachesEveryMilestone() {
         var totals = new Tally();
 
-        LongStream.rangeClosed(1, 200).parallel().forEach(seed -> {
-            try {
-                totals.addAll(Simulation.run(seed, line -> {}));
-            } catch (RuntimeException e) {
-                throw new AssertionError("replay it with: halyard simulate --seed " + seed, e);
-            }
-        });
+        LongStream.concat(LongStream.rangeClosed(1, 200), LongStream.of(64_258))
+                .parallel()
+                .forEach(seed -> {
+                    try {
+                        totals.addAll(Simulation.run(seed, line -> {}));
+                    } catch (RuntimeException e) {
+                        throw new AssertionError("replay it with: halyard simulate --seed " + seed, e);
+                    }
+                });
 
         assertThat(Milestone.values()).allMatch(milestone -> totals.of(milestone) > 0, "is reached");
     }
