@@ -42,6 +42,6 @@ record ReplicaParts(
 
     /** Whether its answers may reach a client. */
     boolean isServing() {
-        return !replication.isRecovering() && !replication.isDiverged() && matcher.hasWholeHistory();
+        return replication.hasCaughtUp() && !replication.isDiverged() && matcher.hasWholeHistory();
     }
 }

@@ -74,7 +74,8 @@ public final class ShardReplica implements Duty {
         boolean more = matcher.work();
         more |= repeats.work(matcher.offset());
         // Matching frees room, and may be all that a new primary was waiting for.
-        more |= matcher.offset() != matchedBefore && replication.isPrimary() && admission.isHeldUp();
+        more |= matcher.offset() != matchedBefore
+                && ((replication.isPrimary() && admission.isHeldUp()) || !replication.hasCaughtUp());
         deadline = Math.min(deadline, serveCallers(nowNs));
         deadline = Math.min(deadline, keepHouse(nowNs));
         lastTurnNs = nowNs;

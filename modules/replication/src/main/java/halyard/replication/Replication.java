@@ -38,6 +38,8 @@ public final class Replication {
     private long lastTurnNs;
     private long nextRelaxedSyncNs;
     private long matched;
+    private long endAtRecovery = Long.MAX_VALUE;
+    private boolean caughtUp;
 
     public Replication(Venue venue, Site site, int shard, Loop loop, Journal journal) {
         this.loop = loop;
@@ -88,8 +90,9 @@ public final class Replication {
         return backing.followed() != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
     }
 
-    public boolean isRecovering() {
-        return self.recovering;
+    /** Whether it has recovered, and matched all that its journal held then. Until then its answers would be stale. */
+    public boolean hasCaughtUp() {
+        return caughtUp;
     }
 
     public boolean isDiverged() {
@@ -214,6 +217,10 @@ public final class Replication {
             loop.log("leads epoch " + self.epoch + " from byte " + self.startRecordEnd);
             self.finishRecovery();
             leadership.begin(nowNs);
+        }
+        if (!caughtUp && !self.recovering) {
+            endAtRecovery = Math.min(endAtRecovery, journal.end());
+            caughtUp = matched >= endAtRecovery;
         }
         Peer witness = marks.witnessAgainstSelf(peers, nowNs - timeouts.deadLinkNs());
         if (witness != null) {

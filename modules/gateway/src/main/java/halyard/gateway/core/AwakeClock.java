@@ -18,6 +18,11 @@ final class AwakeClock {
         return nowNs;
     }
 
+    /** The loop's own time at the last turn, for promises to clients, whose wait no pause excuses. */
+    long realNs() {
+        return lastTurnNs;
+    }
+
     long since(long thenNs) {
         return nowNs - thenNs;
     }
