@@ -8,6 +8,7 @@ final class AwakeClock {
     private final long timeoutNs;
     private long lastTurnNs;
     private long nowNs;
+    private long busyNs;
 
     AwakeClock(long startNs, long timeoutNs) {
         this.lastTurnNs = startNs;
@@ -18,9 +19,9 @@ final class AwakeClock {
         return nowNs;
     }
 
-    /** The loop's own time at the last turn, for promises to clients, whose wait no pause excuses. */
-    long realNs() {
-        return lastTurnNs;
+    /** Like {@link #nowNs}, but long turns count in full and only a real pause is excused. For promises to clients. */
+    long busyNs() {
+        return busyNs;
     }
 
     long since(long thenNs) {
@@ -38,6 +39,7 @@ final class AwakeClock {
     }
 
     void onTurn(long loopNs) {
+        busyNs += Math.min(loopNs - lastTurnNs, timeoutNs);
         nowNs += Math.min(loopNs - lastTurnNs, 2 * tickNs());
         lastTurnNs = loopNs;
     }

@@ -55,7 +55,7 @@ final class Router {
         attempt.request = request;
         attempt.resubmission = resubmission;
         attempt.doubtfulEpoch = 0;
-        attempt.arrivedNs = context.clock().realNs();
+        attempt.arrivedNs = context.clock().busyNs();
         ReplicaLink primary = replicas.primary();
         ReplicaLink source = replicas.source();
         if (admitted && primary != null && hasRoom(primary, urgent) && (urgent || held.isEmpty())) {
@@ -151,7 +151,7 @@ final class Router {
 
     void work() {
         for (Attempt attempt = table.oldest();
-                attempt != null && context.clock().realNs() - attempt.arrivedNs > ANSWER_LIMIT_NS;
+                attempt != null && context.clock().busyNs() - attempt.arrivedNs > ANSWER_LIMIT_NS;
                 attempt = table.oldest()) {
             if (attempt.epoch <= Attempt.LOOKUP) {
                 reject(attempt, ownCause());
