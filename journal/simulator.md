@@ -79,3 +79,15 @@ messages can outlive a process; these can't. Both rules stay, as they cost nothi
 
 At first `stampedEnd`, `startRule` and `chain` survived too. Their scenarios were too gentle: the tail fitted in one
 frame, so there was no moment between its parts, and no cut ended exactly where an old batch began.
+
+## Open: one late answer
+
+At commit `d4f7cb0`, 99,999 of 100,000 seeds pass. In seed 56,258 a West client got its ack after 2.6 s with no `Unknown` before it,
+while no replica was serving. The ack was right. Our guess, not yet confirmed: the gateway counted the attempt as answered by the
+session's stream, and that stream then had to wait for a replica.
+
+## What it missed
+
+The audit at spike load found two faults that no seed had, because tiny sizes and simulated turns hide them. A restarted replica
+served snapshots while it was still replaying its journal; it now waits until it has matched what it held. And long turns slowed
+the clock behind the gateway's 1.5 s limit, so `Unknown` came after 2.3 s; only a real pause is excused now.
