@@ -27,6 +27,8 @@ The same `Scan` code later serves it from the last 8 MiB, which the gateway keep
   Readers more than 100,000 positions apart don't wait for each other, and four pages may be in flight.
 - Catch-up never passes the live stream, which alone settles attempts. Otherwise an action would be answered twice.
 - A client that is far back would wait for its new acks until it had caught up. It gets them at once as repeats.
+- One that is only a little behind gets no repeats, which would double what it has to read. Its attempts keep their 1.5 s limit until
+  their acks are sent, because the recent blocks may move on first.
 
 Stopping inside a group showed a hole in the events: a fill report says what the incoming order had left, and for a
 replace that needed the sum of fills not yet read. `Result.filledBefore` now carries it, at one byte for most actions that trade.

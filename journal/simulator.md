@@ -22,6 +22,7 @@ So nothing was tuned, and nothing was taken out.
 | --- | --- | --- |
 | seeds | With only the way to its gateway cut, a client still got heartbeats, and its requests went unanswered until the gateway's 10 s limit. | A heartbeat says how long the gateway has heard nothing. A deadline on answers in the client would have hidden a gateway's silent drops from the check. |
 | seed 64,258 of 100,000 | North's newest history block was damaged, and its checkpoint lay past it. The peers had that batch in their journals but didn't know it was final, so they waited for the block while North waited for theirs. | A replica whose journal already reaches a copied checkpoint takes that as final, and makes the history itself. |
+| seed 56,258 of 100,000 | A gateway forgot an attempt whose ack its backed-up session was about to get from memory. The same burst pushed the ack out of that memory, and no replica served for 2 s, so the attempt had no answer. | The attempt stays until its ack is sent, and so gets `Unknown` in time. |
 | the 300 ms scenario | A West that was a little behind asked the new primary for final batches only, so the start record waited one more round trip: 332 ms. | A primary always ships its whole journal. |
 | the North–South cut | A South client probed North's gateway for 2 s before it tried West's. | A probe without an answer gives way after 500 ms. |
 | the one-way cut | A gateway that heard the primary but couldn't reach it kept sending for 5 s. | A replica closes a link 1.2 s after its pings stop. |
@@ -79,12 +80,6 @@ messages can outlive a process; these can't. Both rules stay, as they cost nothi
 
 At first `stampedEnd`, `startRule` and `chain` survived too. Their scenarios were too gentle: the tail fitted in one
 frame, so there was no moment between its parts, and no cut ended exactly where an old batch began.
-
-## Open: one late answer
-
-At commit `d4f7cb0`, 99,999 of 100,000 seeds pass. In seed 56,258 a West client got its ack after 2.6 s with no `Unknown` before it,
-while no replica was serving. The ack was right. Our guess, not yet confirmed: the gateway counted the attempt as answered by the
-session's stream, and that stream then had to wait for a replica.
 
 ## What it missed
 

@@ -7,6 +7,8 @@ import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.Cursor;
+import halyard.orders.Action;
+import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
@@ -98,6 +100,40 @@ class ReportsTest {
         local.failures = 0;
         venue.run(200);
         assertThat(client.reportNumbers).isEqualTo(numbers(1, 1001));
+    }
+
+    @Test
+    void anAttemptWhoseReportIsOutOfReachEndsAsUnknown() {
+        RawClient client = venue.logOn(1);
+        local.failures = Integer.MAX_VALUE;
+        venue.shard.in(NORTH).swallowing = true;
+        Action mine = sell("mine", 1, 100);
+        client.submit(mine);
+        venue.run(5);
+
+        // The ack comes while the client is backed up, and leaves the gateway's memory before it has drained.
+        venue.restElsewhere(1, "before", 150);
+        mine.session = SessionKey.of(1, 1);
+        venue.shard.sequence(mine);
+        venue.restElsewhere(2, "after", 2000);
+        venue.run(1600);
+        assertThat(client.answers).endsWith("unknown 1");
+    }
+
+    @Test
+    void aReportThatComesLateIsItsAttemptsOnlyAnswer() {
+        RawClient client = venue.logOn(1);
+        venue.shard.in(NORTH).swallowing = true;
+        Action mine = sell("mine", 1, 100);
+        client.submit(mine);
+        venue.run(5);
+
+        venue.restElsewhere(1, "before", 150);
+        mine.session = SessionKey.of(1, 1);
+        venue.shard.sequence(mine);
+        venue.shard.lead(SOUTH);
+        venue.run(1600);
+        assertThat(client.answers).hasSize(151).endsWith("mine RESTED #151");
     }
 
     @Test

@@ -18,6 +18,8 @@ final class Router {
     // Eighths of the table that each kind of attempt must leave free.
     private static final int NEW_ORDERS_LEAVE = 2;
     private static final int LOOKUPS_LEAVE = 1;
+    /** In place of an epoch: sequenced, so no takeover ends it, but its session has yet to be sent the ack. */
+    private static final int AWAITING_REPORT = Integer.MAX_VALUE;
 
     private final Context context;
     private final int shard;
@@ -114,6 +116,18 @@ final class Router {
         }
     }
 
+    /** A session that was behind has been sent this action's ack. */
+    void onLateAck(Action action) {
+        for (Attempt attempt = table.candidatesFor(action); attempt != null; attempt = attempt.nextInBucket) {
+            if (attempt.epoch == AWAITING_REPORT
+                    && attempt.isFor(action)
+                    && attempt.owner().isOpen()) {
+                table.remove(attempt);
+                return;
+            }
+        }
+    }
+
     /** The stream, read without a gap, has left earlier epochs behind. What it didn't show of them is dead. */
     void onEpochStart(int epoch) {
         for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
@@ -183,7 +197,7 @@ final class Router {
 
     /** The session's own report answers one attempt, if it is coming soon. Any others get a copy. */
     private void settle(Session session, EventReader event, Streams streams) {
-        boolean reportIsAnswer = streams.reportsPromptly(session.reports(shard), event);
+        boolean reportIsAnswer = streams.sentLiveAck() || streams.reportsSoon(session.reports(shard), event);
         for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
             next = attempt.nextInBucket;
             if (!attempt.isFor(event.action)) {
@@ -193,11 +207,22 @@ final class Router {
                 table.remove(attempt);
             } else if (reportIsAnswer) {
                 reportIsAnswer = false;
-                table.remove(attempt);
+                leaveToReport(attempt, streams.sentLiveAck());
             } else {
                 awaitingCopy.addLong(attempt.number);
                 copy.begin(event.position, event.epoch, event.timeMicros);
             }
+        }
+    }
+
+    /** A report that is not yet sent may slip out of the gateway's memory, so the attempt keeps its time limit. */
+    private void leaveToReport(Attempt attempt, boolean sent) {
+        if (sent) {
+            table.remove(attempt);
+        } else {
+            table.renumber(attempt);
+            attempt.epoch = AWAITING_REPORT;
+            attempt.doubtfulEpoch = 0;
         }
     }
 

@@ -23,7 +23,7 @@ final class Scan {
     private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
     private final FeedUpdate update;
-    private final @Nullable Observer observer;
+    private final Observer observer;
     private final Consumer<Reader> onBackedUp;
     private final List<Reader> backedUp = new ArrayList<>();
     private long position = Session.NO_POSITION;
@@ -33,7 +33,7 @@ final class Scan {
     private @Nullable Place place;
 
     /** {@code onBackedUp} gets the readers that had to leave, with their places brought up to date. */
-    Scan(FeedUpdate update, @Nullable Observer observer, Consumer<Reader> onBackedUp) {
+    Scan(FeedUpdate update, Observer observer, Consumer<Reader> onBackedUp) {
         this.update = update;
         this.observer = observer;
         this.onBackedUp = onBackedUp;
@@ -91,9 +91,7 @@ final class Scan {
         for (int start = event.offset(); group.next(); start = event.offset()) {
             if (event.kind != EventKind.EPOCH_START) {
                 report();
-                if (observer != null) {
-                    observer.onEvent(event, buffer, start);
-                }
+                observer.onEvent(event, buffer, start);
                 feed(event.offset() == block + EventBlock.length(buffer, block));
             }
         }

@@ -24,7 +24,7 @@ final class Shard {
         queries = new Queries(context, index, replicas);
         router = new Router(context, index, replicas, sessions);
         sequences = new LatestSequences(context, index, queries);
-        streams = new Streams(context, queries, update, this::onLiveEvent);
+        streams = new Streams(context, queries, update, this::onLiveEvent, router::onLateAck);
     }
 
     /** Returns how long it can wait for its next turn. */

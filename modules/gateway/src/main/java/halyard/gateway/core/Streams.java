@@ -1,11 +1,14 @@
 package halyard.gateway.core;
 
 import halyard.events.EventBlock;
+import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.orders.Action;
 import halyard.orders.RejectCause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ final class Streams {
     private final RecentHistory recent;
     private final Scan live;
     private final Scan catchUp;
+    private final Consumer<Action> onLateAck;
     private final List<Reader> behind = new ArrayList<>();
     private final List<Reader> riders = new ArrayList<>();
     private final List<PageRead> pageReads = new ArrayList<>();
@@ -34,12 +38,14 @@ final class Streams {
     private long liveBytesThisTurn;
     private long nextLookNs;
 
-    Streams(Context context, Queries queries, FeedUpdate update, Scan.Observer observer) {
+    /** {@code observer} hears the live stream, and {@code onLateAck} each ack that a catch-up has sent. */
+    Streams(Context context, Queries queries, FeedUpdate update, Scan.Observer observer, Consumer<Action> onLateAck) {
         this.clock = context.clock();
         this.queries = queries;
         recent = new RecentHistory(context.settings().recentBytes());
         live = new Scan(update, observer, this::fallBehind);
-        catchUp = new Scan(update, null, reader -> {});
+        this.onLateAck = onLateAck;
+        catchUp = new Scan(update, this::onCatchUpEvent, reader -> {});
     }
 
     boolean isStarted() {
@@ -98,12 +104,16 @@ final class Streams {
         return reader.live && !live.isInsideGroup() && reader.place().position() <= live.position();
     }
 
-    /** Whether the live stream's current action has reached the reader, or will without a trip to a replica. */
-    boolean reportsPromptly(Reader reader, EventReader event) {
-        return live.sentAck()
-                || (reader.lacks(event.position, live.offset())
-                        && event.reportNumber > reader.reportNumber
-                        && recent.reaches(reader.place()));
+    /** Whether the ack of the live stream's current action has gone to its session. */
+    boolean sentLiveAck() {
+        return live.sentAck();
+    }
+
+    /** Whether the live stream's current action is likely to reach the reader without a trip to a replica. */
+    boolean reportsSoon(Reader reader, EventReader event) {
+        return reader.lacks(event.position, live.offset())
+                && event.reportNumber > reader.reportNumber
+                && recent.reaches(reader.place());
     }
 
     /** Returns how long it can wait for its next turn. */
@@ -133,6 +143,12 @@ final class Streams {
             budget -= slice.length;
         } while (budget > 0);
         return 0;
+    }
+
+    private void onCatchUpEvent(EventReader event, DirectBuffer buffer, int start) {
+        if (event.kind == EventKind.ACTION && catchUp.sentAck()) {
+            onLateAck.accept(event.action);
+        }
     }
 
     private void fallBehind(Reader reader) {
