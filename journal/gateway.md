@@ -59,6 +59,28 @@ position that another has reported, and taken back when it takes under 120 ms.
 A reject names another site only after that site has heard the primary for 360 ms longer than this gateway. A backup
 needs 120 ms to notice a death, and believing it sooner would send South's clients to West at every takeover.
 
+## After an override that loses entries
+
+We thought that gateways only needed a restart. But a cursor was a bare position, so a restarted gateway honoured one from the lost
+history on the new one: it waited for that position, and skipped all before it without a word. A client noticed only if report or
+sequence numbers happened not to line up. Even epochs could repeat, because the promises were lost with the disk.
+
+| option | verdict |
+| --- | --- |
+| Refuse every cursor from before an override | Most overrides lose nothing, and would still stop every client. |
+| The epoch in the cursor, compared with the history's at that position | Sound only if epochs never repeat. |
+| Store where each override began | A new stored format, which catch-up must carry too. |
+| Start each override at the next million epochs, an *era* | Chosen. Every block, ack and status already has the epoch. |
+
+A cursor of an earlier era is good exactly if the entry at its last position is still of that era or an earlier one, however many
+overrides came since. `EraSurvey` reads a page to see, and keeps each era's known range, so a crowd costs a few pages.
+
+The position alone was not enough. After a report at p the cursor is p - 1, just as after a heartbeat at p - 1, and when p is the first lost
+entry only one of the two is good. Hence `seen`.
+
+A gateway that hears of a later era closes all its sessions and builds the shard anew. Mending its streams, attempts and queries in
+place would be a second path that almost never runs.
+
 ## Cost
 
 `GatewayBenchmark` (in the module's tests) times the gateway alone, with links that cost nothing. Two runs on a busy
@@ -93,5 +115,7 @@ add a round trip between sites to each report.
 
 - Catch-up from a replica reads one 256 KiB page for each round trip. That is quick from the local replica, but only
   3.7 MB/s from one 70 ms away.
-- If an operator resumes a shard in a way that loses final entries, running gateways are ahead of its history. They refuse
-  the events that don't fit, and must be restarted.
+- A refusal doesn't say where the loss began, and also meets a session that had no report in the lost stretch, since heartbeats
+  move its cursor. It finds out by replaying from (0, 0).
+- A made-up cursor that the shard passes within 2 s is honoured, and so is a made-up report number.
+- Eras are counted from what the two remaining disks hold. If both are from before an earlier override, an era is used twice.

@@ -60,7 +60,7 @@ two-bad-disks halt can miss it.
 
 After `halyard resume`, the replica that was left out may hold final entries that the shard has since replaced. The override raises an
 *incarnation* number, which each replica stores and sends. A replica that meets a higher one, and didn't take part, stops unless its
-journal is empty (`Inbox`).
+journal is empty (`Inbox`). The override's epoch also opens a new era, [for gateways and cursors](gateway.md#after-an-override-that-loses-entries).
 
 ## Sparing West
 

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="0" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="1" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -95,6 +95,8 @@
       <field name="shard" id="3" type="uint16"/>
       <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
       <field name="reportNumber" id="5" type="int64" description="Reports up to this number are skipped too. 0 if none is known."/>
+      <field name="era" id="7" type="uint16" sinceVersion="1" description="Of the history that the cursor comes from."/>
+      <field name="seen" id="8" type="int64" sinceVersion="1" description="The highest position that the client has been told anything of."/>
     </group>
     <data name="key" id="6" type="Text"/>
   </sbe:message>
@@ -133,6 +135,8 @@
     <group name="cursors" id="5">
       <field name="shard" id="6" type="uint16"/>
       <field name="position" id="7" type="int64" description="All updates up to this position have been received."/>
+      <field name="era" id="8" type="uint16" sinceVersion="1" description="Of the history that the cursor comes from."/>
+      <field name="seen" id="9" type="int64" sinceVersion="1" description="The highest position that the client has been told anything of."/>
     </group>
   </sbe:message>
   <sbe:message name="Unsubscribe" id="7">
@@ -156,7 +160,7 @@
     <field name="cause" id="1" type="CloseCode"/>
     <data name="reason" id="2" type="Text"/>
   </sbe:message>
-  <sbe:message name="Heartbeat" id="23" description="Sent every 100 ms. It moves cursors on. A shard is left out until the gateway has heard from it.">
+  <sbe:message name="Heartbeat" id="23" description="Sent every 100 ms. It moves cursors on. A shard is left out until the gateway has heard from it, and has checked its cursor.">
     <field name="silenceMs" id="7" type="uint16" description="Since the gateway last read a frame from this connection."/>
     <group name="shards" id="1">
       <field name="shard" id="2" type="uint16"/>
@@ -164,6 +168,7 @@
       <field name="reportNumber" id="4" type="int64" description="The last one sent on this connection or named in the logon, or 0."/>
       <field name="feedPosition" id="5" type="int64" description="All updates up to here have been sent, or -1."/>
       <field name="reachable" id="6" type="Bool" description="Whether this gateway can send to the shard's primary."/>
+      <field name="era" id="8" type="uint16" sinceVersion="1" description="Of the history that these positions are in."/>
     </group>
   </sbe:message>
   <sbe:message name="Ack" id="24" description="Final. Its fillCount fills follow it, before any other ack from the shard of the same kind (repeat or not).">
@@ -250,6 +255,7 @@
     <field name="shard" id="2" type="uint16"/>
     <field name="first" id="3" type="Bool"/>
     <field name="last" id="4" type="Bool"/>
+    <field name="era" id="20" type="uint16" sinceVersion="1"/>
     <group name="sequences" id="5" description="Instruments still at 0 are left out.">
       <field name="instrument" id="6" type="int32"/>
       <field name="sequence" id="7" type="int64"/>

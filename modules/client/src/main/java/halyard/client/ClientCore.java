@@ -270,9 +270,10 @@ public final class ClientCore implements Duty {
 
         private void onHeartbeat(DirectBuffer frame) {
             for (var shard : heartbeat.wrapAndApplyHeader(frame, 0, header).shards()) {
-                reports.onHeartbeat(shard.shard(), shard.reportPosition(), shard.reportNumber());
+                int era = Wire.era(shard.era());
+                reports.onHeartbeat(shard.shard(), shard.reportPosition(), shard.reportNumber(), era);
                 if (feed != null) {
-                    feed.onHeartbeat(shard.shard(), shard.feedPosition());
+                    feed.onHeartbeat(shard.shard(), shard.feedPosition(), era);
                 }
             }
         }

@@ -146,11 +146,18 @@ final class Connection implements LinkHandler {
             return;
         }
         List<Cursors.Shard> cursors = logon.cursors().shards();
-        MutableDirectBuffer frame = claim(18 * cursors.size() + 3 * logon.key().length());
+        MutableDirectBuffer frame = claim(LogonEncoder.CursorsEncoder.sbeBlockLength() * cursors.size()
+                + 3 * logon.key().length());
         var out = new LogonEncoder().wrapAndApplyHeader(frame, 0, header).session(logon.session());
         var cursorsOut = out.cursorsCount(cursors.size());
         for (Cursors.Shard cursor : cursors) {
-            cursorsOut.next().shard(cursor.shard()).position(cursor.position()).reportNumber(cursor.number());
+            cursorsOut
+                    .next()
+                    .shard(cursor.shard())
+                    .position(cursor.position())
+                    .reportNumber(cursor.number())
+                    .era(cursor.era())
+                    .seen(cursor.seen());
         }
         commit(out.key(logon.key()).limit());
     }

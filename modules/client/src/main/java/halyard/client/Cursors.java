@@ -16,12 +16,39 @@ public record Cursors(long venueId, List<Shard> shards) {
      *
      * @param position everything up to here has been delivered
      * @param number for reports, the last one's number, or 0; for the feed, the updates delivered of the next position
+     * @param era of the history that it comes from; an operator's override starts the next
+     * @param seen the highest position that anything was delivered of
      */
-    public record Shard(int shard, long position, long number) {
+    public record Shard(int shard, long position, long number, int era, long seen) {
         public Shard {
-            if (shard < 0 || shard >= 0xFFFF || position < 0 || number < 0) {
+            if (shard < 0 || shard >= 0xFFFF || position < 0 || number < 0 || era < 0 || era > 0xFFFF) {
                 throw new IllegalArgumentException("a cursor is out of range");
             }
+            seen = Math.max(seen, position);
+        }
+
+        /** A cursor of the first era. Position 0 suits every era. */
+        public Shard(int shard, long position, long number) {
+            this(shard, position, number, 0, position);
+        }
+
+        private static Shard parse(String word) {
+            String[] parts = word.split(":", -1);
+            if (parts.length != 3 && parts.length != 5) {
+                throw new IllegalArgumentException("expected shard:position:number:era:seen");
+            }
+            boolean hasEra = parts.length == 5;
+            return new Shard(
+                    Integer.parseInt(parts[0]),
+                    Long.parseLong(parts[1]),
+                    Long.parseLong(parts[2]),
+                    hasEra ? Integer.parseInt(parts[3]) : 0,
+                    hasEra ? Long.parseLong(parts[4]) : 0);
+        }
+
+        @Override
+        public String toString() {
+            return shard + ":" + position + ":" + number + ":" + era + ":" + seen;
         }
     }
 
@@ -35,11 +62,7 @@ public record Cursors(long venueId, List<Shard> shards) {
         var shards = new ArrayList<Shard>();
         try {
             for (int i = 1; i < words.length; i++) {
-                String[] parts = words[i].split(":", -1);
-                if (parts.length != 3) {
-                    throw new IllegalArgumentException("expected shard:position:number");
-                }
-                shards.add(new Shard(Integer.parseInt(parts[0]), Long.parseLong(parts[1]), Long.parseLong(parts[2])));
+                shards.add(Shard.parse(words[i]));
             }
             return new Cursors(Long.parseUnsignedLong(words[0], 16), shards);
         } catch (IllegalArgumentException e) {
@@ -55,12 +78,7 @@ public record Cursors(long venueId, List<Shard> shards) {
     @Override
     public String toString() {
         var text = new StringBuilder(Long.toHexString(venueId));
-        shards.forEach(s -> text.append(' ')
-                .append(s.shard)
-                .append(':')
-                .append(s.position)
-                .append(':')
-                .append(s.number));
+        shards.forEach(shard -> text.append(' ').append(shard));
         return text.toString();
     }
 }

@@ -6,6 +6,7 @@ import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.clientprotocol.sbe.SubscribedDecoder;
+import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
 import java.util.ArrayList;
@@ -61,15 +62,21 @@ final class FeedStream {
         }
         List<Cursors.Shard> cursors = cursors().shards();
         List<Integer> instruments = subscription.instruments();
+        int groupsLength = SubscribeEncoder.InstrumentsEncoder.sbeBlockLength() * instruments.size()
+                + SubscribeEncoder.CursorsEncoder.sbeBlockLength() * cursors.size();
         var out = new SubscribeEncoder()
-                .wrapAndApplyHeader(
-                        connection.claim(4 * instruments.size() + 10 * cursors.size()), 0, connection.header)
+                .wrapAndApplyHeader(connection.claim(groupsLength), 0, connection.header)
                 .request(request)
                 .snapshot(Wire.bool(subscription.snapshot()));
         var instrumentsOut = out.instrumentsCount(instruments.size());
         instruments.forEach(instrument -> instrumentsOut.next().instrument(instrument));
         var cursorsOut = out.cursorsCount(cursors.size());
-        cursors.forEach(cursor -> cursorsOut.next().shard(cursor.shard()).position(cursor.position()));
+        cursors.forEach(cursor -> cursorsOut
+                .next()
+                .shard(cursor.shard())
+                .position(cursor.position())
+                .era(cursor.era())
+                .seen(cursor.seen()));
         connection.commit(out.limit());
     }
 
@@ -89,11 +96,12 @@ final class FeedStream {
         }
     }
 
-    void onHeartbeat(int shardIndex, long position) {
-        if (confirmed) {
+    void onHeartbeat(int shardIndex, long position, int era) {
+        if (confirmed && position != NONE) {
             Shard shard = Wire.ofShard(shards, shardIndex);
             if (shard.snapshot == null && (shard.position != NONE || !subscription.snapshot())) {
                 shard.advanceTo(position);
+                shard.era = Math.max(shard.era, era);
             }
         }
     }
@@ -110,6 +118,7 @@ final class FeedStream {
         if (part.lastRaw() != 0) {
             List<BookSnapshot> books = snapshot.finish();
             shard.restartAt(part.position(), books);
+            shard.era = Wire.era(part.era());
             listener.onSnapshot(part.shard(), part.position(), books);
         }
     }
@@ -149,8 +158,10 @@ final class FeedStream {
         }
         var cursors = new ArrayList<Cursors.Shard>();
         for (int i = 0; i < shards.length; i++) {
-            if (shards[i].position != NONE) {
-                cursors.add(new Cursors.Shard(i, shards[i].position, shards[i].deliveredOfNext));
+            Shard shard = shards[i];
+            if (shard.position != NONE) {
+                long seen = shard.position + (shard.deliveredOfNext > 0 ? 1 : 0);
+                cursors.add(new Cursors.Shard(i, shard.position, shard.deliveredOfNext, shard.era, seen));
             }
         }
         return new Cursors(venueId, cursors);
@@ -163,6 +174,7 @@ final class FeedStream {
         for (Cursors.Shard cursor : subscription.cursors().shards()) {
             shards[cursor.shard()].position = cursor.position();
             shards[cursor.shard()].deliveredOfNext = cursor.number();
+            shards[cursor.shard()].era = cursor.era();
         }
     }
 
@@ -189,6 +201,7 @@ final class FeedStream {
         long deliveredOfNext;
 
         long toSkip;
+        int era;
 
         long lastSequence(int instrument) {
             long last = sequences.get(instrument);
@@ -225,6 +238,7 @@ final class FeedStream {
             sequences.put(update.instrument, update.sequence);
             advanceTo(update.position - 1);
             deliveredOfNext++;
+            era = Math.max(era, Era.of(update.epoch));
             return true;
         }
     }

@@ -3,6 +3,7 @@ package halyard.client;
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
 import java.util.ArrayList;
@@ -39,6 +40,8 @@ final class ReportStream {
         for (Cursors.Shard cursor : start.shards()) {
             shards[cursor.shard()].position = cursor.position();
             shards[cursor.shard()].number = cursor.number();
+            shards[cursor.shard()].era = cursor.era();
+            shards[cursor.shard()].seen = cursor.seen();
         }
     }
 
@@ -49,12 +52,13 @@ final class ReportStream {
         }
     }
 
-    void onHeartbeat(int shardIndex, long position, long number) {
+    void onHeartbeat(int shardIndex, long position, long number, int era) {
         Shard shard = Wire.ofShard(shards, shardIndex);
         if (number > shard.number) {
             throw gap(shard, number);
         }
         shard.position = Math.max(shard.position, position);
+        shard.era = Math.max(shard.era, era);
     }
 
     void onAck(DirectBuffer frame) {
@@ -71,8 +75,10 @@ final class ReportStream {
         ack.read(ackDecoder);
         observer.onAnyAck(ack);
         if (inStream) {
-            shard.pass(ack.position, ack.reportNumber);
+            shard.pass(ack.position, ack.reportNumber, ack.epoch);
             listener.onReport(ack);
+        } else {
+            shard.noteRepeat(ack.position, ack.epoch);
         }
         if (ack.isWhole()) {
             onWholeAck.accept(ack);
@@ -88,7 +94,7 @@ final class ReportStream {
         }
         observer.onAnyFill(fill);
         if (inStream) {
-            shard.pass(fill.position, fill.reportNumber);
+            shard.pass(fill.position, fill.reportNumber, fill.epoch);
             listener.onFill(fill);
         }
         Ack ack = inStream ? shard.streamed : shard.repeated;
@@ -110,8 +116,9 @@ final class ReportStream {
         }
         var cursors = new ArrayList<Cursors.Shard>();
         for (int i = 0; i < shards.length; i++) {
-            if (shards[i].position != NONE) {
-                cursors.add(new Cursors.Shard(i, shards[i].position, shards[i].number));
+            Shard shard = shards[i];
+            if (shard.position != NONE) {
+                cursors.add(new Cursors.Shard(i, shard.position, shard.number, shard.era, shard.seen));
             }
         }
         return new Cursors(venueId, cursors);
@@ -137,11 +144,22 @@ final class ReportStream {
         final Ack repeated = new Ack();
         long position = NONE;
         long number;
+        int era;
+        long seen;
 
         /** More reports of the same position may follow, so only the one before it is complete. */
-        void pass(long reportPosition, long reportNumber) {
+        void pass(long reportPosition, long reportNumber, int epoch) {
             position = Math.max(position, reportPosition - 1);
             number = reportNumber;
+            era = Math.max(era, Era.of(epoch));
+            seen = Math.max(seen, reportPosition);
+        }
+
+        /** A repeat may come before the gateway has checked the cursor, so it must not carry that into a later era. */
+        void noteRepeat(long repeatPosition, int epoch) {
+            if (Era.of(epoch) <= era) {
+                seen = Math.max(seen, repeatPosition);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
@@ -44,6 +45,11 @@ final class Wire {
 
     static FeedEventKind eventKind(int code) {
         return constant(EVENT_KINDS, code);
+    }
+
+    /** A gateway of the protocol's first version sends none. */
+    static int era(int field) {
+        return field == HeartbeatDecoder.ShardsDecoder.eraNullValue() ? 0 : field;
     }
 
     static Bool bool(boolean value) {

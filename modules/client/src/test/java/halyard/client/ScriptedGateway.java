@@ -248,6 +248,7 @@ final class ScriptedGateway implements Duty {
                 .wrapAndApplyHeader(claim(), 0, header)
                 .position(position)
                 .shard(0)
+                .era(0)
                 .first(Wire.bool(first))
                 .last(Wire.bool(last));
         out.sequencesCount(1).next().instrument(1).sequence(5);
@@ -309,7 +310,8 @@ final class ScriptedGateway implements Duty {
                         .reportPosition(positions[shard])
                         .reportNumber(reportNumbers[shard])
                         .feedPosition(feedPositions[shard])
-                        .reachable(Wire.bool(reachable[shard]));
+                        .reachable(Wire.bool(reachable[shard]))
+                        .era(0);
             }
         }
         link.commit(out.limit());

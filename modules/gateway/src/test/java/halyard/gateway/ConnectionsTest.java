@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.gateway.core.Cursor;
 import halyard.orders.Action;
 import halyard.orders.Site;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +28,22 @@ class ConnectionsTest {
         assertThat(client.symbols).containsExactly("A", "B", "C", "D");
         assertThat(client.reportCursor).isEqualTo(new Cursor(0, 1, 0));
         assertThat(client.reachable).isTrue();
+    }
+
+    @Test
+    void aLogonOfTheFirstVersionStillResumes() {
+        venue.restElsewhere(1, "m", 3);
+        venue.run(5);
+        RawClient client = venue.connect();
+        var logon = ByteBuffer.allocate(34 + KEY.length()).order(ByteOrder.LITTLE_ENDIAN);
+        for (int field : new int[] {2, 1, 1, 0, 1, 18, 1, 0}) { // The header, session, group header and shard.
+            logon.putShort((short) field);
+        }
+        logon.putLong(2).putLong(1).putShort((short) KEY.length()).put(KEY.getBytes(StandardCharsets.UTF_8));
+        client.send(logon.array());
+        venue.run(50);
+
+        assertThat(client.reportNumbers).containsExactly(2L, 3L);
     }
 
     @Test

@@ -111,7 +111,12 @@ final class RawClient implements LinkHandler {
             var logon = new LogonEncoder().wrapAndApplyHeader(frame, 0, out).session(session);
             var group = logon.cursorsCount(cursors.length);
             for (Cursor cursor : cursors) {
-                group.next().shard(cursor.shard()).position(cursor.position()).reportNumber(cursor.reportNumber());
+                group.next()
+                        .shard(cursor.shard())
+                        .position(cursor.position())
+                        .reportNumber(cursor.reportNumber())
+                        .era(cursor.era())
+                        .seen(cursor.seen());
             }
             return logon.key(key).limit();
         });
@@ -144,7 +149,11 @@ final class RawClient implements LinkHandler {
             instruments.forEach(instrument -> chosen.next().instrument(instrument));
             var group = subscribe.cursorsCount(cursors.length);
             for (Cursor cursor : cursors) {
-                group.next().shard(cursor.shard()).position(cursor.position());
+                group.next()
+                        .shard(cursor.shard())
+                        .position(cursor.position())
+                        .era(cursor.era())
+                        .seen(cursor.seen());
             }
             return subscribe.limit();
         });

@@ -67,6 +67,30 @@ class ReportsTest {
     }
 
     @Test
+    void aCursorThatNoReplicaReachesIsRefused() {
+        RawClient trader = venue.logOn(1, new Cursor(0, 500, 0));
+        RawClient ofALaterEra = venue.logOn(2, new Cursor(0, 1, 0, 1, 1));
+        RawClient watcher = venue.logOn(0);
+        watcher.subscribe(true, List.of(), new Cursor(0, 500, 0));
+        venue.run(2100);
+
+        assertThat(trader.answers).containsExactly("close BAD_CURSOR");
+        assertThat(trader.closeReason).contains("shard 0 lies ahead");
+        assertThat(ofALaterEra.answers).containsExactly("close BAD_CURSOR");
+        assertThat(watcher.answers).last().asString().startsWith("invalid");
+        assertThat(watcher.closed).isFalse();
+    }
+
+    @Test
+    void aCursorThatOnlyAnAbsentReplicaMayHaveReachedWaits() {
+        venue.shard.in(NORTH).loop.pause();
+        RawClient client = venue.logOn(1, new Cursor(0, 500, 0));
+        venue.run(5000);
+
+        assertThat(client.closed).isFalse();
+    }
+
+    @Test
     void aCrowdSharesItsCatchUp() {
         for (int round = 0; round < 100; round++) {
             for (int session = 1; session <= 60; session++) {

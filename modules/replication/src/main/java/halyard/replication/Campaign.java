@@ -3,6 +3,7 @@ package halyard.replication;
 import halyard.journal.Anchor;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
+import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
@@ -72,10 +73,7 @@ final class Campaign {
         if (predecessor == null && (nowNs < notBeforeNs || nowNs - agreedSinceNs < turnDelayNs(nowNs))) {
             return;
         }
-        int epoch = Math.max(self.promised(), Math.max(peers[0].said.promised(), peers[1].said.promised())) + 1;
-        while (Site.owning(epoch) != self.site) {
-            epoch++;
-        }
+        int epoch = nextOwnEpoch();
         self.promise(epoch);
         intake.want(Stream.NONE, null);
         self.role = Role.CANDIDATE;
@@ -86,6 +84,20 @@ final class Campaign {
         asked = false;
         giveUpNs = nowNs + timeouts.patienceNs();
         loop.log("asks for epoch " + epoch + (predecessor == null ? "" : ", handed over by " + predecessor.site));
+    }
+
+    private int nextOwnEpoch() {
+        int epoch = Math.max(self.promised(), Math.max(peers[0].said.promised(), peers[1].said.promised())) + 1;
+        if (self.waived != Standing.NO_SITE) {
+            // Not counted from the promises, or each failed try would use an era up.
+            int overridden = Math.max(peers[0].said.incarnation(), peers[1].said.incarnation());
+            int reached = Math.max(journal.lastEpoch(), journal.state().incarnation());
+            epoch = Math.max(epoch, Era.firstEpochAfter(Math.max(overridden, reached)));
+        }
+        while (Site.owning(epoch) != self.site) {
+            epoch++;
+        }
+        return epoch;
     }
 
     private @Nullable Peer predecessor() {

@@ -28,6 +28,7 @@ final class Ledger {
 
     private final Map<Long, Long> digestsByPosition = new HashMap<>();
     private final Tally tally;
+    private boolean closed;
     private Node lastFinal = new Node(null, 0, 0);
 
     Ledger(Tally tally) {
@@ -38,7 +39,12 @@ final class Ledger {
 
     /** Runs a replica's turns, and looks at it after each. */
     Duty watch(Site site, ShardReplica replica) {
-        return new Watcher(site, replica);
+        return closed ? replica : new Watcher(site, replica);
+    }
+
+    /** Stops watching, because final batches are about to be lost on purpose. */
+    void close() {
+        closed = true;
     }
 
     private void add(DirectBuffer buffer, int batch, long offset) {
@@ -147,6 +153,9 @@ final class Ledger {
         @Override
         public long work(long nowNs) {
             long deadline = replica.work(nowNs);
+            if (closed) {
+                return deadline;
+            }
             Node newTip = findTip();
             long newFinal = Math.max(journal.knownFinal(), replica.matchedOffset());
             if (newTip != tip || journal.synced() != synced || newFinal != calledFinal) {

@@ -18,6 +18,7 @@ import halyard.orders.Action;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
             long timeNs, int epoch, long position, long sequence, long orderId, Outcome outcome, boolean repeat) {}
 
     final Site site;
+    /** Why the venue refused its cursors, which fails the run unless a loss was accepted. */
+    final List<String> refusals = new ArrayList<>();
 
     private final SimulatedVenue venue;
     private final FakeLoop loop;
@@ -120,13 +123,16 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
 
     @Override
     public void onRefused(String reason) {
-        throw new SimulationFailure("a client was refused: " + reason);
+        if (!venue.isLossAccepted()) {
+            throw new SimulationFailure("a client was refused: " + reason);
+        }
+        refusals.add(reason);
     }
 
     @Override
     public void onDisconnected(GatewayAddress gateway, Disconnect disconnect) {
         loop.log("leaves " + gateway + ": " + disconnect);
-        if (disconnect.cause() == Disconnect.Cause.FAULTY || disconnect.cause() == Disconnect.Cause.REFUSED) {
+        if (disconnect.cause() == Disconnect.Cause.FAULTY) {
             throw new SimulationFailure("gateway " + gateway + " broke the protocol: " + disconnect.reason());
         }
     }

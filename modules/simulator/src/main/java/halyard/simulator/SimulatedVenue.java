@@ -55,6 +55,8 @@ final class SimulatedVenue {
     private final RecordWriter record = RecordWriter.inMemory();
     private final List<Consumer<LogLine>> logListeners = new ArrayList<>();
     private final Map<ScopedId, SimulatedClient.Answer> acks = new HashMap<>();
+    private final List<Ledger> ledgers;
+    private boolean lossAccepted;
 
     private record ScopedId(int account, int instrument, String id) {}
 
@@ -64,7 +66,7 @@ final class SimulatedVenue {
         onLog(line -> tally.onLog(line.text()));
         onLog(this::requireNoAlarm);
         world.onLog(line -> logListeners.forEach(listener -> listener.accept(line)));
-        List<Ledger> ledgers = IntStream.range(0, shardCount)
+        ledgers = IntStream.range(0, shardCount)
                 .mapToObj(shard -> new Ledger(tally))
                 .toList();
         venue = describe(world.random().nextLong(), shardCount);
@@ -84,6 +86,21 @@ final class SimulatedVenue {
         clients.add(new SimulatedClient(
                 this, record, settingsFor(home, clients.size() + 1).withRetries(retries)));
         return clients.get(clients.size() - 1);
+    }
+
+    /** A client that resumes a session from saved cursors. */
+    SimulatedClient newClient(Site home, int session, Cursors cursors) {
+        return new SimulatedClient(this, record, settingsFor(home, session).withCursors(cursors));
+    }
+
+    /** From now on final entries may be lost and cursors refused, as an operator's override allows. */
+    void acceptLoss() {
+        lossAccepted = true;
+        ledgers.forEach(Ledger::close);
+    }
+
+    boolean isLossAccepted() {
+        return lossAccepted;
     }
 
     /** A client without a session, for queries and the feed. */

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.extension.TestWatcher;
 
 /**
  * One shard, led by North, with a client in each site. After each story every fault ends, every order is resubmitted,
- * and the whole record is checked against the promises.
+ * and the whole record is checked against the promises, unless an operator has given them up.
  */
 abstract class Scenario {
     final FakeWorld world = new FakeWorld(7);
@@ -68,6 +68,9 @@ abstract class Scenario {
     @AfterEach
     final void everyPromiseHolds() {
         healAndSettle();
+        if (venue.isLossAccepted()) {
+            return;
+        }
         for (int i = 0; i < orders.size(); i++) {
             venue.clients.get(i % Site.COUNT).submit(orders.get(i), true);
             world.runFor(MS);
@@ -112,7 +115,10 @@ abstract class Scenario {
     }
 
     final Answer ack(SimulatedReplica from, Action action) {
-        SimulatedClient client = clientAt(from);
+        return ack(clientAt(from), action);
+    }
+
+    final Answer ack(SimulatedClient client, Action action) {
         long tag = client.submit(action, venue.ackOf(action) != null);
         runUntil("the ack of " + action, 2 * SECOND, () -> client.answerTo(tag) != null);
         return Objects.requireNonNull(client.answerTo(tag));

@@ -3,8 +3,22 @@ package halyard.gateway.core;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Where a client resumes a shard's stream. The feed has no report numbers. */
-public record Cursor(int shard, long position, long reportNumber) {
+/**
+ * Where a client resumes a shard's stream. The feed has no report numbers.
+ *
+ * @param era of the history that the client has read
+ * @param seen the highest position that the client knows anything of, which is at least {@code position}
+ */
+public record Cursor(int shard, long position, long reportNumber, int era, long seen) {
+    public Cursor {
+        seen = Math.max(seen, position);
+    }
+
+    /** A cursor from a client that knows of no eras, and so can be of the first one only. */
+    public Cursor(int shard, long position, long reportNumber) {
+        this(shard, position, reportNumber, 0, position);
+    }
+
     /** Why the cursors make no sense, or null. */
     public static @Nullable String problem(List<Cursor> cursors, int shardCount) {
         var named = new boolean[shardCount];

@@ -3,5 +3,9 @@ package halyard.gateway.core;
 /** Why the core ended a session. */
 public enum EndCause {
     TOO_SLOW,
-    SUPERSEDED
+    SUPERSEDED,
+    /** A cursor is not in the shard's history. */
+    BAD_CURSOR,
+    /** This gateway's view of a shard was of an earlier era. */
+    OUTDATED
 }

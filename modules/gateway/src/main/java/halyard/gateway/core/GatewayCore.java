@@ -30,6 +30,7 @@ public final class GatewayCore implements Duty {
     private final IntHashSet listed = new IntHashSet();
     private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
     private final ArrayDeque<Session> byNextTick = new ArrayDeque<>();
+    private final FeedUpdate update = new FeedUpdate();
     private int sessionCount;
     private long totalBacklog;
 
@@ -38,9 +39,8 @@ public final class GatewayCore implements Duty {
         context = new Context(venue, site, loop, settings, clock);
         venue.firms().forEach(firm -> firm.keyDigests().forEach(digest -> firmsByKeyDigest.put(digest, firm)));
         venue.instruments().forEach(instrument -> listed.add(instrument.id()));
-        var update = new FeedUpdate();
         shards = new Shard[venue.shardCount()];
-        Arrays.setAll(shards, index -> new Shard(context, index, named, update));
+        Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update));
     }
 
     /** The firm that a key logs on as, if any. */
@@ -83,12 +83,20 @@ public final class GatewayCore implements Duty {
         return shards[shard].replicas.primary() != null;
     }
 
+    /** Of the history that this gateway's positions in a shard belong to. */
+    public int era(int shard) {
+        return shards[shard].era();
+    }
+
     @Override
     public long work(long nowNs) {
         context.clock().onTurn(nowNs);
         long waitNs = context.clock().tickNs();
-        for (Shard shard : shards) {
-            waitNs = Math.min(waitNs, shard.work());
+        for (int i = 0; i < shards.length; i++) {
+            if (shards[i].latestEra() > shards[i].era()) {
+                startAfresh(shards[i]);
+            }
+            waitNs = Math.min(waitNs, shards[i].work());
         }
         return nowNs + (tickSessions() ? 0 : waitNs);
     }
@@ -112,6 +120,19 @@ public final class GatewayCore implements Duty {
     void onClosed(Session session) {
         named.remove(session.key);
         sessionCount--;
+    }
+
+    /** Clients log on again, so that one check of cursors serves them and those who were away alike. */
+    private void startAfresh(Shard outdated) {
+        outdated.log("starts afresh in era " + outdated.latestEra() + ", because an operator resumed it");
+        String reason = "an operator resumed shard " + outdated.index + "; log on again with the cursors";
+        for (Session session : byNextTick) {
+            if (session.isOpen()) {
+                session.end(EndCause.OUTDATED, reason);
+            }
+        }
+        outdated.replicas.close();
+        shards[outdated.index] = new Shard(context, outdated.index, outdated.latestEra(), named, update);
     }
 
     /** Returns whether more may be due. */

@@ -18,6 +18,9 @@ final class Reader {
     Place place;
 
     long reportNumber;
+    /** Its cursor has yet to pass the {@link CursorCheck}, so it is in no stream. */
+    boolean doubted;
+
     boolean live;
     boolean ended;
     /** It must leave its scan at the end of the block. */

@@ -1,6 +1,7 @@
 package halyard.gateway.core;
 
 import halyard.orders.ByteReader;
+import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -69,7 +70,12 @@ final class ReplicaLink implements LinkHandler {
         return isHeard() && answersClients();
     }
 
+    /** A replica that is still in an earlier era may hold what the shard has since lost. */
     boolean answersClients() {
+        return isInServingPhase() && Era.of(epoch) == shard.era();
+    }
+
+    private boolean isInServingPhase() {
         return phase == Phase.PRIMARY || phase == Phase.BACKUP || phase == Phase.SEEKING;
     }
 
@@ -93,16 +99,20 @@ final class ReplicaLink implements LinkHandler {
             lastTrouble = trouble;
             shard.log("dropped the link to the replica in " + site + ": " + trouble);
         }
-        if (link != null) {
-            link.close();
-        }
-        link = null;
-        requests.use(null);
+        close();
         generation++;
         phase = Phase.RECOVERING;
         repeatedAttempt = -1;
         connectAtNs = clock.nowNs() + clock.timeoutNs() / 2;
         shard.onReplicaChanged(this);
+    }
+
+    void close() {
+        if (link != null) {
+            link.close();
+        }
+        link = null;
+        requests.use(null);
     }
 
     @Override
@@ -154,6 +164,9 @@ final class ReplicaLink implements LinkHandler {
         historyOffset = status.historyOffset();
         statusNs = clock.nowNs();
         refusing = false;
+        if (isInServingPhase()) {
+            shard.onEpoch(epoch);
+        }
         shard.onReplicaChanged(this);
     }
 

@@ -68,6 +68,22 @@ final class Replicas {
         chooseSource();
     }
 
+    /** Whether all three are serving, and none has come as far as a position. */
+    boolean allServeBefore(long position) {
+        for (ReplicaLink link : links) {
+            if (!link.isServing() || link.position >= position) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void close() {
+        for (ReplicaLink link : links) {
+            link.close();
+        }
+    }
+
     /** Why there is no primary to send to. */
     RejectCause absenceCause() {
         boolean isolated = !links[1].isHeard() && !links[2].isHeard();

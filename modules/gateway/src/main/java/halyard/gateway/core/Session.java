@@ -9,6 +9,7 @@ import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One logged-on client, as a protocol adapter sees it. Every request is answered through its {@link Client}. */
@@ -48,9 +49,10 @@ public final class Session {
         pendingAttempts = new int[core.shards.length];
         reports = new Reader[core.shards.length];
         for (int shard = 0; shard < reports.length; shard++) {
-            reports[shard] = Reader.ofReports(this, isNamed() ? Cursor.find(cursors, shard) : null);
+            Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;
+            reports[shard] = Reader.ofReports(this, cursor);
             if (isNamed()) {
-                core.shards[shard].streams.add(reports[shard]);
+                core.shards[shard].cursors.admit(reports[shard], cursor);
             }
         }
     }
@@ -117,7 +119,7 @@ public final class Session {
         }
         unsubscribe();
         client.onSubscribed(request);
-        subscription = new Subscription(this, core.shards, instruments, cursors, snapshot);
+        subscription = new Subscription(this, request, core.shards, instruments, cursors, snapshot);
     }
 
     public void unsubscribe() {
@@ -127,7 +129,7 @@ public final class Session {
         }
     }
 
-    /** All of the shard's reports up to here have been sent. {@link #NO_POSITION} until the shard has been heard. */
+    /** All of the shard's reports up to here have been sent. {@link #NO_POSITION} until they have started. */
     public long reportPosition(int shard) {
         Streams streams = core.shards[shard].streams;
         return isNamed() ? streams.positionOf(reports[shard]) : streams.position();
@@ -212,6 +214,17 @@ public final class Session {
             subscription.tick();
         }
         client.onTick();
+    }
+
+    /** A feed's cursor costs only the subscription. */
+    void refuseCursor(Reader reader, String reason) {
+        if (reader.isFeed) {
+            long request = Objects.requireNonNull(subscription).request;
+            unsubscribe();
+            client.onInvalid(request, reason + "; subscribe without it, for a snapshot");
+        } else {
+            end(EndCause.BAD_CURSOR, reason);
+        }
     }
 
     void end(EndCause cause, String reason) {

@@ -2,10 +2,11 @@ package halyard.gateway.core;
 
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
+import halyard.orders.Era;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** The gateway's side of one shard. It passes what the replicas say to the part that it concerns. */
+/** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
 final class Shard {
     final int index;
     final Replicas replicas;
@@ -13,18 +14,41 @@ final class Shard {
     final Router router;
     final Streams streams;
     final LatestSequences sequences;
+    final CursorCheck cursors;
 
     private final Context context;
     private final EventBlock blocks = new EventBlock();
+    private int era;
+    private int latestEra;
 
-    Shard(Context context, int index, Int2ObjectHashMap<Session> sessions, FeedUpdate update) {
+    /** Replicas in an era before {@code era} are not believed. */
+    Shard(Context context, int index, int era, Int2ObjectHashMap<Session> sessions, FeedUpdate update) {
         this.context = context;
         this.index = index;
+        this.era = era;
+        latestEra = era;
         replicas = new Replicas(context, this);
         queries = new Queries(context, index, replicas);
         router = new Router(context, index, replicas, sessions);
         sequences = new LatestSequences(context, index, queries);
         streams = new Streams(context, queries, update, this::onLiveEvent, router::onLateAck);
+        cursors = new CursorCheck(context, this, queries);
+    }
+
+    /** Of the history that the streams follow. */
+    int era() {
+        return era;
+    }
+
+    /** If it is later than {@link #era}, what has been read may be lost, and this object must be replaced. */
+    int latestEra() {
+        return latestEra;
+    }
+
+    /** A serving replica has named an epoch. */
+    void onEpoch(int epoch) {
+        latestEra = Math.max(latestEra, Era.of(epoch));
+        era = streams.isStarted() ? era : latestEra;
     }
 
     /** Returns how long it can wait for its next turn. */
@@ -33,7 +57,7 @@ final class Shard {
         router.work();
         queries.work();
         sequences.work(streams.position());
-        long waitNs = streams.work();
+        long waitNs = Math.min(cursors.work(), streams.work());
         return Math.min(waitNs, queries.waitNs());
     }
 
@@ -61,6 +85,10 @@ final class Shard {
                 return;
             }
             int epoch = EventBlock.epoch(buffer, block);
+            onEpoch(epoch);
+            if (latestEra > era) {
+                return;
+            }
             if (replicas.onStreamEpoch(epoch)) {
                 router.onEpochStart(epoch);
             }

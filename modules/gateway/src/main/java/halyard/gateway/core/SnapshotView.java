@@ -67,6 +67,7 @@ final class SnapshotView extends View {
 
     private void send(ViewPart part, boolean first, boolean last) {
         part.position = place.position();
+        part.era = shard.era();
         part.first = first;
         part.last = last;
         reader.session.client.onSnapshot(part);

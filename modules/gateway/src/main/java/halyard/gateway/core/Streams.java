@@ -93,7 +93,7 @@ final class Streams {
 
     /** All that the reader wants up to this position has been sent. */
     long positionOf(Reader reader) {
-        if (!isStarted() || reader.place == null) {
+        if (!isStarted() || reader.place == null || reader.doubted) {
             return Session.NO_POSITION;
         }
         return reader.live ? Math.max(reader.place.position(), live.position()) : reader.place.position();
@@ -111,7 +111,8 @@ final class Streams {
 
     /** Whether the live stream's current action is likely to reach the reader without a trip to a replica. */
     boolean reportsSoon(Reader reader, EventReader event) {
-        return reader.lacks(event.position, live.offset())
+        return !reader.doubted
+                && reader.lacks(event.position, live.offset())
                 && event.reportNumber > reader.reportNumber
                 && recent.reaches(reader.place());
     }

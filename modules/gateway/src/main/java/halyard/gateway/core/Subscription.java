@@ -8,11 +8,15 @@ import java.util.List;
 final class Subscription {
     private static final int TICKS_PER_HEARTBEAT = 10;
 
+    final long request;
+
     private final Shard[] shards;
     private final Reader[] readers;
     private int ticks;
 
-    Subscription(Session session, Shard[] shards, int[] instruments, List<Cursor> cursors, boolean snapshot) {
+    Subscription(
+            Session session, long request, Shard[] shards, int[] instruments, List<Cursor> cursors, boolean snapshot) {
+        this.request = request;
         this.shards = shards;
         readers = new Reader[shards.length];
         for (Shard shard : shards) {
@@ -27,7 +31,7 @@ final class Subscription {
 
                 shard.queries.start(new SnapshotView(shard, reader));
             } else {
-                shard.streams.add(reader);
+                shard.cursors.admit(reader, cursor);
             }
         }
     }

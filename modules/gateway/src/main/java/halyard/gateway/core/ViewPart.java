@@ -12,6 +12,9 @@ public final class ViewPart {
     public final Sequences sequences = new Sequences();
     public int shard;
     public long position;
+    /** Set in a snapshot. */
+    public int era;
+
     public boolean first;
     public boolean last;
     public int orderCount;
