@@ -161,7 +161,13 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        close(cause == EndCause.TOO_SLOW ? CloseCode.TOO_SLOW : CloseCode.SUPERSEDED, reason);
+        CloseCode code = switch (cause) {
+            case TOO_SLOW -> CloseCode.TOO_SLOW;
+            case SUPERSEDED -> CloseCode.SUPERSEDED;
+            case BAD_CURSOR -> CloseCode.BAD_CURSOR;
+            case OUTDATED -> CloseCode.UNAVAILABLE;
+        };
+        close(code, reason);
     }
 
     private void logOn(RequestReader.Logon logon) {

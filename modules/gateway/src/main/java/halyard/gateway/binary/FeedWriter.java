@@ -56,6 +56,7 @@ final class FeedWriter {
                 .shard(part.shard)
                 .first(Frames.bool(part.first))
                 .last(Frames.bool(part.last))
+                .era(part.era)
                 .sequencesCount(part.sequences.size());
         for (int i = 0; i < part.sequences.size(); i++) {
             sequences.next().instrument(part.sequences.instrument(i)).sequence(part.sequences.sequence(i));

@@ -32,26 +32,17 @@ final class RequestReader {
     private static final Side[] SIDES = Side.values();
     private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
     private static final int ID_PREFIX = SubmitDecoder.clientIdHeaderLength();
-    private static final Layout LOGON = new Layout(
-            "Logon",
-            LogonDecoder.BLOCK_LENGTH,
-            List.of(LogonDecoder.CursorsDecoder.sbeBlockLength()),
-            1,
-            LogonDecoder.keyHeaderLength());
+    private static final Layout LOGON = logonLayout(LogonDecoder.CursorsDecoder.sbeBlockLength());
+    private static final Layout LOGON_WITHOUT_ERAS = logonLayout(LogonDecoder.CursorsDecoder.eraEncodingOffset());
     private static final Layout PING = new Layout("Ping", PingDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout SUBMIT = new Layout("Submit", SubmitDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
     private static final Layout ORDER_STATUS =
             new Layout("OrderStatusRequest", OrderStatusRequestDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout OPEN_ORDERS =
             new Layout("OpenOrdersRequest", OpenOrdersRequestDecoder.BLOCK_LENGTH, List.of(), 0, 0);
-    private static final Layout SUBSCRIBE = new Layout(
-            "Subscribe",
-            SubscribeDecoder.BLOCK_LENGTH,
-            List.of(
-                    SubscribeDecoder.InstrumentsDecoder.sbeBlockLength(),
-                    SubscribeDecoder.CursorsDecoder.sbeBlockLength()),
-            0,
-            0);
+    private static final Layout SUBSCRIBE = subscribeLayout(SubscribeDecoder.CursorsDecoder.sbeBlockLength());
+    private static final Layout SUBSCRIBE_WITHOUT_ERAS =
+            subscribeLayout(SubscribeDecoder.CursorsDecoder.eraEncodingOffset());
     private static final Layout UNSUBSCRIBE =
             new Layout("Unsubscribe", UnsubscribeDecoder.BLOCK_LENGTH, List.of(), 0, 0);
 
@@ -74,10 +65,10 @@ final class RequestReader {
         Layout layout = switch (header.templateId()) {
             case SubmitDecoder.TEMPLATE_ID -> SUBMIT;
             case PingDecoder.TEMPLATE_ID -> PING;
-            case LogonDecoder.TEMPLATE_ID -> LOGON;
+            case LogonDecoder.TEMPLATE_ID -> hasEras() ? LOGON : LOGON_WITHOUT_ERAS;
             case OrderStatusRequestDecoder.TEMPLATE_ID -> ORDER_STATUS;
             case OpenOrdersRequestDecoder.TEMPLATE_ID -> OPEN_ORDERS;
-            case SubscribeDecoder.TEMPLATE_ID -> SUBSCRIBE;
+            case SubscribeDecoder.TEMPLATE_ID -> hasEras() ? SUBSCRIBE : SUBSCRIBE_WITHOUT_ERAS;
             case UnsubscribeDecoder.TEMPLATE_ID -> UNSUBSCRIBE;
             default -> null;
         };
@@ -94,7 +85,12 @@ final class RequestReader {
         var logon = new LogonDecoder().wrapAndApplyHeader(frame, 0, header);
         var cursors = new ArrayList<Cursor>();
         for (var cursor : logon.cursors()) {
-            cursors.add(new Cursor(cursor.shard(), cursor.position(), cursor.reportNumber()));
+            cursors.add(new Cursor(
+                    cursor.shard(),
+                    cursor.position(),
+                    cursor.reportNumber(),
+                    hasEras() ? cursor.era() : 0,
+                    cursor.seen()));
         }
         return new Logon(logon.session(), cursors, logon.key());
     }
@@ -167,10 +163,23 @@ final class RequestReader {
         }
         var cursors = new ArrayList<Cursor>();
         for (var cursor : subscribe.cursors()) {
-            cursors.add(new Cursor(cursor.shard(), cursor.position(), 0));
+            cursors.add(new Cursor(cursor.shard(), cursor.position(), 0, hasEras() ? cursor.era() : 0, cursor.seen()));
         }
         session.subscribe(subscribe.request(), instruments.toIntArray(), cursors, subscribe.snapshot() == Bool.YES);
         connection.sendHeartbeat();
+    }
+
+    private boolean hasEras() {
+        return header.version() >= LogonDecoder.CursorsDecoder.eraSinceVersion();
+    }
+
+    private static Layout logonLayout(int cursorLength) {
+        return new Layout("Logon", LogonDecoder.BLOCK_LENGTH, List.of(cursorLength), 1, LogonDecoder.keyHeaderLength());
+    }
+
+    private static Layout subscribeLayout(int cursorLength) {
+        List<Integer> groups = List.of(SubscribeDecoder.InstrumentsDecoder.sbeBlockLength(), cursorLength);
+        return new Layout("Subscribe", SubscribeDecoder.BLOCK_LENGTH, groups, 0, 0);
     }
 
     /** Leaves the ID empty if the text is no ID. Returns where the next field starts. */

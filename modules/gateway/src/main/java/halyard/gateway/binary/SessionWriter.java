@@ -67,7 +67,8 @@ final class SessionWriter {
                         .reportPosition(session.reportPosition(shard))
                         .reportNumber(session.reportNumber(shard))
                         .feedPosition(session.feedPosition(shard))
-                        .reachable(Frames.bool(core.canReach(shard)));
+                        .reachable(Frames.bool(core.canReach(shard)))
+                        .era(core.era(shard));
             }
         }
         link.commit(heartbeat.limit());
