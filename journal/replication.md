@@ -62,6 +62,25 @@ After `halyard resume`, the replica that was left out may hold final entries tha
 *incarnation* number, which each replica stores and sends. A replica that meets a higher one, and didn't take part, stops unless its
 journal is empty (`Inbox`). The override's epoch also opens a new era, [for gateways and cursors](gateway.md#after-an-override-that-loses-entries).
 
+## A nearly full disk
+
+At first only the primary's own disk counted. So one low disk stopped all new orders, while two low backups stopped nothing until both
+died, and then cancels stopped too.
+
+| option | verdict |
+| --- | --- |
+| Reject while any disk is low | No replica ever dies of it, but one sick site stops the venue. |
+| Hand over whenever a peer has more room | Disks fill at one pace, so the shard would circle, and the last two would still die. |
+| Let a low backup stop writing | It is no copy either way, and needs a new state and a catch-up that it has no room for. |
+| Reject unless two answering replicas have room | Chosen. The shard spends only a replica that it can lose. |
+
+The low replica goes on writing and may die, which is a lost site. A low primary hands over first, so that its death costs no takeover. It
+does so only when both peers have had room for 480 ms, which is nearly two of their measurements. Nothing hands a shard back to a low disk,
+and a disk stops being low only at a quarter above the limit.
+
+The first version had the successor reject until West's first answer came, and `DISK_FULL` makes a client wait a second. A new primary now
+gives its peers 360 ms.
+
 ## Sparing West
 
 While North and South make entries final, West's copy is not waited for. So it gets its batches at most every 0.4 ms and syncs every

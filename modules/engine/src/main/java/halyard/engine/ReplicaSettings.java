@@ -13,7 +13,7 @@ import halyard.venue.Tuning;
  * @param maxKeptBytes the most journal that is kept for a peer that is away
  * @param chunkBytes the unit in which checkpoints, views and copies move
  * @param markEvery the positions between two comparisons of state; it must be the same on all replicas
- * @param reservedDiskBytes the free space below which only cancels are taken
+ * @param reservedDiskBytes the free space below which a disk is nearly full
  */
 public record ReplicaSettings(
         JournalSettings journal,

@@ -202,6 +202,9 @@ public final class ShardReplica implements Duty {
         if (!note.isEmpty()) {
             return note;
         }
+        if (space.stopsNewOrders()) {
+            return "rejecting new orders: fewer than two of the shard's disks have room";
+        }
         if (space.isLow()) {
             return "its disk is nearly full";
         }

@@ -75,7 +75,8 @@ class PeerPortFuzzTest {
 
     /** Replicas believe each other, so a well-formed lie is outside what they must withstand. */
     private static boolean isWellFormedStatus(byte[] frame) {
-        if (templateOf(frame) != StatusDecoder.TEMPLATE_ID || frame.length < BODY + StatusDecoder.BLOCK_LENGTH) {
+        if (templateOf(frame) != StatusDecoder.TEMPLATE_ID
+                || frame.length < BODY + StatusDecoder.diskLowEncodingOffset()) {
             return false;
         }
         var status = new StatusDecoder().wrap(new UnsafeBuffer(frame), BODY, StatusDecoder.BLOCK_LENGTH, 0);

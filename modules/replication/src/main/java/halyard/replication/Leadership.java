@@ -15,12 +15,14 @@ final class Leadership {
     private final Timeouts timeouts;
     private final Site home;
     private final long nearBytes;
+    private long beganNs;
     private long answeredNs;
     private long finalMovedNs;
     private long lastFinal;
     private long ownWorkMovedNs;
     private long lastOwnWork;
     private long homeWellSinceNs = NEVER;
+    private long hadRoomNs;
     private long lastReturnNs = -Timeouts.FOREVER_NS;
     private int recentReturns;
 
@@ -34,9 +36,11 @@ final class Leadership {
     }
 
     void begin(long nowNs) {
+        beganNs = nowNs;
         answeredNs = nowNs;
         finalMovedNs = nowNs;
         ownWorkMovedNs = nowNs;
+        hadRoomNs = nowNs;
         homeWellSinceNs = NEVER;
         for (Peer peer : peers) {
             peer.answeredNs = peer.said.promised() == self.epoch ? nowNs : -Timeouts.FOREVER_NS;
@@ -67,6 +71,20 @@ final class Leadership {
                 && nowNs - finalMovedNs < timeouts.patienceNs();
     }
 
+    /** Whether new orders would fill a disk that finality can't do without. Then even cancels would stop. */
+    boolean lacksTwoDisksWithRoom(long nowNs) {
+        int low = self.diskLow ? 1 : 0;
+        int withRoom = 1 - low;
+        for (Peer peer : peers) {
+            // West's first answer comes 70 ms after a takeover's start.
+            if (isAnswering(peer, nowNs) || (peer.isSound() && nowNs - beganNs < timeouts.unansweredNs())) {
+                low += peer.isDiskLow() ? 1 : 0;
+                withRoom += peer.isDiskLow() ? 0 : 1;
+            }
+        }
+        return low > 0 && withRoom < 2;
+    }
+
     /** Whether finality is going on without West, which may then sync in larger batches. */
     boolean canSpare(Peer peer, long nowNs) {
         Peer other = peers[0] == peer ? peers[1] : peers[0];
@@ -95,23 +113,43 @@ final class Leadership {
             lastOwnWork = ownWork;
             ownWorkMovedNs = nowNs;
         }
-        return isStuck(nowNs) ? fittest(nowNs) : betterPlaced(nowNs);
+        if (!self.diskLow || lacksTwoDisksWithRoom(nowNs)) {
+            hadRoomNs = nowNs;
+        }
+        return isStuck(nowNs) || isOnlyLowDisk(nowNs) ? fittest(nowNs) : betterPlaced(nowNs);
     }
 
-    boolean isStuck(long nowNs) {
+    /** Why {@link #work} named a successor. */
+    String reasonToLeave(Peer successor, long nowNs) {
+        if (isStuck(nowNs)) {
+            return "its disk or matcher is stuck";
+        }
+        return isOnlyLowDisk(nowNs) ? "its peers have more room on disk" : successor.site + " is better placed";
+    }
+
+    /** Disks fill at one pace, so it first gives the peers time to say that theirs are low too. */
+    private boolean isOnlyLowDisk(long nowNs) {
+        return nowNs - hadRoomNs > timeouts.patienceNs();
+    }
+
+    private boolean isStuck(long nowNs) {
         return nowNs - ownWorkMovedNs > timeouts.patienceNs();
     }
 
-    /** The nearest peer that could take over at once, or null. */
+    /** A peer that could take over at once, or null. One with room on disk goes first, then the home or nearest. */
     @Nullable
     Peer fittest(long nowNs) {
         Peer best = null;
         for (Peer peer : peers) {
-            if (isFit(peer, nowNs) && (best == null || peer.site == home)) {
+            if (isFit(peer, nowNs) && (best == null || isPreferred(peer, best))) {
                 best = peer;
             }
         }
         return best;
+    }
+
+    private boolean isPreferred(Peer peer, Peer other) {
+        return peer.isDiskLow() == other.isDiskLow() ? peer.site == home : other.isDiskLow();
     }
 
     private boolean isAnswering(Peer peer, long nowNs) {
@@ -121,7 +159,7 @@ final class Leadership {
     /** Each return that didn't last doubles the wait for the next, so a sick home site can't make the shard flap. */
     private @Nullable Peer betterPlaced(long nowNs) {
         Peer best = self.site == home || self.pinned ? null : fittest(nowNs);
-        if (best == null || (best.site != home && self.site != Site.WEST)) {
+        if (best == null || best.isDiskLow() || (best.site != home && self.site != Site.WEST)) {
             if (!isHomeAnswering(nowNs)) {
                 homeWellSinceNs = NEVER;
             }
@@ -141,7 +179,7 @@ final class Leadership {
 
     private boolean isHomeAnswering(long nowNs) {
         for (Peer peer : peers) {
-            if ((peer.site == home || self.site == Site.WEST) && isAnswering(peer, nowNs)) {
+            if ((peer.site == home || self.site == Site.WEST) && isAnswering(peer, nowNs) && !peer.isDiskLow()) {
                 return true;
             }
         }

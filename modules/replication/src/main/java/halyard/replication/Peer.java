@@ -32,8 +32,9 @@ final class Peer {
         said.wrap(saidBytes, 0, StatusDecoder.BLOCK_LENGTH, StatusDecoder.SCHEMA_VERSION);
     }
 
+    /** Fields that an older release doesn't send stay zero. */
     void remember(DirectBuffer status, int offset, long nowNs) {
-        saidBytes.putBytes(0, status, offset, StatusDecoder.BLOCK_LENGTH);
+        saidBytes.putBytes(0, status, offset, Math.min(status.capacity() - offset, StatusDecoder.BLOCK_LENGTH));
         heard = true;
         heardNs = nowNs;
         lastKnownFinal = said.knownFinal();
@@ -50,6 +51,10 @@ final class Peer {
 
     boolean isSound() {
         return heard && said.recovering() == Bool.NO;
+    }
+
+    boolean isDiskLow() {
+        return said.diskLowRaw() != 0;
     }
 
     boolean leads(int epoch) {

@@ -86,6 +86,16 @@ public final class Replication {
         return isPrimary() && leadership.isConfirmed(nowNs);
     }
 
+    /** Tells the peers too, so that the shard is led from a disk with room. */
+    public void setDiskLow(boolean low) {
+        self.diskLow = low;
+    }
+
+    /** Whether it leads, and must keep what is left of the disks for cancels. */
+    public boolean lacksTwoDisksWithRoom() {
+        return isPrimary() && leadership.lacksTwoDisksWithRoom(lastTurnNs);
+    }
+
     public boolean hearsPrimary(long nowNs) {
         return backing.followed() != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
     }
@@ -152,6 +162,9 @@ public final class Replication {
         Peer successor = to == null ? leadership.fittest(nowNs) : peers[peers[0].site == to ? 0 : 1];
         if (successor == null || !leadership.isFit(successor, nowNs)) {
             return (to == null ? "each peer" : to) + " is down, recovering or behind";
+        }
+        if (to != null && successor.isDiskLow() && !self.diskLow) {
+            return to + "'s disk is nearly full";
         }
         handOverTo(successor, to != null, nowNs);
         return null;
@@ -269,7 +282,7 @@ public final class Replication {
         }
         Peer successor = leadership.work(nowNs, matched);
         if (successor != null) {
-            loop.log(leadership.isStuck(nowNs) ? "its disk or matcher is stuck" : successor.site + " is better placed");
+            loop.log(leadership.reasonToLeave(successor, nowNs));
             handOverTo(successor, false, nowNs);
         }
     }

@@ -20,6 +20,7 @@ final class Standing {
     /** Its state differs from its peers', so it takes no further part. */
     boolean diverged;
 
+    boolean diskLow;
     long startRecordEnd;
     long campaign;
     /** When it last heard the owner of its promised epoch lead or campaign. */

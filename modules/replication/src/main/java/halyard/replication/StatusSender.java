@@ -63,6 +63,7 @@ final class StatusSender {
                 .campaign(self.campaign)
                 .successor((short) self.successor)
                 .pinned(flag(self.pinned))
+                .diskLow(flag(self.diskLow))
                 .waived((short) self.waived);
     }
 

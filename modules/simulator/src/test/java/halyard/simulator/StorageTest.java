@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** Disks that fail, fill up, lie, or belong to someone else. */
 final class StorageTest extends Scenario {
     private static final String FIRST_SEGMENT = "journal/segment-000000000000";
+    private static final long NEARLY_FULL = 500_000;
 
     @Test
     void aFailedSyncStopsTheNodeAndThePeersGoOn() {
@@ -75,21 +76,50 @@ final class StorageTest extends Scenario {
     }
 
     @Test
-    void aNearlyFullDiskRejectsNewOrdersAndKeepsCancels() {
-        Action resting = order();
-        resting.price = resting.side == Side.BUY ? 1 : 1000;
-        ack(north, resting);
-        north.disk.setFreeBytes(500_000);
+    void aPrimaryWithTheOnlyNearlyFullDiskHandsOverAndStaysAwayUntilItHasRoom() {
+        north.disk.setFreeBytes(NEARLY_FULL);
+        assertThat(longestPauseWhileTrading(south, 2 * SECOND)).isLessThan(50 * MS);
+        assertThat(south.isIn(Phase.PRIMARY)).isTrue();
+        assertThat(venue.tally.of(Milestone.DISK_FULL_REJECT)).isZero();
+        assertThat(Operator.handOver(venue, venue.venue, south, Site.NORTH)).contains("nearly full");
+
+        north.disk.setFreeBytes(ReplicaSettings.tiny().reservedDiskBytes() + 1);
+        world.runFor(20 * SECOND);
+        assertThat(timesLogged("hands epoch")).isEqualTo(1);
+
+        north.disk.setFreeBytes(Long.MAX_VALUE / 2);
+        runUntil("the return home", 10 * SECOND, venue::isEachShardAtHome);
+    }
+
+    @Test
+    void disksThatFillTogetherCauseNoHandover() {
+        north.disk.setFreeBytes(NEARLY_FULL);
         runUntilLogged(north, "nearly full");
+        venue.replicas.forEach(replica -> replica.disk.setFreeBytes(NEARLY_FULL));
 
-        assertNoAckFor(send(north, 1), 500 * MS);
-        Action cancel = order();
-        cancel.kind = ActionKind.CANCEL;
-        cancel.account = resting.account;
-        cancel.refId.set(resting.clientId);
+        world.runFor(10 * SECOND);
+        assertThat(timesLogged("hands epoch")).isZero();
+    }
 
-        assertThat(venue.tally.of(Milestone.DISK_FULL_REJECT)).isPositive();
-        assertThat(ack(north, cancel).outcome()).isEqualTo(Outcome.CANCELLED);
+    @Test
+    void twoNearlyFullBackupsRejectNewOrdersAndKeepCancels() {
+        assertOnlyCancelsAfter(() -> List.of(south, west).forEach(replica -> replica.disk.setFreeBytes(NEARLY_FULL)));
+    }
+
+    @Test
+    void aNearlyFullPrimaryWithAPeerAwayRejectsNewOrdersAndKeepsCancels() {
+        assertOnlyCancelsAfter(() -> {
+            west.kill();
+            north.disk.setFreeBytes(NEARLY_FULL);
+        });
+    }
+
+    @Test
+    void aNearlyFullBackupThatFinalityNeedsRejectsNewOrdersAndKeepsCancels() {
+        assertOnlyCancelsAfter(() -> {
+            west.kill();
+            south.disk.setFreeBytes(NEARLY_FULL);
+        });
     }
 
     @Test
@@ -148,6 +178,23 @@ final class StorageTest extends Scenario {
         assertThat(Operator.handOver(venue, SimulatedVenue.describe(venue.venue.id(), 2), north, Site.SOUTH))
                 .contains("this is shard 0 of 1");
         assertThat(north.isIn(Phase.PRIMARY)).isTrue();
+    }
+
+    private void assertOnlyCancelsAfter(Runnable fault) {
+        Action resting = order();
+        resting.price = resting.side == Side.BUY ? 1 : 1000;
+        ack(north, resting);
+        fault.run();
+        runUntilLogged(north, "rejecting new orders");
+
+        assertNoAckFor(send(north, 1), 500 * MS);
+        Action cancel = order();
+        cancel.kind = ActionKind.CANCEL;
+        cancel.account = resting.account;
+        cancel.refId.set(resting.clientId);
+
+        assertThat(venue.tally.of(Milestone.DISK_FULL_REJECT)).isPositive();
+        assertThat(ack(north, cancel).outcome()).isEqualTo(Outcome.CANCELLED);
     }
 
     /** Changes the digest of past events, and makes the first chunk's checksum right again. */
