@@ -74,7 +74,7 @@ final class Admission {
         boolean urgent = action.kind.isUrgent();
         if (epoch != openEpoch || !sequencer.isReadyIn(epoch)) {
             refuse(attempt, causeOfRefusal(epoch));
-        } else if (!urgent && space.isLow()) {
+        } else if (!urgent && space.stopsNewOrders()) {
             refuse(attempt, RejectCause.DISK_FULL);
         } else if (nowNs - attempt.arrivedNs > MAX_AGE_NS) {
             refuse(attempt, RejectCause.OVERLOAD);
