@@ -69,6 +69,15 @@ public final class EventBlock {
                 && compute(buffer, block) == checksum(buffer, block);
     }
 
+    /** Whether there are only whole, undamaged blocks from {@code first} to {@code limit}. */
+    public boolean areIntact(DirectBuffer buffer, int first, int limit) {
+        int block = first;
+        while (isIntact(buffer, block, limit)) {
+            block += length(buffer, block);
+        }
+        return block == limit;
+    }
+
     static void begin(MutableDirectBuffer block, long position, int epoch, long timeMicros, boolean continues) {
         block.putLong(POSITION, position);
         block.putLong(TIME, timeMicros);
