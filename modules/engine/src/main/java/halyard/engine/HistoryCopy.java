@@ -17,6 +17,7 @@ class HistoryCopy extends PeerCall {
     final long window;
 
     private long upTo;
+    private long nextOffset;
     private long nextGrantNs;
 
     HistoryCopy(ReplicaParts parts, Site peer) {
@@ -44,6 +45,7 @@ class HistoryCopy extends PeerCall {
         long wanted = Math.min(goal(), Math.min(history.end() + window, granted + window / 4));
         if (wanted > granted && nowNs >= nextGrantNs && !history.isBackedUp()) {
             nextGrantNs = nowNs + (wanted - granted) * 1_000_000 / BYTES_PER_MS;
+            nextOffset = upTo == 0 ? history.end() : nextOffset;
             upTo = wanted;
             send(new CopyHistoryEncoder()
                     .wrapAndApplyHeader(claim(), 0, header)
@@ -66,10 +68,11 @@ class HistoryCopy extends PeerCall {
         }
         var events = new EventsDecoder().wrapAndApplyHeader(frame, 0, headerIn);
         int first = events.limit() + Integer.BYTES;
-        if (!holdsIntactBlocks(frame, first)) {
+        if (events.historyOffset() != nextOffset || !holdsIntactBlocks(frame, first)) {
             end();
             return;
         }
+        nextOffset += frame.capacity() - first;
         for (int block = first; block < frame.capacity(); block += EventBlock.length(frame, block)) {
             if (events.historyOffset() + block - first == parts.history().end()) {
                 parts.history().append(frame, block, EventBlock.length(frame, block));
