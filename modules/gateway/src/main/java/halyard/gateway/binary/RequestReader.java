@@ -1,5 +1,6 @@
 package halyard.gateway.binary;
 
+import halyard.clientprotocol.Layout;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.LogonDecoder;

@@ -1,4 +1,4 @@
-package halyard.gateway.binary;
+package halyard.clientprotocol;
 
 import halyard.clientprotocol.sbe.GroupSizeEncodingDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
@@ -7,8 +7,8 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The shape of a client's message. SBE's decoders trust their input, so each frame is first measured against this. */
-final class Layout {
+/** The shape of a message. SBE's decoders trust their input, so each frame is first measured against this. */
+public final class Layout {
     private static final int GROUP_HEADER_LENGTH = GroupSizeEncodingDecoder.ENCODED_LENGTH;
 
     private final String name;
@@ -16,8 +16,9 @@ final class Layout {
     private final List<Integer> groupEntryLengths;
     private final int dataFields;
     private final int dataPrefixLength;
+    private boolean entriesEndInId;
 
-    Layout(String name, int blockLength, List<Integer> groupEntryLengths, int dataFields, int dataPrefixLength) {
+    public Layout(String name, int blockLength, List<Integer> groupEntryLengths, int dataFields, int dataPrefixLength) {
         this.name = name;
         this.blockLength = blockLength;
         this.groupEntryLengths = groupEntryLengths;
@@ -25,9 +26,15 @@ final class Layout {
         this.dataPrefixLength = dataPrefixLength;
     }
 
+    /** For a message whose group entries each end in an ID. */
+    public static Layout withIdInEachEntry(String name, int blockLength, int entryLength) {
+        var layout = new Layout(name, blockLength, List.of(entryLength), 0, 0);
+        layout.entriesEndInId = true;
+        return layout;
+    }
+
     /** Why the frame can't be this message, or null. A later version may have longer blocks and more at the end. */
-    @Nullable
-    String problem(MessageHeaderDecoder header, DirectBuffer frame, int length) {
+    public @Nullable String problem(MessageHeaderDecoder header, DirectBuffer frame, int length) {
         if (header.blockLength() < blockLength) {
             return "the block of a " + name + " has at least " + blockLength + " bytes";
         }
@@ -40,7 +47,8 @@ final class Layout {
             if (entryLength < groupEntryLengths.get(i)) {
                 return "the entries of a group in a " + name + " are too short";
             }
-            end += GROUP_HEADER_LENGTH + (long) entryLength * unsigned(frame, end + Short.BYTES, Short.BYTES);
+            int count = unsigned(frame, end + Short.BYTES, Short.BYTES);
+            end = endOfEntries(frame, length, end + GROUP_HEADER_LENGTH, entryLength, count);
         }
         for (int i = 0; i < dataFields; i++) {
             if (end + dataPrefixLength > length) {
@@ -53,6 +61,19 @@ final class Layout {
         }
         boolean laterVersion = header.version() > MessageHeaderDecoder.SCHEMA_VERSION;
         return end == length || laterVersion ? null : "a " + name + " has bytes after its end";
+    }
+
+    /** Past the frame's length if they don't fit. */
+    private long endOfEntries(DirectBuffer frame, int length, long first, int entryLength, int count) {
+        if (!entriesEndInId) {
+            return first + (long) entryLength * count;
+        }
+        long end = first;
+        for (int i = 0; i < count && end <= length; i++) {
+            end += entryLength;
+            end += Byte.BYTES + (end < length ? unsigned(frame, end, Byte.BYTES) : 0);
+        }
+        return end;
     }
 
     private String cutShort() {
