@@ -21,6 +21,9 @@ The port and folder targets run three real replicas and a gateway on the fake ru
 client must get an ack, and all three replicas must serve with the same state. A port target keeps a venue for 50 inputs,
 so a finding that needs several of them may not replay alone.
 
+For the links that a node dials, `GarblingLoop` changes, cuts, repeats or drops frames on their way from a real server. Made-up frames
+would seldom name a request that is open.
+
 ## Runs
 
 These are the last runs, after the fixes below, each on one core of a busy machine. None found anything.
@@ -33,6 +36,9 @@ These are the last runs, after the fixes below, each on one core of a busy machi
 | `DataFolderFuzzTest#journalAndState` | writes, cuts and deletions in one replica's files | old IDs get their first position | 60 | 2,859 |
 | `DataFolderFuzzTest#history` | the same | the same | 60 | 2,906 |
 | `DataFolderFuzzTest#anyFile` | the same, in many files at once | the same | 40 | 2,946 |
+| `DialledLinkFuzzTest`, gateway | a replica's frames | | 40 | 12,262 |
+| `DialledLinkFuzzTest`, replica | a peer's checkpoint, history and repairs | | 40 | 3,930 |
+| `DialledLinkFuzzTest`, client | a gateway's frames | its cursors can be saved | 40 | 15,888 |
 | `CheckpointFuzzTest` | records behind a right checksum | loaded, or ignored | 45 | 445,509 |
 | `MatchingFuzzTest` | well-formed actions | the events read back equal the reference book's | 45 | 207,240 |
 | `CodecFuzzTest`, events | any bytes | read within bounds, or called malformed | 45 | 1,007,532 |
@@ -50,6 +56,8 @@ edits every file was added before the third.
 | reading, then the fuzzer in about 100 | A checkpoint with a report number of 0 kept the replica from starting. It needs a right checksum, so only a bug could write it. | It is ignored like any other malformed checkpoint. |
 | reading, then a test with a 2-second write | Adopting a checkpoint freed every old segment, and one thread closed the file that another was still writing. The replica stopped. | A segment is kept while a write to it is under way. |
 | reading, then a test with a failed sync | A restart read a promise from the page cache and called it durable. A power cut then took it back. | The state file is synced when it is opened, as segments already were. |
+| 22 of the 132 seeds for dialled links | A short frame, a wrong length or an unknown code stopped a gateway, a copying replica or the client. | Each frame is measured first (`ReplicaFrames`, `GatewayFrames`), and a gateway reads an answer through before it passes any on. |
+| one more of those seeds | A history copy ignored events at the wrong offset, and then stood still. | It ends, and is tried again. |
 
 One finding was the test's fault: it looked for the closed link after 2 ms, on a link from North to West.
 
@@ -60,4 +68,6 @@ One finding was the test's fault: it looked for the closed link after 2 ms, on a
 - **Two packed forms of one text.** A replica checks that an ID has a valid text, not that it is the form a gateway would
   choose. That would mean packing it again on the primary's thread, and only a broken gateway could send another form.
 - **History files and journal batches with a right checksum and wrong contents.** The edits don't mend checksums.
-- **What a replica or a gateway hears on links that it dialled** for events, history or checkpoints.
+- **Live events with a right checksum and wrong contents** stop a gateway. Only a replica's bug could make them, and reading each block
+  twice would be paid for by every ack.
+- **A checkpoint's part with a wrong length or offset** holds the copy up for 30 s. It is then made again.

@@ -186,11 +186,7 @@ final class Connection implements LinkHandler {
     }
 
     private void read(DirectBuffer frame, int length) {
-        if (length < MessageHeaderDecoder.ENCODED_LENGTH
-                || headerIn.wrap(frame, 0).schemaId() != MessageHeaderDecoder.SCHEMA_ID
-                || MessageHeaderDecoder.ENCODED_LENGTH + headerIn.blockLength() > length) {
-            throw new MalformedDataException("a frame is not of the client protocol");
-        }
+        GatewayFrames.requireWellFormed(frame, length, headerIn);
         int templateId = headerIn.templateId();
         if (templateId == CloseDecoder.TEMPLATE_ID) {
             onClose(new CloseDecoder().wrapAndApplyHeader(frame, 0, headerIn));

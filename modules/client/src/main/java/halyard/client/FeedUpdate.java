@@ -42,10 +42,10 @@ public final class FeedUpdate {
     }
 
     void addPart(FeedUpdateDecoder in) {
-        position = in.position();
+        position = Wire.positive(in.position());
         epoch = in.epoch();
         instrument = in.instrument();
-        sequence = in.sequence();
+        sequence = Wire.positive(in.sequence());
         timeMicros = in.timeMicros();
         FeedUpdateDecoder.EventsDecoder event = in.events();
         while (event.hasNext()) {

@@ -130,7 +130,7 @@ final class ReportStream {
 
     /** A stream that started from now may begin at any number. */
     private static void requireNext(Shard shard, long number) {
-        if (shard.number != 0 && number != shard.number + 1) {
+        if (number < 0 || (shard.number != 0 && number != shard.number + 1)) {
             throw gap(shard, number);
         }
     }

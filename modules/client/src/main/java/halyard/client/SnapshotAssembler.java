@@ -20,7 +20,7 @@ final class SnapshotAssembler {
 
     void add(SnapshotPartDecoder part) {
         for (var entry : part.sequences()) {
-            book(entry.instrument()).sequence = entry.sequence();
+            book(entry.instrument()).sequence = Wire.positive(entry.sequence());
         }
         for (var order : part.orders()) {
             Book book = book(order.instrument());

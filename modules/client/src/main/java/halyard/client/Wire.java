@@ -52,16 +52,21 @@ final class Wire {
         return field == HeartbeatDecoder.ShardsDecoder.eraNullValue() ? 0 : field;
     }
 
+    /** For positions and sequence numbers, which count from 1. */
+    static long positive(long field) {
+        if (field < 1) {
+            throw new MalformedDataException("a position or sequence number is " + field);
+        }
+        return field;
+    }
+
     static Bool bool(boolean value) {
         return value ? Bool.YES : Bool.NO;
     }
 
     /** Reads an ID field in place, and returns the offset after it. */
     static int readId(DirectBuffer frame, int offset, ClientId id) {
-        int length = offset < frame.capacity() ? frame.getByte(offset) & 0xFF : 0;
-        if (offset + 1 + length > frame.capacity()) {
-            throw new MalformedDataException("a frame ends inside an ID");
-        }
+        int length = frame.getByte(offset) & 0xFF;
         id.setText(frame, offset + 1, length);
         return offset + 1 + length;
     }

@@ -4,6 +4,7 @@ import halyard.events.EventBlock;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
@@ -89,11 +90,7 @@ abstract class PeerCall implements LinkHandler {
 
     /** Whether the rest of a frame is whole, undamaged blocks. */
     final boolean holdsIntactBlocks(DirectBuffer frame, int from) {
-        int block = from;
-        while (checker.isIntact(frame, block, frame.capacity())) {
-            block += EventBlock.length(frame, block);
-        }
-        return block > from && block == frame.capacity();
+        return from < frame.capacity() && checker.areIntact(frame, from, frame.capacity());
     }
 
     @Override
@@ -109,7 +106,12 @@ abstract class PeerCall implements LinkHandler {
     @Override
     public final void onFrame(Link from, DirectBuffer frame, int length) {
         heardNs = parts.loop().nanoTime();
-        int templateId = headerIn.wrap(frame, 0).templateId();
+        if (!ReplicaFrames.isWellFormed(frame, headerIn)) {
+            parts.loop().log("drops its call to " + peer + ", which sent a malformed frame");
+            end();
+            return;
+        }
+        int templateId = headerIn.templateId();
         if (templateId == QueryFailedDecoder.TEMPLATE_ID) {
             end();
         } else if (templateId != ReplicaStatusDecoder.TEMPLATE_ID) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
@@ -13,6 +14,7 @@ import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TimeInForce;
 import halyard.runtime.Address;
+import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
@@ -25,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Three replicas of one shard and a gateway on the fake runtime. An exception in any of them fails the test. */
@@ -53,6 +56,7 @@ final class FuzzedVenue {
     final Trader trader;
 
     private final List<ShardReplica> replicas = new ArrayList<>();
+    private final List<FakeLoop> loops = new ArrayList<>();
     private int inputs;
 
     FuzzedVenue(BiConsumer<Site, FakeDisk> prepare) {
@@ -60,10 +64,8 @@ final class FuzzedVenue {
             FakeDisk disk = world.newDisk();
             prepare.accept(site, disk);
             disks.add(disk);
-            world.newLoop(site.toString(), site.ordinal()).start(loop -> {
-                replicas.add(new ShardReplica(VENUE, site, 0, loop, disk, ReplicaSettings.tiny()));
-                return replicas.get(site.ordinal());
-            });
+            loops.add(world.newLoop(site.toString(), site.ordinal()));
+            replicas.add(startReplica(site, loops.get(site.ordinal())));
         }
         awaitAgreement();
         world.newLoop("gateway", 0).start(loop -> new Gateway(VENUE, GATEWAY, loop, GatewaySettings.TINY));
@@ -96,6 +98,24 @@ final class FuzzedVenue {
         return new Wire(world, replica, VENUE.replicaAddress(0, replica));
     }
 
+    /** Starts a replica again on an empty disk and on a wrapper of its loop, which it returns. */
+    <T extends Loop> T restartEmpty(Site site, Function<Loop, T> wrap) {
+        loops.get(site.ordinal()).kill();
+        disks.get(site.ordinal()).wipe();
+        loops.set(site.ordinal(), world.newLoop(site.toString(), site.ordinal()));
+        T wrapper = wrap.apply(loops.get(site.ordinal()));
+        replicas.set(site.ordinal(), startReplica(site, wrapper));
+        return wrapper;
+    }
+
+    boolean isBackup(Site site) {
+        return replicas.get(site.ordinal()).phase() == Phase.BACKUP;
+    }
+
+    long position() {
+        return replicas.get(0).position();
+    }
+
     Site primary() {
         return Site.at(replicas.stream().map(ShardReplica::phase).toList().indexOf(Phase.PRIMARY));
     }
@@ -106,13 +126,19 @@ final class FuzzedVenue {
 
     /** A new order is acked, and then all three replicas serve with the same state. */
     void assertStillTrades() {
-        long before = replicas.get(0).position();
+        long before = position();
         Action probe = Actions.order(4, "probe-" + before, Side.BUY, TimeInForce.IOC, 1, 1);
         assertThat(trader.trade(probe)).isGreaterThan(before);
         awaitAgreement();
         assertThat(replicas)
                 .extracting(ShardReplica::stateDigest)
                 .containsOnly(replicas.get(0).stateDigest());
+    }
+
+    private ShardReplica startReplica(Site site, Loop loop) {
+        var replica = new ShardReplica(VENUE, site, 0, loop, disks.get(site.ordinal()), ReplicaSettings.tiny());
+        loops.get(site.ordinal()).start(unused -> replica);
+        return replica;
     }
 
     private void awaitAgreement() {

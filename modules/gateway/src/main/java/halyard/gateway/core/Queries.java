@@ -2,7 +2,6 @@ package halyard.gateway.core;
 
 import halyard.orders.ByteReader;
 import halyard.orders.RejectCause;
-import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
@@ -25,6 +24,7 @@ final class Queries {
     private final List<Query> queries = new ArrayList<>();
     private final Long2ObjectHashMap<Query> asked = new Long2ObjectHashMap<>();
     private final ViewPart part = new ViewPart();
+    private final AnswerCheck check = new AnswerCheck();
     private final ByteReader in = new ByteReader();
     private final HistoryPageDecoder historyPage = new HistoryPageDecoder();
     private final OrderStateDecoder orderState = new OrderStateDecoder();
@@ -170,6 +170,7 @@ final class Queries {
         Query query = waiting(page.request());
         int first = page.limit() + HistoryPageDecoder.blocksHeaderLength();
         if (query != null) {
+            check.requirePage(page.historyOffset(), page.buffer(), first, first + page.blocksLength());
             query.onHistoryPage(page.historyOffset(), page.buffer(), first, first + page.blocksLength());
         }
     }
@@ -178,6 +179,7 @@ final class Queries {
         Query query = waiting(state.request());
         in.wrap(state.buffer(), state.limit() + OrderStateDecoder.openOrderHeaderLength(), state.openOrderLength());
         if (query != null) {
+            check.requireOrders(state.buffer(), in.offset(), state.openOrderLength());
             query.onOrderState(state, in);
         }
     }
@@ -186,6 +188,7 @@ final class Queries {
         Query query = waiting(start.request());
         in.wrap(start.buffer(), start.limit() + ViewStartDecoder.sequencesHeaderLength(), start.sequencesLength());
         if (query != null) {
+            check.requireSequences(start.buffer(), in.offset(), start.sequencesLength());
             query.onViewStart(part, start.position(), start.historyOffset(), in);
         }
     }
@@ -193,8 +196,9 @@ final class Queries {
     private void onViewPage(ViewPageDecoder page) {
         Query query = waiting(page.request());
         in.wrap(page.buffer(), page.limit() + ViewPageDecoder.ordersHeaderLength(), page.ordersLength());
-        if (query != null) {
-            boolean last = page.last() == Bool.YES;
+        if (query != null && query.isView()) {
+            check.requireOrders(page.buffer(), in.offset(), page.ordersLength());
+            boolean last = page.lastRaw() != 0;
             query.onViewPage(part, last, in);
             if (last) {
                 query.finish();

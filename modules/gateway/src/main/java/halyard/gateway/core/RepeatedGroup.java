@@ -2,6 +2,7 @@ package halyard.gateway.core;
 
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.orders.MalformedDataException;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -20,17 +21,24 @@ final class RepeatedGroup {
         length = 0;
     }
 
-    /** Adds whole events. Returns whether the group is now complete. */
+    /** Adds whole events. Returns whether the group is now complete, or throws if they are malformed. */
     boolean append(DirectBuffer events, int offset, int count) {
+        boolean first = length == 0;
         bytes.putBytes(length, events, offset, count);
         event.wrapEvents(bytes, length, count, position);
         length += count;
-        while (event.next()) {
-            if (event.endsGroup) {
-                return true;
+        for (boolean ended = false; event.next(); ended = event.endsGroup, first = false) {
+            if (ended || event.kind != (first ? EventKind.ACTION : EventKind.FILL)) {
+                throw new MalformedDataException("a repeat is not one action and its fills");
+            }
+            if (first) {
+                AnswerCheck.requireText(event.action.clientId);
+            }
+            if (first && event.action.hasRef()) {
+                AnswerCheck.requireText(event.action.refId);
             }
         }
-        return false;
+        return event.endsGroup;
     }
 
     void sendTo(Session session) {

@@ -2,11 +2,13 @@ package halyard.gateway.core;
 
 import halyard.orders.ByteReader;
 import halyard.orders.Era;
+import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.Phase;
@@ -137,14 +139,23 @@ final class ReplicaLink implements LinkHandler {
             return;
         }
         heardNs = clock.nowNs();
-        if (length < MessageHeaderDecoder.ENCODED_LENGTH
-                || header.wrap(frame, 0).schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+        if (!ReplicaFrames.isWellFormed(frame, header)) {
             drop("it does not speak the shard protocol");
-            return;
+        } else if (header.templateId() == EventsDecoder.TEMPLATE_ID) {
+            onEvents(frame); // Outside the try: the live stream can't go on from half a block.
+        } else {
+            try {
+                onAnswer(frame);
+            } catch (MalformedDataException e) {
+                drop("it sent a malformed frame: " + e.getMessage());
+            }
         }
+    }
+
+    /** Whatever throws {@link MalformedDataException} does so before it acts. */
+    private void onAnswer(DirectBuffer frame) {
         switch (header.templateId()) {
             case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame);
-            case EventsDecoder.TEMPLATE_ID -> onEvents(frame);
             case RejectDecoder.TEMPLATE_ID -> {
                 reject.wrapAndApplyHeader(frame, 0, header);
                 shard.router.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
@@ -158,6 +169,9 @@ final class ReplicaLink implements LinkHandler {
 
     private void onStatus(DirectBuffer frame) {
         status.wrapAndApplyHeader(frame, 0, header);
+        if (status.epoch() < 0 || status.position() < 0 || status.historyOffset() < 0) {
+            throw new MalformedDataException("a status has a negative number");
+        }
         phase = status.phase();
         epoch = status.epoch();
         position = status.position();

@@ -74,11 +74,11 @@ final class Shard {
 
     /** Takes whatever continues the stream, from any replica: the history is the same on all of them. */
     void onEvents(ReplicaLink from, long historyOffset, DirectBuffer buffer, int start, int end) {
-        if (historyOffset > streams.offset()) {
+        if (historyOffset < 0 || historyOffset > streams.offset()) {
             from.drop("it left a gap in the events");
             return;
         }
-        int block = (int) Math.min(end, start + (streams.offset() - historyOffset));
+        int block = start + (int) Math.min(end - start, streams.offset() - historyOffset);
         for (; block < end; block += EventBlock.length(buffer, block)) {
             if (!blocks.isIntact(buffer, block, end) || EventBlock.position(buffer, block) != streams.position() + 1) {
                 from.drop("its events don't continue those already read");

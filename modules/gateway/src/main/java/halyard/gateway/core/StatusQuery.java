@@ -42,6 +42,7 @@ final class StatusQuery extends Query {
 
     @Override
     void onOrderState(OrderStateDecoder state, ByteReader openOrder) {
+        OrderStatus status = ByteReader.constant(STATUSES, state.state());
         finish();
         session.pendingQueries--;
         var order = new OpenOrder();
@@ -51,7 +52,7 @@ final class StatusQuery extends Query {
             order.orderId = state.orderId();
             order.filledQuantity = state.filledQuantity();
         }
-        session.client.onOrderStatus(request, state.position(), ByteReader.constant(STATUSES, state.state()), order);
+        session.client.onOrderStatus(request, state.position(), status, order);
     }
 
     @Override

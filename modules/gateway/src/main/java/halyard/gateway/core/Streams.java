@@ -4,10 +4,10 @@ import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
+import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -219,7 +219,7 @@ final class Streams {
     /** Reads blocks to the readers at {@code wanted}, and to any others whose places lie among them. */
     private void serve(Place wanted, Place start, DirectBuffer buffer, int first, int limit) {
         // Only the live stream settles attempts, so no reader may hear of an action before it has.
-        int end = (int) Math.min(limit, first + (live.offset() - start.offset()));
+        int end = first + (int) Math.min(limit - first, Math.max(0, live.offset() - start.offset()));
         long lastPosition = start.position();
         for (int block = first; block < end; block += EventBlock.length(buffer, block)) {
             lastPosition = EventBlock.lastCompletePosition(buffer, block);
@@ -264,10 +264,15 @@ final class Streams {
                 retryLater();
                 return;
             }
+            boolean continues = EventBlock.continuesGroup(buffer, first);
+            if ((from.offset() != Place.NO_OFFSET && historyOffset != from.offset())
+                    || (continues && from.group() == null)) {
+                throw new MalformedDataException("a page is not the one that was asked for");
+            }
             finish();
             pageReads.remove(this);
             long position = EventBlock.position(buffer, first) - 1;
-            var group = EventBlock.continuesGroup(buffer, first) ? Objects.requireNonNull(from.group()) : null;
+            var group = continues ? from.group() : null;
             serve(from, new Place(position, historyOffset, group), buffer, first, end);
         }
 

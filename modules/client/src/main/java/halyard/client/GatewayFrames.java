@@ -1,0 +1,107 @@
+package halyard.client;
+
+import halyard.clientprotocol.Layout;
+import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.CloseDecoder;
+import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
+import halyard.clientprotocol.sbe.FeedUpdateDecoder;
+import halyard.clientprotocol.sbe.FillReportDecoder;
+import halyard.clientprotocol.sbe.HeartbeatDecoder;
+import halyard.clientprotocol.sbe.InvalidDecoder;
+import halyard.clientprotocol.sbe.ListingDecoder;
+import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.clientprotocol.sbe.OpenOrdersDecoder;
+import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
+import halyard.clientprotocol.sbe.RejectDecoder;
+import halyard.clientprotocol.sbe.SnapshotPartDecoder;
+import halyard.clientprotocol.sbe.SubscribedDecoder;
+import halyard.clientprotocol.sbe.UnknownDecoder;
+import halyard.orders.MalformedDataException;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The shape of each message that a gateway sends. */
+final class GatewayFrames {
+    private static final int ID_PREFIX = AckDecoder.clientIdHeaderLength();
+    private static final int TEXT_PREFIX = CloseDecoder.reasonHeaderLength();
+
+    private static final Layout ACK = new Layout("Ack", AckDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
+    private static final Layout FILL =
+            new Layout("FillReport", FillReportDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
+    private static final Layout CLOSE = new Layout("Close", CloseDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
+    private static final Layout INVALID = new Layout("Invalid", InvalidDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
+    private static final Layout LISTING = Layout.withIdInEachEntry(
+            "Listing", ListingDecoder.BLOCK_LENGTH, ListingDecoder.InstrumentsDecoder.sbeBlockLength());
+    private static final Layout OPEN_ORDERS = Layout.withIdInEachEntry(
+            "OpenOrders", OpenOrdersDecoder.BLOCK_LENGTH, OpenOrdersDecoder.OrdersDecoder.sbeBlockLength());
+    private static final Layout ACCEPTED = fixed("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH);
+    private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
+    private static final Layout UNKNOWN = fixed("Unknown", UnknownDecoder.BLOCK_LENGTH);
+    private static final Layout STATUS = fixed("OrderStatusReply", OrderStatusReplyDecoder.BLOCK_LENGTH);
+    private static final Layout SUBSCRIBED = fixed("Subscribed", SubscribedDecoder.BLOCK_LENGTH);
+    private static final Layout UPDATE =
+            fixed("FeedUpdate", FeedUpdateDecoder.BLOCK_LENGTH, FeedUpdateDecoder.EventsDecoder.sbeBlockLength());
+    private static final Layout IDLE = fixed(
+            "FeedHeartbeat",
+            FeedHeartbeatDecoder.BLOCK_LENGTH,
+            FeedHeartbeatDecoder.InstrumentsDecoder.sbeBlockLength());
+    private static final Layout HEARTBEAT = heartbeat(HeartbeatDecoder.ShardsDecoder.sbeBlockLength());
+    private static final Layout HEARTBEAT_WITHOUT_ERAS = heartbeat(HeartbeatDecoder.ShardsDecoder.eraEncodingOffset());
+    private static final Layout SNAPSHOT = snapshot(SnapshotPartDecoder.BLOCK_LENGTH);
+    private static final Layout SNAPSHOT_WITHOUT_ERA = snapshot(SnapshotPartDecoder.eraEncodingOffset());
+
+    private GatewayFrames() {}
+
+    /** Leaves the header on a frame that is safe to decode, or throws {@link MalformedDataException}. */
+    static void requireWellFormed(DirectBuffer frame, int length, MessageHeaderDecoder header) {
+        if (length < MessageHeaderDecoder.ENCODED_LENGTH
+                || header.wrap(frame, 0).schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+            throw new MalformedDataException("a frame is not of the client protocol");
+        }
+        Layout layout = layoutOf(header);
+        String problem = layout == null ? null : layout.problem(header, frame, length);
+        if (problem != null) {
+            throw new MalformedDataException(problem);
+        }
+    }
+
+    private static @Nullable Layout layoutOf(MessageHeaderDecoder header) {
+        boolean hasEras = header.version() >= SnapshotPartDecoder.eraSinceVersion();
+        return switch (header.templateId()) {
+            case AckDecoder.TEMPLATE_ID -> ACK;
+            case FillReportDecoder.TEMPLATE_ID -> FILL;
+            case FeedUpdateDecoder.TEMPLATE_ID -> UPDATE;
+            case HeartbeatDecoder.TEMPLATE_ID -> hasEras ? HEARTBEAT : HEARTBEAT_WITHOUT_ERAS;
+            case SnapshotPartDecoder.TEMPLATE_ID -> hasEras ? SNAPSHOT : SNAPSHOT_WITHOUT_ERA;
+            case CloseDecoder.TEMPLATE_ID -> CLOSE;
+            case InvalidDecoder.TEMPLATE_ID -> INVALID;
+            case ListingDecoder.TEMPLATE_ID -> LISTING;
+            case OpenOrdersDecoder.TEMPLATE_ID -> OPEN_ORDERS;
+            case LogonAcceptedDecoder.TEMPLATE_ID -> ACCEPTED;
+            case RejectDecoder.TEMPLATE_ID -> REJECT;
+            case UnknownDecoder.TEMPLATE_ID -> UNKNOWN;
+            case OrderStatusReplyDecoder.TEMPLATE_ID -> STATUS;
+            case SubscribedDecoder.TEMPLATE_ID -> SUBSCRIBED;
+            case FeedHeartbeatDecoder.TEMPLATE_ID -> IDLE;
+            default -> null; // A later version may say more.
+        };
+    }
+
+    private static Layout heartbeat(int entryLength) {
+        return fixed("Heartbeat", HeartbeatDecoder.BLOCK_LENGTH, entryLength);
+    }
+
+    private static Layout snapshot(int blockLength) {
+        return fixed(
+                "SnapshotPart",
+                blockLength,
+                SnapshotPartDecoder.SequencesDecoder.sbeBlockLength(),
+                SnapshotPartDecoder.OrdersDecoder.sbeBlockLength());
+    }
+
+    private static Layout fixed(String name, int blockLength, Integer... groupEntryLengths) {
+        return new Layout(name, blockLength, List.of(groupEntryLengths), 0, 0);
+    }
+}

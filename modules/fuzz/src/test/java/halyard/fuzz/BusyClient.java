@@ -1,0 +1,51 @@
+package halyard.fuzz;
+
+import halyard.client.ClientCore;
+import halyard.client.ClientListener;
+import halyard.client.ClientSettings;
+import halyard.client.Cursors;
+import halyard.client.Failure;
+import halyard.client.GatewayAddress;
+import halyard.client.Reply;
+import halyard.client.Subscription;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import halyard.runtime.Loop;
+import halyard.venue.GatewayNode;
+import java.util.List;
+
+/** Has the client library ask for one of everything, so that every kind of answer flows. */
+final class BusyClient {
+    private static final int SESSION = 2;
+
+    private BusyClient() {}
+
+    /** {@code round} keeps its new IDs apart from those of earlier clients. */
+    static ClientCore start(Loop loop, GatewayNode gateway, long round) {
+        var settings = ClientSettings.of(
+                        List.of(new GatewayAddress(gateway.site(), gateway.address())),
+                        gateway.site(),
+                        FuzzedVenue.KEY,
+                        SESSION)
+                .withCursors(new Cursors(FuzzedVenue.VENUE.id(), List.of(new Cursors.Shard(0, 0, 0))));
+        var core = new ClientCore(loop, settings, new ClientListener() {});
+        core.subscribe(Subscription.WHOLE_VENUE, update -> {});
+        core.orderStatus(3, 1, FuzzedVenue.resting(1).clientId, ignored());
+        core.openOrders(3, 1, ignored());
+        core.resubmit(FuzzedVenue.resting(2), 1);
+        core.submit(Actions.order(1, "maker-" + round, Side.SELL, TimeInForce.GTC, 2, 50), 2);
+        core.submit(Actions.order(2, "taker-" + round, Side.BUY, TimeInForce.IOC, 2, 50), 3);
+        core.submit(Actions.order(101, "not-ours", Side.BUY, TimeInForce.IOC, 1, 1), 4);
+        return core;
+    }
+
+    private static <T> Reply<T> ignored() {
+        return new Reply<>() {
+            @Override
+            public void onAnswer(T answer) {}
+
+            @Override
+            public void onFailure(Failure failure) {}
+        };
+    }
+}

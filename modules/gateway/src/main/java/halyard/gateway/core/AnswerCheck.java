@@ -1,0 +1,44 @@
+package halyard.gateway.core;
+
+import halyard.events.EventBlock;
+import halyard.orders.ByteReader;
+import halyard.orders.ClientId;
+import halyard.orders.MalformedDataException;
+import halyard.orders.OpenOrder;
+import org.agrona.DirectBuffer;
+
+/**
+ * Reads a replica's answer through before any of it is passed on, so that no client gets half of a malformed one. Each
+ * method throws {@link MalformedDataException}.
+ */
+final class AnswerCheck {
+    private final EventBlock blocks = new EventBlock();
+    private final ByteReader in = new ByteReader();
+    private final OpenOrder order = new OpenOrder();
+
+    static void requireText(ClientId id) {
+        if (!id.hasValidText()) {
+            throw new MalformedDataException("an ID is no valid text");
+        }
+    }
+
+    void requirePage(long historyOffset, DirectBuffer buffer, int first, int end) {
+        if ((historyOffset < 0 && first < end) || !blocks.areIntact(buffer, first, end)) {
+            throw new MalformedDataException("a page of history is damaged");
+        }
+    }
+
+    void requireOrders(DirectBuffer buffer, int offset, int length) {
+        for (in.wrap(buffer, offset, length); in.hasMore(); ) {
+            order.read(in);
+            requireText(order.clientId);
+        }
+    }
+
+    void requireSequences(DirectBuffer buffer, int offset, int length) {
+        for (in.wrap(buffer, offset, length); in.hasMore(); ) {
+            in.readVarInt();
+            in.readVarLong();
+        }
+    }
+}

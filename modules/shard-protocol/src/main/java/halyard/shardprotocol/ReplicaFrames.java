@@ -1,0 +1,70 @@
+package halyard.shardprotocol;
+
+import halyard.shardprotocol.sbe.CheckpointPartDecoder;
+import halyard.shardprotocol.sbe.CommandResultDecoder;
+import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.HistoryPageDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.OrderStateDecoder;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.QueryFailedDecoder;
+import halyard.shardprotocol.sbe.RefusalDecoder;
+import halyard.shardprotocol.sbe.RejectDecoder;
+import halyard.shardprotocol.sbe.RepeatDecoder;
+import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.ViewPageDecoder;
+import halyard.shardprotocol.sbe.ViewStartDecoder;
+import java.nio.ByteOrder;
+import org.agrona.DirectBuffer;
+
+/** SBE's decoders trust their input, so whoever dials a replica first measures each frame here. */
+public final class ReplicaFrames {
+    private static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
+    // The length of the prefix of a message's one variable field.
+    private static final int NO_DATA = 0;
+    private static final int TEXT = Short.BYTES;
+    private static final int BYTES = Integer.BYTES;
+
+    private ReplicaFrames() {}
+
+    /** Whether the frame is safe to decode. If so, the header is left on it. Unknown messages pass. */
+    public static boolean isWellFormed(DirectBuffer frame, MessageHeaderDecoder header) {
+        if (frame.capacity() < BODY || header.wrap(frame, 0).schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
+            return false;
+        }
+        return switch (header.templateId()) {
+            case EventsDecoder.TEMPLATE_ID -> holds(frame, header, EventsDecoder.BLOCK_LENGTH, BYTES);
+            case ReplicaStatusDecoder.TEMPLATE_ID ->
+                holds(frame, header, ReplicaStatusDecoder.BLOCK_LENGTH, TEXT) && hasKnownPhase(frame);
+            case RejectDecoder.TEMPLATE_ID -> holds(frame, header, RejectDecoder.BLOCK_LENGTH, NO_DATA);
+            case RepeatDecoder.TEMPLATE_ID -> holds(frame, header, RepeatDecoder.BLOCK_LENGTH, BYTES);
+            case RefusalDecoder.TEMPLATE_ID -> holds(frame, header, RefusalDecoder.BLOCK_LENGTH, TEXT);
+            case HistoryPageDecoder.TEMPLATE_ID -> holds(frame, header, HistoryPageDecoder.BLOCK_LENGTH, BYTES);
+            case OrderStateDecoder.TEMPLATE_ID -> holds(frame, header, OrderStateDecoder.BLOCK_LENGTH, BYTES);
+            case ViewStartDecoder.TEMPLATE_ID -> holds(frame, header, ViewStartDecoder.BLOCK_LENGTH, BYTES);
+            case ViewPageDecoder.TEMPLATE_ID -> holds(frame, header, ViewPageDecoder.BLOCK_LENGTH, BYTES);
+            case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);
+            case CommandResultDecoder.TEMPLATE_ID -> holds(frame, header, CommandResultDecoder.BLOCK_LENGTH, TEXT);
+            case CheckpointPartDecoder.TEMPLATE_ID -> holds(frame, header, CheckpointPartDecoder.BLOCK_LENGTH, BYTES);
+            default -> true;
+        };
+    }
+
+    private static boolean holds(DirectBuffer frame, MessageHeaderDecoder header, int blockLength, int prefixLength) {
+        int prefix = BODY + header.blockLength();
+        int room = frame.capacity() - prefix - prefixLength;
+        if (header.blockLength() < blockLength || room < 0) {
+            return false;
+        }
+        long dataLength = switch (prefixLength) {
+            case TEXT -> Short.toUnsignedLong(frame.getShort(prefix, ByteOrder.LITTLE_ENDIAN));
+            case BYTES -> Integer.toUnsignedLong(frame.getInt(prefix, ByteOrder.LITTLE_ENDIAN));
+            default -> 0;
+        };
+        return dataLength <= room;
+    }
+
+    private static boolean hasKnownPhase(DirectBuffer status) {
+        return (status.getByte(BODY + ReplicaStatusDecoder.phaseEncodingOffset()) & 0xFF) <= Phase.DIVERGED.value();
+    }
+}
