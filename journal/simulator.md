@@ -23,6 +23,7 @@ So nothing was tuned, and nothing was taken out.
 | seeds | With only the way to its gateway cut, a client still got heartbeats, and its requests went unanswered until the gateway's 10 s limit. | A heartbeat says how long the gateway has heard nothing. A deadline on answers in the client would have hidden a gateway's silent drops from the check. |
 | seed 64,258 of 100,000 | North's newest history block was damaged, and its checkpoint lay past it. The peers had that batch in their journals but didn't know it was final, so they waited for the block while North waited for theirs. | A replica whose journal already reaches a copied checkpoint takes that as final, and makes the history itself. |
 | seed 56,258 of 100,000 | A gateway forgot an attempt whose ack its backed-up session was about to get from memory. The same burst pushed the ack out of that memory, and no replica served for 2 s, so the attempt had no answer. | The attempt stays until its ack is sent, and so gets `Unknown` in time. |
+| seeds with two empty disks | Two emptied replicas recovered from a primary that still ran. If they had just deposed it, their acked entries were lost. The halt had been a rule of takeovers only. | A recovery halts on the same condition. |
 | the 300 ms scenario | A West that was a little behind asked the new primary for final batches only, so the start record waited one more round trip: 332 ms. | A primary always ships its whole journal. |
 | the North–South cut | A South client probed North's gateway for 2 s before it tried West's. | A probe without an answer gives way after 500 ms. |
 | the one-way cut | A gateway that heard the primary but couldn't reach it kept sending for 5 s. | A replica closes a link 1.2 s after its pings stop. |

@@ -133,18 +133,7 @@ final class Campaign {
         if (soundPeers + (self.isSound() ? 1 : 0) >= 2) {
             return true;
         }
-        return (Integer.bitCount(peerMask) == 2 && !isVouchedForByOne()) || isWaived(peerMask);
-    }
-
-    /** Two empty or damaged folders beside a used one: what only those two held would be lost without a word. */
-    boolean isVouchedForByOne() {
-        int incomplete = journal.state().isIncomplete() ? 1 : 0;
-        boolean used = journal.holdsActions();
-        for (Peer peer : peers) {
-            incomplete += peer.isIncomplete() ? 1 : 0;
-            used |= peer.said.holdsActions() == Bool.YES;
-        }
-        return used && incomplete >= 2;
+        return (Integer.bitCount(peerMask) == 2 && !self.isVouchedForByOne(peers)) || isWaived(peerMask);
     }
 
     private boolean isWaived(int peerMask) {

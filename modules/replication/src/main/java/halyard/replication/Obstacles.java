@@ -6,7 +6,7 @@ import halyard.replication.sbe.Role;
 final class Obstacles {
     private Obstacles() {}
 
-    static String describe(Standing self, Peer[] peers, Campaign campaign, long nowNs, Timeouts timeouts) {
+    static String describe(Standing self, Peer[] peers, long nowNs, Timeouts timeouts) {
         Peer missing = null;
         Peer present = null;
         for (Peer peer : peers) {
@@ -24,8 +24,7 @@ final class Obstacles {
                     + " back, or run 'halyard resume --without " + missing.site
                     + "', which loses any acked action that neither of the other two disks still has";
         }
-        boolean led = self.role == Role.PRIMARY || self.silenceNs(nowNs) < timeouts.takeoverNs();
-        if (!led && campaign.isVouchedForByOne()) {
+        if (self.isVouchedForByOne(peers)) {
             return "halted: two folders are empty or damaged. Restore one, or run 'halyard resume --without SITE'"
                     + " naming one of the two, which loses any acked action that only those two had";
         }

@@ -44,6 +44,10 @@ final class Recovery {
         if (!anyPrimary) {
             return;
         }
+        // Two empty disks may have deposed that primary, and then forgotten it.
+        if (self.isVouchedForByOne(peers) && self.waived == Standing.NO_SITE) {
+            return;
+        }
         self.promise(highest);
         for (Peer peer : peers) {
             boolean mayTrustAlone = peer.said.incarnation() == peer.said.epoch() && isFresh(peer);

@@ -205,7 +205,7 @@ public final class Replication {
             return divergence;
         }
         boolean served = isPrimary() ? leadership.isConfirmed(nowNs) : self.isSound() && hearsPrimary(nowNs);
-        return served ? "" : Obstacles.describe(self, peers, campaign, nowNs, timeouts);
+        return served ? "" : Obstacles.describe(self, peers, nowNs, timeouts);
     }
 
     /** Moves the protocol on from what has arrived. {@code matchedOffset} is how far the matcher has come. */

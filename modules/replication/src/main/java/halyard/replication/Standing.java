@@ -2,6 +2,7 @@ package halyard.replication;
 
 import halyard.journal.Journal;
 import halyard.orders.Site;
+import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
 
 /** This replica's place in the protocol. It lives in memory only; what must last is in the journal's state file. */
@@ -64,6 +65,17 @@ final class Standing {
 
     boolean isSound() {
         return !recovering;
+    }
+
+    /** Two empty or damaged folders beside a used one: what only those two held would be lost without a word. */
+    boolean isVouchedForByOne(Peer[] peers) {
+        int incomplete = journal.state().isIncomplete() ? 1 : 0;
+        boolean used = journal.holdsActions();
+        for (Peer peer : peers) {
+            incomplete += peer.isIncomplete() ? 1 : 0;
+            used |= peer.said.holdsActions() == Bool.YES;
+        }
+        return used && incomplete >= 2;
     }
 
     /** Whether the whole journal is a prefix of its epoch's primary's, start record included. */

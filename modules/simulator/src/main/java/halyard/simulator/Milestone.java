@@ -15,6 +15,7 @@ public enum Milestone {
     CHECKPOINT_COPY("checkpoints copied from a peer", "jumps to position"),
     HISTORY_REPAIR("history blocks repaired from a peer", "repairs its history"),
     OVERRIDE("operator's overrides", null),
+    TWO_EMPTY_DISKS("halts on two empty disks", null),
     AIMED_FAULT("faults aimed at a step of the protocol", null),
     OVERLOAD_REJECT("overload rejects", null),
     DISK_FULL_REJECT("rejects for a nearly full disk", null),

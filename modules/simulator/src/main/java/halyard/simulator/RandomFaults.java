@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static halyard.simulator.SimulatedVenue.MS;
 
+import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
@@ -57,6 +58,7 @@ final class RandomFaults {
             "jumps to position");
 
     private static final int MAX_AIMED = 12;
+    private static final long HALT_NS = 2000 * MS;
 
     private final SimulatedVenue venue;
     private final FakeWorld world;
@@ -100,6 +102,31 @@ final class RandomFaults {
 
     void stop() {
         stopped = true;
+    }
+
+    /** Ends the faults with one that the design doesn't survive, if the shard is in a state to notice it. */
+    void stopWithTwoEmptyDisks() {
+        stop();
+        SimulatedReplica survivor = pickReplica();
+        List<SimulatedReplica> others = new ArrayList<>(venue.replicasOf(survivor.shard));
+        others.remove(survivor);
+        // An empty journal beside two empty disks looks like a first start.
+        if (!survivor.isUp()
+                || !survivor.replica().journal().holdsActions()
+                || !others.stream().allMatch(disks::isAllowedAt)) {
+            return;
+        }
+        narrator.log("two empty disks beside " + survivor);
+        SimulatedReplica restored = others.get(random.nextInt(others.size()));
+        restored.losePower();
+        FakeDisk kept = restored.disk.copy();
+        others.forEach(disks::wipe);
+        venue.healEverything();
+        if (world.runUntil(() -> others.stream().anyMatch(SimulatedReplica::isServing), HALT_NS)) {
+            throw new SimulationFailure("the shard went on with two empty disks: " + venue.replicas);
+        }
+        venue.tally.add(Milestone.TWO_EMPTY_DISKS, 1);
+        restored.tamper(disk -> disk.restore(kept));
     }
 
     /** Strikes in the same instant as a step, or a sync or a trip later, at its replica or at one of the peers. */

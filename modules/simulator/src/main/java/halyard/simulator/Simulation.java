@@ -86,7 +86,11 @@ public final class Simulation {
         trading.start();
         faults.start();
         world.runFor(random.nextLong(SECOND, 6 * SECOND));
-        faults.stop();
+        if (world.seed() % 8 == 0) {
+            faults.stopWithTwoEmptyDisks();
+        } else {
+            faults.stop();
+        }
         venue.healEverything();
         if (random.nextInt(3) == 0) {
             goOnWithTwoSoundSites();

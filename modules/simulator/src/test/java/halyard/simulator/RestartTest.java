@@ -177,6 +177,26 @@ final class RestartTest extends Scenario {
     }
 
     @Test
+    void twoEmptyDisksDoNotRecoverFromAPrimaryThatTheyDeposed() {
+        network.setDelay(0, 2, MS, 0);
+        network.setDelay(1, 2, MS, 0);
+        world.runFor(100 * MS);
+        isolate(north);
+        network.resetLinksOf(north.loop());
+        assertThat(trade(south, 1).epoch()).isEqualTo(4);
+        south.losePower();
+        FakeDisk kept = south.disk.copy();
+        restartWith(south, FakeDisk::wipe);
+        restartWith(west, FakeDisk::wipe);
+        network.heal();
+
+        assertNoAckFor(send(north, 1), 3 * SECOND);
+        assertThat(timesLogged("note: halted: two folders are empty or damaged"))
+                .isPositive();
+        restartWith(south, disk -> disk.restore(kept));
+    }
+
+    @Test
     void aReplicaThatAnOperatorLeftOutIsRefusedUntilItIsEmptied() {
         north.losePower();
         restart(south);
