@@ -48,7 +48,8 @@ written; any change to the code moves it.
 | stampedEnd | pass | a recovery copies what the primary has not synced |
 | unconfirmedPrimary | 1: stall | all |
 | allThree | 2: no halt | the old disk, and 3 more |
-| twoEmptyDisksHalt | pass | two empty disks |
+| twoEmptyDisksHalt | 32: no halt | two empty disks |
+| twoEmptyDisksDoNotRecover | 88: no halt | two empty disks do not recover from a primary that they deposed |
 | leaveWithJournal | 8: stall | 8 |
 | startRule, backupStartRule | pass | an inherited entry is not final before the start record |
 | matchedSync | 92: final before two syncs | none |
@@ -64,6 +65,7 @@ written; any change to the code moves it.
 | fetchCompares | 95: the sender's crash above; since its fix, 150 pass | final entries replace an old tail, and 1 more |
 | fetchRaisesPromise | pass | the same |
 | leftOutStaysOut | 1: not refused | 2 |
+| overrideOpensAnEra, lostCursorIsRefused | pass | 5 and 4 of the lossy resumes |
 | divergenceStops | pass | a replica whose state differs |
 | cutOnlyAtDifference | 363: an epoch without a final batch | none |
 | chain | pass | a tail that was cut does not come back |
