@@ -9,7 +9,7 @@ import io.netty.channel.socket.SocketChannel;
  */
 final class Connection {
     private final Lane lane;
-    private final Route route;
+    private final Passage passage;
     private final Site callerSite;
     private final Site targetSite;
     private final Pipe outbound;
@@ -17,13 +17,13 @@ final class Connection {
     private long dialNs = Lane.NEVER;
     private boolean busy;
 
-    Connection(Lane lane, Route route) {
+    Connection(Lane lane, Passage passage) {
         this.lane = lane;
-        this.route = route;
-        callerSite = route.from();
+        this.passage = passage;
+        callerSite = passage.route().from();
         targetSite = lane.settings().opposite(callerSite);
-        outbound = new Pipe(lane, callerSite, this::markBusy);
-        inbound = new Pipe(lane, targetSite, this::markBusy);
+        outbound = new Pipe(lane, passage, callerSite, this::markBusy);
+        inbound = new Pipe(lane, passage, targetSite, this::markBusy);
     }
 
     void accept(SocketChannel caller) {
@@ -37,7 +37,7 @@ final class Connection {
         if (dialNs == Lane.NEVER) {
             return Math.min(outbound.advance(nowNs, inbound), inbound.advance(nowNs, outbound));
         }
-        long handshakeNs = lane.arrivalNs(targetSite, lane.arrivalNs(callerSite, dialNs));
+        long handshakeNs = passage.arrivalNs(targetSite, passage.arrivalNs(callerSite, dialNs));
         if (handshakeNs == Lane.NEVER && outbound.hasEnded()) {
             // The caller gave up on a blocked link, and the target will never know.
             outbound.abandon();
@@ -49,8 +49,10 @@ final class Connection {
         return handshakeNs;
     }
 
-    void onHealed(Site from) {
-        (from == callerSite ? outbound : inbound).onHealed();
+    void onHealed(Passage healed, Site from) {
+        if (healed == passage) {
+            (from == callerSite ? outbound : inbound).onHealed();
+        }
     }
 
     boolean leaveIfIdle() {
@@ -63,7 +65,7 @@ final class Connection {
         dialNs = Lane.NEVER;
         outbound.holdDataUntil(nowNs + 2 * lane.oneWayNs());
         inbound.holdDataUntil(nowNs + 3 * lane.oneWayNs());
-        lane.loop().sockets().dial(route.target(), inbound::readFrom, inbound::onEnd);
+        lane.loop().sockets().dial(passage.route().target(), inbound::readFrom, inbound::onEnd);
     }
 
     private void markBusy() {

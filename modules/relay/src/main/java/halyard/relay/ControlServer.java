@@ -5,6 +5,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -17,11 +18,14 @@ final class ControlServer implements LinkHandler {
     private static final int MAX_BACKLOG = 64 * 1024;
 
     private final RelaySettings settings;
+    private final List<Route> routes;
     private final Consumer<LinkConditions> onChange;
     private LinkConditions conditions;
 
-    ControlServer(RelaySettings settings, LinkConditions conditions, Consumer<LinkConditions> onChange) {
+    ControlServer(
+            RelaySettings settings, List<Route> routes, LinkConditions conditions, Consumer<LinkConditions> onChange) {
         this.settings = settings;
+        this.routes = routes;
         this.conditions = conditions;
         this.onChange = onChange;
     }
@@ -54,13 +58,27 @@ final class ControlServer implements LinkHandler {
             case "conditions/0" -> conditions;
             case "block/0" -> conditions.alsoBlocking(settings.first(), settings.second());
             case "block/1" -> conditions.alsoBlocking(endNamed(words[1]));
+            case "block-route/1" -> conditions.withRoute(entranceAt(words[1]), true);
+            case "heal-route/1" -> conditions.withRoute(entranceAt(words[1]), false);
             case "heal/0" -> new LinkConditions(conditions.roundTrip(), conditions.jitter(), Set.of());
             case "delay/2" ->
-                new LinkConditions(Duration.parse(words[1]), Duration.parse(words[2]), conditions.blockedFrom());
+                new LinkConditions(
+                        Duration.parse(words[1]),
+                        Duration.parse(words[2]),
+                        conditions.blockedFrom(),
+                        conditions.blockedPorts());
             default ->
                 throw new IllegalArgumentException(
-                        "the commands are conditions, block [SITE], heal and delay ROUND-TRIP JITTER");
+                        "the commands are conditions, block [SITE], heal, block-route PORT, heal-route PORT and delay ROUND-TRIP JITTER");
         };
+    }
+
+    private int entranceAt(String word) {
+        int port = Integer.parseInt(word);
+        if (routes.stream().noneMatch(route -> route.entrance().port() == port)) {
+            throw new IllegalArgumentException("no route begins at port " + port);
+        }
+        return port;
     }
 
     private Site endNamed(String name) {

@@ -19,7 +19,7 @@ final class Lane implements Duty {
     /** The connections that hold something or wait for something. The others cost nothing. */
     private final List<Connection> busy = new ArrayList<>();
 
-    private final long[] healedNs = new long[Site.COUNT];
+    private final List<Passage> passages = new ArrayList<>();
     private LinkConditions conditions;
 
     Lane(NettyLoop loop, RelaySettings settings, LinkConditions conditions) {
@@ -31,7 +31,9 @@ final class Lane implements Duty {
     void start(List<Route> routes) {
         loop.start(started -> {
             for (Route route : routes) {
-                loop.sockets().listen(route.entrance(), socket -> new Connection(this, route).accept(socket));
+                var passage = new Passage(route, this);
+                passages.add(passage);
+                loop.sockets().listen(route.entrance(), socket -> new Connection(this, passage).accept(socket));
             }
             return this;
         });
@@ -52,28 +54,18 @@ final class Lane implements Duty {
     }
 
     void impose(LinkConditions next) {
-        LinkConditions previous = conditions;
         conditions = next;
-        for (Site site : previous.blockedFrom()) {
-            if (!isBlocked(site)) {
-                healedNs[site.ordinal()] = loop.nanoTime();
-                busy.forEach(connection -> connection.onHealed(site));
+        for (Passage passage : passages) {
+            for (Site site : List.of(settings.first(), settings.second())) {
+                if (passage.impose(next, site)) {
+                    busy.forEach(connection -> connection.onHealed(passage, site));
+                }
             }
         }
     }
 
     void onBusy(Connection connection) {
         busy.add(connection);
-    }
-
-    /** When something that {@code from} sent to arrive at {@code dueNs} does arrive. After a heal it crosses afresh. */
-    long arrivalNs(Site from, long dueNs) {
-        long healNs = healedNs[from.ordinal()];
-        return isBlocked(from) ? NEVER : Math.max(dueNs, healNs == 0 ? 0 : healNs + oneWayNs());
-    }
-
-    boolean isBlocked(Site from) {
-        return conditions.blockedFrom().contains(from);
     }
 
     long oneWayNs() {

@@ -2,6 +2,7 @@ package halyard.relay;
 
 import halyard.orders.Site;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -11,13 +12,19 @@ import java.util.stream.Stream;
  * What a link does to traffic just now.
  *
  * @param blockedFrom the sites from which nothing gets across
+ * @param blockedPorts the entrances of the routes on which nothing gets across, either way
  */
-public record LinkConditions(Duration roundTrip, Duration jitter, Set<Site> blockedFrom) {
+public record LinkConditions(Duration roundTrip, Duration jitter, Set<Site> blockedFrom, Set<Integer> blockedPorts) {
     private static final Duration MAX_DELAY = Duration.ofMinutes(1);
 
     public LinkConditions {
         checkDelay(roundTrip, jitter);
         blockedFrom = Set.copyOf(blockedFrom);
+        blockedPorts = Set.copyOf(blockedPorts);
+    }
+
+    public LinkConditions(Duration roundTrip, Duration jitter, Set<Site> blockedFrom) {
+        this(roundTrip, jitter, blockedFrom, Set.of());
     }
 
     static void checkDelay(Duration roundTrip, Duration jitter) {
@@ -31,7 +38,22 @@ public record LinkConditions(Duration roundTrip, Duration jitter, Set<Site> bloc
     LinkConditions alsoBlocking(Site... sites) {
         Set<Site> blocked =
                 Stream.concat(blockedFrom.stream(), Stream.of(sites)).collect(Collectors.toSet());
-        return new LinkConditions(roundTrip, jitter, blocked);
+        return new LinkConditions(roundTrip, jitter, blocked, blockedPorts);
+    }
+
+    LinkConditions withRoute(int port, boolean blocked) {
+        Set<Integer> ports = new HashSet<>(blockedPorts);
+        if (blocked) {
+            ports.add(port);
+        } else {
+            ports.remove(port);
+        }
+        return new LinkConditions(roundTrip, jitter, blockedFrom, ports);
+    }
+
+    boolean blocks(Route route, Site from) {
+        return blockedFrom.contains(from)
+                || blockedPorts.contains(route.entrance().port());
     }
 
     @Override
@@ -40,18 +62,31 @@ public record LinkConditions(Duration roundTrip, Duration jitter, Set<Site> bloc
                 .sorted()
                 .map(site -> ", blocked from " + site)
                 .collect(Collectors.joining());
-        return "round trip " + roundTrip.toNanos() / 1e6 + " ms, jitter " + jitter.toNanos() / 1e6 + " ms" + blocks;
+        return "round trip " + roundTrip.toNanos() / 1e6 + " ms, jitter " + jitter.toNanos() / 1e6 + " ms" + blocks
+                + (blockedPorts.isEmpty() ? "" : ", blocked at ports " + blockedPorts);
     }
 
-    /** The words of the control protocol: the round trip, the jitter, and each blocked site. */
+    /** The words of the control protocol: the round trip, the jitter, each blocked site and each blocked port. */
     String toWords() {
         return roundTrip + " " + jitter
-                + blockedFrom.stream().sorted().map(site -> " " + site).collect(Collectors.joining());
+                + Stream.concat(
+                                blockedFrom.stream().sorted(),
+                                blockedPorts.stream().sorted())
+                        .map(block -> " " + block)
+                        .collect(Collectors.joining());
     }
 
     static LinkConditions fromWords(String text) {
         List<String> words = List.of(text.split(" ", -1));
-        Set<Site> blocked = words.stream().skip(2).map(Site::named).collect(Collectors.toSet());
-        return new LinkConditions(Duration.parse(words.get(0)), Duration.parse(words.get(1)), blocked);
+        Set<Site> sites = new HashSet<>();
+        Set<Integer> ports = new HashSet<>();
+        for (String block : words.subList(2, words.size())) {
+            if (Character.isDigit(block.charAt(0))) {
+                ports.add(Integer.parseInt(block));
+            } else {
+                sites.add(Site.named(block));
+            }
+        }
+        return new LinkConditions(Duration.parse(words.get(0)), Duration.parse(words.get(1)), sites, ports);
     }
 }

@@ -24,6 +24,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     private static final int RECEIVE_BUFFER_SIZE = 256 * 1024;
 
     private final Lane lane;
+    private final Passage passage;
     private final Site from;
     private final Site to;
     private final Runnable onBusy;
@@ -38,8 +39,9 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     private boolean endsInReset;
     private boolean finished;
 
-    Pipe(Lane lane, Site from, Runnable onBusy) {
+    Pipe(Lane lane, Passage passage, Site from, Runnable onBusy) {
         this.lane = lane;
+        this.passage = passage;
         this.from = from;
         this.to = lane.settings().opposite(from);
         this.onBusy = onBusy;
@@ -64,7 +66,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
         }
         long nextNs = deliver(nowNs, reverse.source);
         if (chunks.isEmpty()) {
-            nextNs = lane.arrivalNs(from, endDueNs);
+            nextNs = passage.arrivalNs(from, endDueNs);
             if (nowNs >= nextNs) {
                 abandon();
                 reverse.closeSource(endsInReset);
@@ -160,18 +162,18 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     }
 
     private long nextDueNs() {
-        return chunks.isEmpty() ? Lane.NEVER : lane.arrivalNs(from, Math.max(holdUntilNs, dueTimesNs.peekLong()));
+        return chunks.isEmpty() ? Lane.NEVER : passage.arrivalNs(from, Math.max(holdUntilNs, dueTimesNs.peekLong()));
     }
 
     /** Reads only while the window has room. Returns when a full one will open. */
     private long takeAcks(long nowNs) {
-        while (nowNs >= lane.arrivalNs(to, window.nextAckNs())) {
+        while (nowNs >= passage.arrivalNs(to, window.nextAckNs())) {
             window.takeAck();
         }
         if (source != null && source.config().isAutoRead() != (window.room() > 0)) {
             source.config().setAutoRead(window.room() > 0);
         }
-        return window.room() > 0 ? Lane.NEVER : lane.arrivalNs(to, window.nextAckNs());
+        return window.room() > 0 ? Lane.NEVER : passage.arrivalNs(to, window.nextAckNs());
     }
 
     private void closeSource(boolean withReset) {

@@ -43,7 +43,7 @@ public final class Relay implements AutoCloseable {
             lane.start(share);
         }
         controlLoop.start(loop -> {
-            var server = new ControlServer(settings, conditions, this::impose);
+            var server = new ControlServer(settings, routes, conditions, this::impose);
             loop.listen(settings.control(), ControlServer.MAX_FRAME_LENGTH, link -> server);
             loop.log("serving " + routes.size() + " routes: " + conditions);
             return nowNs -> Long.MAX_VALUE;

@@ -36,6 +36,16 @@ public final class RelayControl {
         ask("block");
     }
 
+    /** Silently stops both directions of the one route that begins there. */
+    public void blockRoute(Address entrance) {
+        ask("block-route " + entrance.port());
+    }
+
+    /** Lifts that route's own block, and no other. */
+    public void healRoute(Address entrance) {
+        ask("heal-route " + entrance.port());
+    }
+
     /** Lifts all blocks. The delay stays as it is. */
     public void heal() {
         ask("heal");

@@ -142,6 +142,26 @@ class RelayTest {
     }
 
     @Test
+    void aBlockedRouteHoldsItsOwnBytesAndNoOthers() throws Exception {
+        Address otherEntrance = freeAddress();
+        Address target = new Address("127.0.0.1", server.getLocalPort());
+        Relay relay = new Relay(settings, failures::add);
+        resources.add(relay);
+        relay.start(List.of(new Route(NORTH, entrance, target), new Route(NORTH, otherEntrance, target)));
+        Socket north = dial();
+        Socket south = accept();
+        control.blockRoute(entrance);
+        north.getOutputStream().write(1);
+
+        roundTrip(track(new Socket(otherEntrance.host(), otherEntrance.port())), accept());
+        assertSilent(south);
+        assertThat(control.conditions().blockedPorts()).containsExactly(entrance.port());
+        assertThatThrownBy(() -> control.blockRoute(target)).hasMessageContaining("no route begins");
+        control.healRoute(entrance);
+        assertThat(south.getInputStream().read()).isEqualTo(1);
+    }
+
+    @Test
     void aSenderThatClosesBehindABlockIsSilentAndThenAReset() throws Exception {
         start(settings);
         Socket north = dial();
