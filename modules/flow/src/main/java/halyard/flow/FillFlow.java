@@ -21,7 +21,7 @@ final class FillFlow implements FlowSource {
         random = new SplittableRandom(profile.seed());
         pacer = new Pacer(profile.phases(), random.split());
         // The deep book is the one that is hot first in a trading flow with this seed.
-        market = new Market(profile.scope(), DEEP_BOOK_SHARE, random.split());
+        market = new Market(profile, DEEP_BOOK_SHARE, random.split());
         // That flow's UUIDs must not be these.
         traders = new Traders(profile, random.split().split());
     }

@@ -32,6 +32,10 @@ public record FlowScope(List<Instrument> instruments, int firstAccount, int last
                 venue.firms().stream().mapToInt(Firm::lastAccount).max().orElse(0));
     }
 
+    public FlowScope withInstruments(List<Instrument> others) {
+        return new FlowScope(others, firstAccount, lastAccount);
+    }
+
     /** The symbols, indexed by instrument ID. */
     public String[] symbols() {
         String[] symbols =

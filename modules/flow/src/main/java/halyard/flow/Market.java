@@ -19,14 +19,17 @@ final class Market {
     private final int[] instruments;
     private final Distribution ranks;
     private final double hotShare;
+    private final int nextHot;
     private int hot;
 
-    Market(FlowScope scope, double hotShare, SplittableRandom random) {
+    Market(Profile profile, double hotShare, SplittableRandom random) {
         this.random = random;
         this.hotShare = hotShare;
-        instruments = scope.instruments().stream().mapToInt(Instrument::id).toArray();
+        instruments =
+                profile.scope().instruments().stream().mapToInt(Instrument::id).toArray();
         ranks = Distribution.ranks(instruments.length, BUSY_INSTRUMENTS);
-        hot = random.nextInt(instruments.length);
+        hot = profile.hotInstruments().get(0);
+        nextHot = profile.hotInstruments().get(1);
     }
 
     /** In ticks. It drifts by a tick or two a second, as the sum of a slow and a fast zigzag. */
@@ -37,11 +40,11 @@ final class Market {
     }
 
     void changeHotInstrument() {
-        hot = (hot + 1 + random.nextInt(Math.max(1, instruments.length - 1))) % instruments.length;
+        hot = nextHot;
     }
 
     int drawInstrument() {
-        return instruments[random.nextDouble() < hotShare ? hot : (int) ranks.draw(random)];
+        return random.nextDouble() < hotShare ? hot : instruments[(int) ranks.draw(random)];
     }
 
     long drawQuantity() {

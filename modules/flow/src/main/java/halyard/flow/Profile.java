@@ -5,7 +5,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * A generated flow. The same profile always gives the same rows, IDs included, so a venue that has seen a seed takes
@@ -109,7 +111,31 @@ public record Profile(boolean restsOnly, List<Phase> phases, long seed, double u
 
     /** The rows, from the start. Making them makes no garbage. */
     public FlowSource source() {
-        return restsOnly ? new FillFlow(this) : new TradingFlow(this);
+        return restsOnly ? new FillFlow(this) : new TradingFlow(this, 0, 1);
+    }
+
+    /** The flow as sources that share out its times, for a rate that one thread can't make. A fill stays whole. */
+    public List<FlowSource> parts(int count) {
+        return restsOnly
+                ? List.of(source())
+                : IntStream.range(0, count)
+                        .<FlowSource>mapToObj(part -> new TradingFlow(this, part, count))
+                        .toList();
+    }
+
+    /** The IDs of the instrument that is hot first, and of the one that is hot from the middle of the peak on. */
+    public List<Integer> hotInstruments() {
+        var random = new SplittableRandom(~seed);
+        int count = scope.instruments().size();
+        int first = random.nextInt(count);
+        int second = (first + 1 + random.nextInt(Math.max(1, count - 1))) % count;
+        return List.of(
+                scope.instruments().get(first).id(),
+                scope.instruments().get(second).id());
+    }
+
+    Profile withSeed(long other) {
+        return new Profile(restsOnly, phases, other, uuidShare, scope);
     }
 
     /** The number of rows before the middle of the peak phase, where the hot instrument changes. */

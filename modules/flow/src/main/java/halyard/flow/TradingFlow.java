@@ -42,23 +42,32 @@ final class TradingFlow implements FlowSource {
     private final Traders traders;
     private final LiveOrders liveOrders;
     private final long hotChangeRow;
+    private final int parts;
+    private int othersRows;
     private long rows;
 
-    TradingFlow(Profile profile) {
-        random = new SplittableRandom(profile.seed());
-        pacer = new Pacer(profile.phases(), random.split());
-        market = new Market(profile.scope(), HOT_SHARE, random.split());
-        traders = new Traders(profile, random.split());
-        int rate = Math.min(profile.peak().rate(), MAX_LIFETIME_RATE);
+    /** The parts of a profile take its times in turn and share its hot instruments. Each has its own orders and IDs. */
+    TradingFlow(Profile profile, int part, int parts) {
+        this.parts = parts;
+        othersRows = part;
+        Profile own = profile.withSeed(profile.seed() + part);
+        pacer = new Pacer(profile.phases(), new SplittableRandom(profile.seed()).split());
+        random = new SplittableRandom(own.seed());
+        market = new Market(profile, HOT_SHARE, random.split().split());
+        traders = new Traders(own, random.split());
+        int rate = lifetimeRate(profile.peak().rate());
         liveOrders = new LiveOrders(rate + SPARE_ORDERS, rate * LONGEST_WAIT_SECONDS);
-        hotChangeRow = profile.rowsBeforeMidPeak();
+        hotChangeRow = profile.rowsBeforeMidPeak() / parts;
     }
 
     @Override
     public boolean next(FlowRow row) {
-        if (!pacer.next(row)) {
-            return false;
+        for (int i = 0; i <= othersRows; i++) {
+            if (!pacer.next(row)) {
+                return false;
+            }
         }
+        othersRows = parts - 1;
         if (rows++ == hotChangeRow) {
             market.changeHotInstrument();
         }
@@ -120,8 +129,12 @@ final class TradingFlow implements FlowSource {
 
     /** The wait is counted in rows, so that a burst has the same mix as the rest. */
     private void comeBackLater(ClientId name, Action action) {
-        long waitRows = (long) (WAIT_SECONDS.draw(random) * Math.min(pacer.rate(), MAX_LIFETIME_RATE));
+        long waitRows = (long) (WAIT_SECONDS.draw(random) * lifetimeRate(pacer.rate()));
         liveOrders.add(name, action, rows + waitRows);
+    }
+
+    private int lifetimeRate(int rate) {
+        return Math.min(rate, MAX_LIFETIME_RATE) / parts;
     }
 
     private long drawPassivePrice(FlowRow row) {

@@ -40,6 +40,31 @@ class ProfileTest {
     }
 
     @Test
+    void thePartsOfAFlowHaveItsTimesAndItsHotInstrumentsAndShareNoId() {
+        Profile profile = Profile.of(5, Phase.of(10_000, 2));
+        FlowRow row = new FlowRow();
+        List<Long> wholeTimes = new ArrayList<>();
+        for (FlowSource whole = profile.source(); whole.next(row); ) {
+            wholeTimes.add(row.timeMicros);
+        }
+
+        List<Long> times = new ArrayList<>();
+        Set<String> ids = new HashSet<>();
+        int hotRows = 0;
+        for (FlowSource part : profile.parts(3)) {
+            while (part.next(row)) {
+                times.add(row.timeMicros);
+                ids.add(row.action.clientId.toString());
+                hotRows += profile.hotInstruments().contains(row.action.instrument) ? 1 : 0;
+            }
+        }
+
+        assertThat(times.stream().sorted().toList()).isEqualTo(wholeTimes);
+        assertThat(ids).hasSize(20_000);
+        assertThat(hotRows).isBetween(6_400, 7_800);
+    }
+
+    @Test
     void theMixIsLikeRealFlow() {
         assertThat(NORMAL.percent(NORMAL.timesInForce[TimeInForce.GTC.ordinal()]))
                 .isBetween(43.0, 46.0);
