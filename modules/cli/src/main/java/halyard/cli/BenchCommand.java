@@ -2,22 +2,35 @@ package halyard.cli;
 
 import halyard.flow.Profile;
 import halyard.testbed.Bench;
+import halyard.testbed.BenchPart;
+import halyard.testbed.BenchSize;
 import halyard.testbed.ClusterFolder;
 import halyard.testbed.ClusterPlan;
+import halyard.testbed.Economy;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(
         name = "bench",
-        description = "Measures the floor and Halyard in turn, at normal load and at the peak.",
+        description = "Measures latency against the floor, and the highest rate that holds.",
         sortOptions = false)
 final class BenchCommand implements Callable<Integer> {
+    @Option(
+            names = "--only",
+            paramLabel = "PART",
+            split = ",",
+            description = "Some of ${COMPLETION-CANDIDATES}. Default: all")
+    List<BenchPart> parts = new ArrayList<>();
+
     @Option(
             names = "--rate",
             paramLabel = "R",
@@ -32,6 +45,22 @@ final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--runs", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}")
     int runs = 3;
+
+    @Option(
+            names = "--hold",
+            paramLabel = "R",
+            description = "capacity, instrument: the first rate to try. Default: found by a ramp")
+    @Nullable
+    Integer hold;
+
+    @Option(
+            names = "--sessions",
+            paramLabel = "N",
+            description = "sessions: order sessions, with a fifth as many feeds. Default: ${DEFAULT-VALUE}")
+    int sessions = 5_000;
+
+    @Mixin
+    CheckBudgetOption checked = new CheckBudgetOption();
 
     @Option(names = "--shards", paramLabel = "N", description = "Default: as for up.")
     @Nullable
@@ -54,6 +83,10 @@ final class BenchCommand implements Callable<Integer> {
     public Integer call() {
         PrintWriter out = spec.commandLine().getOut();
         ClusterPlan plan = new ClusterPlan(shards, basePort, null, null);
-        return ScratchOptions.conclude(new Bench(parent, plan, rate, seconds, runs, out::println).run(), out);
+        BenchSize size = new BenchSize(rate, seconds, runs, sessions, hold, new Economy(false, checked.actions));
+        Bench bench = new Bench(parent, plan, size, out::println);
+        int status = ScratchOptions.conclude(bench.run(parts.isEmpty() ? List.of(BenchPart.values()) : parts), out);
+        out.println(bench.lastLine());
+        return status;
     }
 }

@@ -3,6 +3,7 @@ package halyard.cli;
 import halyard.flow.Profile;
 import halyard.orders.Site;
 import halyard.testbed.ClusterException;
+import halyard.testbed.Economy;
 import halyard.testbed.Scenario;
 import halyard.testbed.ScenarioSize;
 import java.io.IOException;
@@ -61,19 +62,34 @@ final class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--actions", paramLabel = "N", description = "long-memory: its length. Default: ${DEFAULT-VALUE}")
     long actions = 200_000_000;
 
-    @Option(names = "--id-memory-mb", paramLabel = "MB", description = "long-memory: each replica's cap for IDs.")
+    @Option(
+            names = "--id-memory-mb",
+            paramLabel = "MB",
+            description = "long-memory, lagging-standby: each replica's cap for IDs.")
     @Nullable
     Integer idMemoryMb;
 
     @Option(
             names = "--capacity",
             paramLabel = "R",
-            description = "surge: the rate that the venue sustains. Default: twice the peak")
+            description = "surge, fairness, steady: the rate that is sustained. Default: found by a ramp")
     @Nullable
     Integer capacity;
 
+    @Option(names = "--one-shard", description = "surge, steady: puts the overload on one shard's instruments.")
+    boolean oneShard;
+
     @Option(names = "--lag", paramLabel = "N", description = "lagging-standby: in entries. Default: ${DEFAULT-VALUE}")
     long lag = 2_000_000;
+
+    @Option(names = "--unmatched", description = "lagging-standby: South has the entries, but has not matched them.")
+    boolean unmatched;
+
+    @Option(names = "--brisk", description = "Sends a tenth of the peak while a site comes back, after the first time.")
+    boolean brisk;
+
+    @Mixin
+    CheckBudgetOption checked = new CheckBudgetOption();
 
     @Mixin
     ScratchOptions scratch = new ScratchOptions();
@@ -91,8 +107,9 @@ final class ScenarioCommand implements Callable<Integer> {
                 orders,
                 actions,
                 idMemoryMb,
-                Objects.requireNonNullElse(capacity, 2 * rate),
-                lag);
+                new ScenarioSize.Excess(capacity, oneShard),
+                new ScenarioSize.Lag(lag, unmatched));
+        Economy economy = new Economy(brisk, checked.actions);
         scenario.requireFits(size);
         if (limitSeconds != null && limitSeconds < 1) {
             throw new ClusterException("--limit must be at least 1");
@@ -105,6 +122,6 @@ final class ScenarioCommand implements Callable<Integer> {
         return scratch.run(
                 scenario.toString(),
                 spec.commandLine().getOut(),
-                (cluster, narrator) -> scenario.run(cluster, size, limit, plot, narrator));
+                (cluster, narrator) -> scenario.run(cluster, size, economy, limit, plot, narrator));
     }
 }

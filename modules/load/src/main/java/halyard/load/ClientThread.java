@@ -3,7 +3,10 @@ package halyard.load;
 import halyard.check.RecordWriter;
 import halyard.check.Recorder;
 import halyard.client.ClientCore;
+import halyard.client.ClientSettings;
+import halyard.client.FeedListener;
 import halyard.client.GatewayAddress;
+import halyard.client.Subscription;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A loop and the clients on it. */
@@ -52,8 +56,8 @@ final class ClientThread implements AutoCloseable {
     }
 
     /** What one new client should use as its loop. Only on this thread. */
-    Loop clientLoop() {
-        return recorder == null ? loop : recorder.clientLoop();
+    Loop clientLoop(boolean recorded) {
+        return recorder == null || !recorded ? loop : recorder.clientLoop();
     }
 
     /** Only on this thread. */
@@ -66,12 +70,30 @@ final class ClientThread implements AutoCloseable {
         this.duty = duty;
     }
 
+    /** Adds a client that only reads the feed. */
+    void subscribe(ClientSettings client, Subscription subscription, boolean recorded, FeedListener listener) {
+        run(() -> {
+            var core = new ClientCore(clientLoop(recorded), client, new Troubles.Listener(troubles));
+            core.subscribe(subscription, listener);
+            add(new Client(core, client.home(), true));
+        });
+    }
+
     /** Runs a task on this thread, and waits for it. */
     void run(Runnable task) {
         ask(all -> {
             task.run();
             return true;
         });
+    }
+
+    /** Runs a task on this thread, without waiting for it. */
+    void post(Runnable task) {
+        loop.execute(task);
+    }
+
+    boolean all(Predicate<Client> condition) {
+        return ask(each -> each.stream().allMatch(condition));
     }
 
     <T> T ask(Function<List<Client>, T> question) {

@@ -1,11 +1,11 @@
 package halyard.load;
 
-import halyard.client.ClientSettings;
 import halyard.flow.FlowFile;
 import halyard.flow.FlowRow;
 import halyard.flow.FlowSource;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the flow ahead of its time, on a thread of its own, and deals each row to the queue of its seat's thread. */
 final class Feeder implements Runnable {
-    /** A queued row is its time in the run, its seat, and the action. */
+    /** A queued row is its time in the flow, its seat, and the action. */
     static final int SEAT = Long.BYTES;
 
     static final int ACTION = SEAT + Integer.BYTES;
@@ -83,16 +83,15 @@ final class Feeder implements Runnable {
         var row = new FlowRow();
         var bytes = new UnsafeBuffer(new byte[ACTION + Action.MAX_ENCODED_LENGTH]);
         var out = new ByteWriter();
-        double nsPerMicro = 1000 / settings.speed;
         while (!stopped && source.next(row)) {
-            int seat = seats.seatOf(row.action.account, row.siteOrDefault());
+            int seat = seats.seatOf(row.action.account, row.siteOrDefault(), row.action.instrument);
             if (seat < 0) {
                 if (unowned.incrementAndGet() <= MAX_WARNINGS) {
                     settings.warnings.accept("line " + row.line + ": no firm has account " + row.action.account);
                 }
                 continue;
             }
-            bytes.putLong(0, Math.min((long) (row.timeMicros * nsPerMicro), ClientSettings.FOREVER));
+            bytes.putLong(0, TimeUnit.MICROSECONDS.toNanos(row.timeMicros));
             bytes.putInt(SEAT, seat);
             row.action.write(out.wrap(bytes, ACTION));
             while (!queues[seat % queues.length].write(1, bytes, 0, out.offset())) {

@@ -3,14 +3,15 @@ package halyard.load;
 import halyard.check.RecordWriter;
 import halyard.client.ClientCore;
 import halyard.client.ClientSettings;
-import halyard.client.Retries;
+import halyard.client.Cursors;
 import halyard.client.Subscription;
 import halyard.orders.Site;
-import halyard.venue.Firm;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.ringbuffer.RingBuffer;
 import org.jspecify.annotations.Nullable;
@@ -34,22 +35,22 @@ final class Fleet implements AutoCloseable {
         this.troubles = troubles;
     }
 
-    /** Starts to log on. {@code rowsAhead} hints at how many rows a stall could leave outstanding. */
-    void connect(Seats seats, RingBuffer[] rows, RingBuffer[] samples, long rowsAhead) {
+    /** Starts to log on, with a sending thread for each queue of samples. */
+    void connect(Seats seats, Feeders feeders, RingBuffer[] samples, Supplier<Pace> pace) {
         openRecord();
         int firstSession = SessionNumbers.claim(settings.sessionFile, seats.perFirm());
-        int reserve = (int) Math.min(rowsAhead, MAX_RESERVED_ROWS) / seats.count();
-        for (int i = 0; i < rows.length; i++) {
+        int reserve = (int) Math.min(feeders.queued(), MAX_RESERVED_ROWS) / seats.count();
+        for (int i = 0; i < samples.length; i++) {
             ClientThread thread = newThread("load-" + i);
-            var sender = new Sender(thread.loop(), settings, rows[i], samples[i]);
+            var sender = new Sender(thread.loop(), settings, feeders.queuesOf(i), samples[i], pace);
             senders.add(sender);
-            for (int next = i; next < seats.count(); next += rows.length) {
+            for (int next = i; next < seats.count(); next += samples.length) {
                 int seat = next;
-                ClientSettings client = clientSettings(
+                ClientSettings client = settings.clientOf(
                                 seats.firmOf(seat), seats.siteOf(seat), firstSession + seats.numberOf(seat))
                         .withWindow(window(seats.count()));
                 thread.run(() -> {
-                    ClientCore core = sender.addSeat(seat, thread.clientLoop(), client, troubles);
+                    ClientCore core = sender.addSeat(seat, thread.clientLoop(seats.isRecorded(seat)), client, troubles);
                     core.reserve(reserve);
                     thread.add(new ClientThread.Client(core, client.home(), false));
                     thread.setDuty(sender);
@@ -58,7 +59,7 @@ final class Fleet implements AutoCloseable {
         }
         if (record != null) {
             SUBSCRIBER_SITES.forEach(
-                    site -> subscribe(site, rows.length == 1 ? threads.get(0) : newThread("feed-" + site)));
+                    site -> subscribe(site, samples.length == 1 ? threads.get(0) : newThread("feed-" + site)));
         }
     }
 
@@ -81,8 +82,7 @@ final class Fleet implements AutoCloseable {
     }
 
     boolean all(Predicate<ClientThread.Client> condition) {
-        return threads.stream()
-                .allMatch(thread -> thread.ask(clients -> clients.stream().allMatch(condition)));
+        return threads.stream().allMatch(thread -> thread.all(condition));
     }
 
     /** Whether every stream has come as far as these positions, one for each shard. */
@@ -125,21 +125,18 @@ final class Fleet implements AutoCloseable {
         return thread;
     }
 
-    /** The record takes the feed from the link, so the subscriber has nothing to do with it. */
     private void subscribe(Site site, ClientThread thread) {
-        ClientSettings client = clientSettings(settings.venue.firms().get(0), site, 0);
-        thread.run(() -> {
-            var core = new ClientCore(thread.clientLoop(), client, new Troubles.Listener(troubles));
-            core.subscribe(Subscription.WHOLE_VENUE, update -> {});
-            thread.add(new ClientThread.Client(core, site, true));
-        });
+        Set<Integer> recorded = settings.recordedInstruments;
+        subscribe(site, thread, Subscription.WHOLE_VENUE, recorded == null);
+        if (recorded != null && !recorded.isEmpty()) {
+            subscribe(site, thread, new Subscription(List.copyOf(recorded), true, Cursors.NONE), true);
+        }
     }
 
-    private ClientSettings clientSettings(Firm firm, Site site, int session) {
-        ClientSettings client = ClientSettings.of(settings.gateways(), site, settings.keys.apply(firm), session)
-                .withRetries(settings.retry ? Retries.ALL : Retries.NONE)
-                .withPatienceNs(ClientSettings.FOREVER);
-        return settings.silence == null ? client : client.withSilenceNs(settings.silence.toNanos());
+    /** The record takes the feed from the link, so the subscriber has nothing to do with it. */
+    private void subscribe(Site site, ClientThread thread, Subscription subscription, boolean recorded) {
+        thread.subscribe(
+                settings.clientOf(settings.venue.firms().get(0), site, 0), subscription, recorded, update -> {});
     }
 
     /** Even with every window full, half of the heap stays free. */

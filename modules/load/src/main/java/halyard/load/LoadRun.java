@@ -1,6 +1,7 @@
 package halyard.load;
 
 import halyard.flow.FlowSource;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -12,7 +13,6 @@ import org.agrona.concurrent.ringbuffer.RingBuffer;
  * latency counts from that time.
  */
 public final class LoadRun {
-    private static final int ROW_QUEUE_BYTES = 1 << 23;
     private static final int SAMPLE_QUEUE_BYTES = 1 << 23;
     /** A shorter flow isn't worth the wait for a full rehearsal. */
     private static final int LONG_FLOW_ROWS = 5000;
@@ -31,10 +31,10 @@ public final class LoadRun {
     private final Troubles troubles;
     private final Fleet fleet;
     private final Seats seats;
-    private final RingBuffer[] rows;
     private final RingBuffer[] samples;
-    private final Feeder feeder;
+    private final Feeders feeders;
     private final Tally tally;
+    private volatile Pace pace;
     private volatile long startNs;
     private volatile boolean started;
     private volatile long stopRequestedNs;
@@ -43,7 +43,13 @@ public final class LoadRun {
 
     /** The run takes over the source, and closes it. */
     public LoadRun(LoadSettings settings, FlowSource source) {
+        this(settings, List.of(source));
+    }
+
+    /** Sends the parts side by side, each read by a thread of its own. */
+    public LoadRun(LoadSettings settings, List<FlowSource> parts) {
         this.settings = settings;
+        pace = Pace.of(settings.speed);
         troubles = new Troubles(settings.warnings);
         fleet = new Fleet(settings, troubles);
         seats = new Seats(settings);
@@ -51,9 +57,8 @@ public final class LoadRun {
             throw new LoadException("the venue has no firms", null);
         }
         int threads = settings.oneAtATime ? 1 : Math.min(settings.threads, seats.count());
-        rows = Rings.create(threads, ROW_QUEUE_BYTES);
         samples = Rings.create(threads, SAMPLE_QUEUE_BYTES);
-        feeder = new Feeder(settings, source, seats, rows);
+        feeders = new Feeders(settings, parts, seats, threads);
         tally = new Tally(samples, settings.venue.shardCount());
     }
 
@@ -65,13 +70,13 @@ public final class LoadRun {
      */
     public LoadReport run(Consumer<Progress> onProgress) {
         try (fleet) {
-            startThread("load-feeder", feeder);
-            await(feeder::isPrimed, PRIME_NS);
+            feeders.each().forEach(feeder -> startThread("load-feeder", feeder));
+            await(feeders::arePrimed, PRIME_NS);
             boolean warmsUp = settings.warmUp && !settings.oneAtATime;
             if (warmsUp) {
-                Rehearsal.play(settings, feeder.isFinished() && feeder.queued() < LONG_FLOW_ROWS);
+                Rehearsal.play(settings, feeders.areFinished() && feeders.queued() < LONG_FLOW_ROWS);
             }
-            fleet.connect(seats, rows, samples, feeder.queued());
+            fleet.connect(seats, feeders, samples, () -> pace);
             awaitSessions();
             if (warmsUp) {
                 // What was set up moves to the old generation now, and not in a pause under load.
@@ -84,7 +89,7 @@ public final class LoadRun {
             return finish(follow(onProgress));
         } finally {
             over = true;
-            feeder.stop();
+            feeders.each().forEach(Feeder::stop);
         }
     }
 
@@ -102,6 +107,16 @@ public final class LoadRun {
     /** The time in the run, on the scale of {@link LoadReport#window}, or 0 before it starts. Safe from any thread. */
     public long elapsedNs() {
         return started ? Math.max(0, fleet.nanoTime() - startNs) : 0;
+    }
+
+    /** Scales the flow's pace from a moment from now, in place of the speed so far. Safe from any thread. */
+    public synchronized void setSpeed(double speed) {
+        pace = pace.changedAt(elapsedNs() + HEAD_START_NS, speed);
+    }
+
+    /** What is known so far of a stretch of the run. Safe from any thread. */
+    public Window window(long fromNs, long toNs) {
+        return tally.window(fromNs, toNs);
     }
 
     private void awaitSessions() {
@@ -127,7 +142,7 @@ public final class LoadRun {
                 fleet.stopSending();
                 tally.catchUp(elapsedNs());
             }
-            boolean allSent = feeder.isFinished() && tally.taken() == feeder.queued();
+            boolean allSent = feeders.areFinished() && tally.taken() == feeders.queued();
             if ((allSent || !sending) && tally.outstanding() == 0) {
                 return !allSent ? LoadReport.Ending.STOPPED : flowEnding();
             }
@@ -151,7 +166,7 @@ public final class LoadRun {
     }
 
     private LoadReport.Ending flowEnding() {
-        Throwable failure = feeder.failure();
+        Throwable failure = feeders.failure();
         if (failure == null) {
             return LoadReport.Ending.FINISHED;
         }
@@ -166,7 +181,7 @@ public final class LoadRun {
         boolean caughtUp = settings.record == null || await(() -> fleet.hasReached(last), drainNs);
         var health = new LoadReport.Health(
                 ending,
-                feeder.malformed(),
+                feeders.malformed(),
                 fleet.heldBack(),
                 troubles.disconnects.get(),
                 troubles.faultyStreams.get(),

@@ -1,11 +1,15 @@
 package halyard.load;
 
+import halyard.client.ClientSettings;
 import halyard.client.GatewayAddress;
+import halyard.client.Retries;
+import halyard.orders.Site;
 import halyard.venue.Firm;
 import halyard.venue.Venue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,6 +26,7 @@ public final class LoadSettings {
     boolean retry = true;
     boolean forgetRejected;
     boolean oneAtATime;
+    boolean oneSessionPerFirm;
     boolean warmUp = true;
     int threads = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 5));
     int sessionsPerSite = 2;
@@ -29,6 +34,9 @@ public final class LoadSettings {
 
     @Nullable
     Path record;
+
+    @Nullable
+    Set<Integer> recordedInstruments;
 
     @Nullable
     Path sessionFile;
@@ -66,6 +74,12 @@ public final class LoadSettings {
     /** Sends each row once the last has its answer, whatever its time and site, over one session for each firm. */
     public LoadSettings oneAtATime(boolean oneAtATime) {
         this.oneAtATime = oneAtATime;
+        return this;
+    }
+
+    /** Sends all of a firm's rows over one session in North, whatever their site. */
+    public LoadSettings oneSessionPerFirm(boolean oneSessionPerFirm) {
+        this.oneSessionPerFirm = oneSessionPerFirm;
         return this;
     }
 
@@ -110,6 +124,15 @@ public final class LoadSettings {
         return this;
     }
 
+    /**
+     * Keeps the record to these instruments, or null for all. Their rows get sessions and feeds of their own, so that the
+     * record has all there is to know of them. The whole-venue subscribers still read.
+     */
+    public LoadSettings recordOnly(@Nullable Set<Integer> instruments) {
+        this.recordedInstruments = instruments;
+        return this;
+    }
+
     /** Runs that share this folder never share a session number. Without one, the numbers are drawn at random. */
     public LoadSettings clusterFolder(Path folder) {
         this.sessionFile = folder.resolve("load-sessions");
@@ -120,6 +143,13 @@ public final class LoadSettings {
     public LoadSettings warnings(Consumer<String> warnings) {
         this.warnings = warnings;
         return this;
+    }
+
+    ClientSettings clientOf(Firm firm, Site site, int session) {
+        ClientSettings client = ClientSettings.of(gateways(), site, keys.apply(firm), session)
+                .withRetries(retry ? Retries.ALL : Retries.NONE)
+                .withPatienceNs(ClientSettings.FOREVER);
+        return silence == null ? client : client.withSilenceNs(silence.toNanos());
     }
 
     List<GatewayAddress> gateways() {

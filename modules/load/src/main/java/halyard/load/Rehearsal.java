@@ -30,6 +30,7 @@ final class Rehearsal {
     private static final double SECONDS = 0.8;
     private static final int RATE_PER_THREAD = 60_000;
     private static final int MAX_RATE = 300_000;
+    private static final int MAX_SESSIONS_PER_SITE = 8;
     private static final long DROP_AT_NS = 200_000_000;
 
     private Rehearsal() {}
@@ -82,7 +83,7 @@ final class Rehearsal {
         var settings = new LoadSettings(behind(address, real.venue), firm -> "rehearsal")
                 .warmUp(false)
                 .threads(real.threads)
-                .sessionsPerSite(real.sessionsPerSite)
+                .sessionsPerSite(Math.min(MAX_SESSIONS_PER_SITE, real.sessionsPerSite))
                 .retry(real.retry)
                 .patience(Duration.ofSeconds(10))
                 .silence(Duration.ofSeconds(10))

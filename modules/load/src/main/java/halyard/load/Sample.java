@@ -27,7 +27,8 @@ enum Sample {
     static final int SHARD = 24;
     static final int SITE = 28;
     static final int IS_CANCEL = 29;
-    static final int LENGTH = 32;
+    static final int SEQUENCED_NS = 32;
+    static final int LENGTH = 40;
 
     private static final Sample[] ALL = values();
 

@@ -3,23 +3,36 @@ package halyard.load;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
-/** The run's sessions, numbered from 0, and which of them sends each row. */
+/**
+ * The run's sessions, numbered from 0, and which of them sends each row. If only some instruments are recorded, each firm
+ * has a witness in each site for those, and the witnesses' seats come last.
+ */
 final class Seats {
     private final List<Firm> firms;
     private final int[] firstAccounts;
     private final int sites;
     private final int perSite;
+    private final int firstWitness;
+    private final boolean recordsAll;
+    private final BitSet witnessed = new BitSet();
 
     Seats(LoadSettings settings) {
         firms = settings.venue.firms().stream()
                 .sorted(Comparator.comparingInt(Firm::firstAccount))
                 .toList();
         firstAccounts = firms.stream().mapToInt(Firm::firstAccount).toArray();
-        sites = settings.oneAtATime ? 1 : Site.COUNT;
-        perSite = settings.oneAtATime ? 1 : settings.sessionsPerSite;
+        boolean single = settings.oneAtATime || settings.oneSessionPerFirm;
+        sites = single ? 1 : Site.COUNT;
+        perSite = single ? 1 : settings.sessionsPerSite;
+        firstWitness = firms.size() * sites * perSite;
+        recordsAll = settings.recordedInstruments == null;
+        if (settings.recordedInstruments != null) {
+            settings.recordedInstruments.forEach(witnessed::set);
+        }
     }
 
     int count() {
@@ -27,32 +40,42 @@ final class Seats {
     }
 
     int perFirm() {
-        return sites * perSite;
+        return sites * (perSite + (witnessed.isEmpty() ? 0 : 1));
     }
 
     Firm firmOf(int seat) {
-        return firms.get(seat / perSite % firms.size());
+        return firms.get(groupOf(seat) % firms.size());
     }
 
     /** A site's seats are consecutive, so dealing them out gives every thread a share of the busy sites. */
     Site siteOf(int seat) {
-        return Site.at(seat / perSite / firms.size());
+        return Site.at(groupOf(seat) / firms.size());
     }
 
     /** Among the seats of its firm, from 0. */
     int numberOf(int seat) {
-        return siteOf(seat).ordinal() * perSite + seat % perSite;
+        int site = siteOf(seat).ordinal();
+        return seat < firstWitness ? site * perSite + seat % perSite : sites * perSite + site;
+    }
+
+    boolean isRecorded(int seat) {
+        return recordsAll || seat >= firstWitness;
     }
 
     /** Returns -1 if no firm has the account. */
-    int seatOf(int account, Site site) {
+    int seatOf(int account, Site site, int instrument) {
         int found = Arrays.binarySearch(firstAccounts, account);
         int firm = found >= 0 ? found : -found - 2;
         if (firm < 0 || !firms.get(firm).owns(account)) {
             return -1;
         }
         int hash = (int) ((account * 0x9E3779B97F4A7C15L) >>> 33);
-        int siteIndex = sites == 1 ? 0 : site.ordinal();
-        return (siteIndex * firms.size() + firm) * perSite + hash % perSite;
+        int group = (sites == 1 ? 0 : site.ordinal()) * firms.size() + firm;
+        return witnessed.get(instrument) ? firstWitness + group : group * perSite + hash % perSite;
+    }
+
+    /** A group is one firm's seats in one site. */
+    private int groupOf(int seat) {
+        return seat < firstWitness ? seat / perSite : seat - firstWitness;
     }
 }

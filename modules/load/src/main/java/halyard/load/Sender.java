@@ -14,6 +14,7 @@ import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.ControlledMessageHandler;
@@ -31,21 +32,24 @@ final class Sender implements Duty {
 
     private final Loop loop;
     private final LoadSettings settings;
-    private final RingBuffer rows;
+    private final RingBuffer[] rows;
     private final RingBuffer samples;
+    private final Supplier<Pace> pace;
     private final Int2ObjectHashMap<Seat> seats = new Int2ObjectHashMap<>();
     private final ControlledMessageHandler onRow = this::onRow;
     private final ByteReader in = new ByteReader();
     private final Action action = new Action();
     private final @Nullable RejectedOrders rejectedOrders;
     private long startNs;
+    private long startWallMicros;
     private boolean sending;
     private long turnNs;
     private long dueNs;
     private int outstanding;
     private int warnings;
 
-    Sender(Loop loop, LoadSettings settings, RingBuffer rows, RingBuffer samples) {
+    Sender(Loop loop, LoadSettings settings, RingBuffer[] rows, RingBuffer samples, Supplier<Pace> pace) {
+        this.pace = pace;
         this.loop = loop;
         this.settings = settings;
         this.rows = rows;
@@ -61,6 +65,7 @@ final class Sender implements Duty {
 
     void start(long startNs) {
         this.startNs = startNs;
+        startWallMicros = loop.wallMicros() + (startNs - loop.nanoTime()) / 1000;
         sending = true;
     }
 
@@ -75,13 +80,19 @@ final class Sender implements Duty {
         }
         turnNs = nowNs - startNs;
         dueNs = nowNs + IDLE_NS;
-        return rows.controlledRead(onRow, ROWS_PER_TURN) == ROWS_PER_TURN ? nowNs : dueNs;
+        int share = ROWS_PER_TURN / rows.length;
+        boolean more = false;
+        for (RingBuffer queue : rows) {
+            more |= queue.controlledRead(onRow, share) == share;
+        }
+        return more ? nowNs : dueNs;
     }
 
     private ControlledMessageHandler.Action onRow(int typeId, MutableDirectBuffer row, int offset, int length) {
-        long scheduledNs = settings.oneAtATime ? Math.max(0, turnNs) : row.getLong(offset);
+        long scheduledNs =
+                settings.oneAtATime ? Math.max(0, turnNs) : pace.get().dueNs(row.getLong(offset));
         if (scheduledNs > turnNs) {
-            dueNs = startNs + scheduledNs;
+            dueNs = Math.min(dueNs, startNs + scheduledNs);
             return ControlledMessageHandler.Action.ABORT;
         }
         Seat seat = Objects.requireNonNull(seats.get(row.getInt(offset + Feeder.SEAT)));
@@ -113,7 +124,12 @@ final class Sender implements Duty {
         @Override
         public void onAcked(long tag, Ack ack) {
             outstanding--;
-            tell(Sample.ACKED, tag, ack.instrument, ack.repeat ? 0 : ack.position);
+            tell(
+                    Sample.ACKED,
+                    tag,
+                    ack.instrument,
+                    ack.repeat ? 0 : ack.position,
+                    (ack.timeMicros - startWallMicros) * 1000);
         }
 
         @Override
@@ -153,6 +169,10 @@ final class Sender implements Duty {
         }
 
         void tell(Sample sample, long tag, int instrument, long detail) {
+            tell(sample, tag, instrument, detail, 0);
+        }
+
+        private void tell(Sample sample, long tag, int instrument, long detail, long sequencedNs) {
             int offset;
             while ((offset = samples.tryClaim(sample.typeId(), Sample.LENGTH)) < 0) {
                 LockSupport.parkNanos(IDLE_NS);
@@ -161,6 +181,7 @@ final class Sender implements Duty {
             out.putLong(offset + Sample.NOW_NS, loop.nanoTime() - startNs);
             out.putLong(offset + Sample.SCHEDULED_NS, tag >> 1);
             out.putLong(offset + Sample.DETAIL, detail);
+            out.putLong(offset + Sample.SEQUENCED_NS, sequencedNs);
             out.putInt(offset + Sample.SHARD, Sharding.shardOf(instrument, settings.venue.shardCount()));
             out.putByte(offset + Sample.SITE, site);
             out.putByte(offset + Sample.IS_CANCEL, (byte) (tag & 1));

@@ -75,6 +75,10 @@ final class Tally {
         return gaps.positions();
     }
 
+    synchronized Window window(long fromNs, long toNs) {
+        return timeline.window(fromNs, toNs);
+    }
+
     synchronized Progress progress(long nowNs) {
         Latency latency = Latency.of(recent);
         recent.reset();
@@ -127,18 +131,26 @@ final class Tally {
         switch (sample) {
             case OFFERED -> {
                 lastAnswerNs = count(Sample.OFFERED) == answered ? nowNs : lastAnswerNs;
-                timeline.at(scheduledNs).offered++;
+                Timeline.Slice slice = timeline.at(scheduledNs);
+                slice.offered++;
+                slice.latencyOf(Timeline.SEND_LAG).recordValue(micros);
                 sendLag.recordValue(micros);
                 gaps.onOffered(shard, nowNs);
             }
             case ACKED -> {
-                onAcked(timeline.at(scheduledNs), site, isCancel, micros);
+                Timeline.Slice slice = timeline.at(scheduledNs);
+                onAcked(slice, site, isCancel, micros);
+                if (detail != 0 && site != Site.WEST.ordinal()) {
+                    long sequencedNs = in.getLong(offset + Sample.SEQUENCED_NS);
+                    slice.latencyOf(Timeline.SINCE_SEQUENCING).recordValue(Latency.micros(nowNs - sequencedNs));
+                }
                 timeline.at(nowNs).acksArrived++;
                 onAnswered(shard, nowNs, detail);
             }
             case FIRST_REJECT -> {
                 Timeline.Slice slice = timeline.at(scheduledNs);
                 slice.rejected++;
+                slice.rejectedByShard.incrementAndGet(shard);
                 slice.cancelsRejected += isCancel ? 1 : 0;
                 rejectsByCause[(int) detail]++;
                 if (site != Site.WEST.ordinal()) {

@@ -3,18 +3,22 @@ package halyard.load;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.IntCountsHistogram;
+import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and latencies in slices of scheduled time. Slices start at 100 ms and double to keep their number bounded. */
 final class Timeline {
-    /** A slice has a latency for each site, and then these two. */
+    /** A slice has a latency for each site, and then these. */
     static final int CANCELS = Site.COUNT;
 
     static final int REJECTS = CANCELS + 1;
+    static final int SEND_LAG = REJECTS + 1;
+    static final int SINCE_SEQUENCING = SEND_LAG + 1;
 
     private static final int MAX_SLICES = 2048;
     private static final int DIGITS = 2;
@@ -47,18 +51,23 @@ final class Timeline {
                 near.add(sum.latencyOf(site.ordinal()));
             }
         }
+        var rejectedByShard = new HashMap<Integer, Long>();
+        sum.rejectedByShard.forEach((shard, count) -> rejectedByShard.put((int) shard, count));
         return new Window(
                 first * sliceNs,
                 end * sliceNs,
                 sum.offered,
                 sum.acked,
                 sum.rejected,
+                rejectedByShard,
                 latency,
                 Latency.of(near),
                 sum.cancelsAcked,
                 sum.cancelsRejected,
                 Latency.of(sum.latencyOf(CANCELS)),
                 Latency.of(sum.latencyOf(REJECTS)),
+                Latency.of(sum.latencyOf(SEND_LAG)),
+                Latency.of(sum.latencyOf(SINCE_SEQUENCING)),
                 sum.acksArrived,
                 Latency.micros(sum.longestAckGapNs) / 1e3);
     }
@@ -89,6 +98,7 @@ final class Timeline {
     }
 
     static final class Slice {
+        final Long2LongCounterMap rejectedByShard = new Long2LongCounterMap(0);
         long offered;
         long acked;
         long rejected;
@@ -96,7 +106,7 @@ final class Timeline {
         long cancelsRejected;
         long acksArrived;
         private long longestAckGapNs;
-        private final @Nullable AbstractHistogram[] latencies = new AbstractHistogram[REJECTS + 1];
+        private final @Nullable AbstractHistogram[] latencies = new AbstractHistogram[SINCE_SEQUENCING + 1];
 
         void noteAckGap(long ns) {
             longestAckGapNs = Math.max(longestAckGapNs, ns);
@@ -115,6 +125,7 @@ final class Timeline {
             offered += other.offered;
             acked += other.acked;
             rejected += other.rejected;
+            other.rejectedByShard.forEach(rejectedByShard::addAndGet);
             cancelsAcked += other.cancelsAcked;
             cancelsRejected += other.cancelsRejected;
             acksArrived += other.acksArrived;

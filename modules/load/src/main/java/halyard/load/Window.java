@@ -7,10 +7,13 @@ import java.util.Map;
  * What became of the rows that were scheduled in a stretch of the run.
  *
  * @param rejected rows whose first attempt got a retryable reject
+ * @param rejectedByShard the same rows, for each shard that had any
  * @param latency by the client's site
  * @param northAndSouth the latency of those two sites together
  * @param cancelLatency of cancels from North and South
  * @param rejectLatency until a first attempt's reject, from North and South
+ * @param sendLag until the generator gave the row to its client
+ * @param sinceSequencing from the time that the primary stamped on an action until its ack, in North and South
  * @param acksArrived the acks that came in this stretch, whenever their rows were scheduled
  * @param longestAckGapMs of the gaps that ended in this stretch
  */
@@ -20,12 +23,15 @@ public record Window(
         long offered,
         long acked,
         long rejected,
+        Map<Integer, Long> rejectedByShard,
         Map<Site, Latency> latency,
         Latency northAndSouth,
         long cancelsAcked,
         long cancelsRejected,
         Latency cancelLatency,
         Latency rejectLatency,
+        Latency sendLag,
+        Latency sinceSequencing,
         long acksArrived,
         double longestAckGapMs) {
 

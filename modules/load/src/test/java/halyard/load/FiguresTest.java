@@ -51,6 +51,15 @@ class FiguresTest {
     }
 
     @Test
+    void aChangeOfPaceMovesOnlyTheRowsAfterIt() {
+        Pace pace = Pace.of(2).changedAt(100 * MS, 0.1).changedAt(200 * MS, 1);
+
+        assertThat(pace.dueNs(150 * MS)).isEqualTo(75 * MS);
+        assertThat(pace.dueNs(205 * MS)).isEqualTo(150 * MS);
+        assertThat(pace.dueNs(230 * MS)).isEqualTo(220 * MS);
+    }
+
+    @Test
     void aLongTimelineCoarsensAndLosesNothing() {
         var timeline = new Timeline();
         for (long second = 0; second < 1000; second++) {

@@ -10,6 +10,7 @@ import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
 import halyard.flow.Phase;
 import halyard.flow.Profile;
+import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
@@ -25,8 +26,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +110,40 @@ class LoadRunTest {
             assertThat(json.at(field).asDouble()).as(field).isPositive();
         }
         assertThat(json.get("unresolved").asLong()).isZero();
+    }
+
+    @Test
+    void aFlowInPartsIsSentWholeAndOnlyWitnessesAreRecorded(@TempDir Path folder) throws IOException {
+        Path record = folder.resolve("record");
+        Profile profile =
+                Profile.of(1, Phase.of(10_000, 1)).withScope(new FlowScope(FlowScope.DEFAULT.instruments(), 1, 2000));
+        settings.speed(10).record(record);
+
+        LoadReport report = new LoadRun(settings.recordOnly(Set.of()), profile.parts(3)).run(progress -> {});
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.acked()).isEqualTo(10_000);
+        assertThat(Files.size(record)).isLessThan(1_000);
+        assertThat(report.window(0, Long.MAX_VALUE).rejectedByShard().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .isPositive()
+                .isEqualTo(report.rejected());
+    }
+
+    @Test
+    void onlyWitnessesSendTheRecordedInstruments() {
+        var seats = new Seats(settings.recordOnly(Set.of(7)));
+        int witness = seats.seatOf(1500, Site.SOUTH, 7);
+        int other = seats.seatOf(1500, Site.SOUTH, 8);
+
+        assertThat(seats.isRecorded(witness)).isTrue();
+        assertThat(seats.isRecorded(other)).isFalse();
+        assertThat(seats.firmOf(witness)).isEqualTo(seats.firmOf(other));
+        assertThat(seats.siteOf(witness)).isEqualTo(Site.SOUTH);
+        assertThat(IntStream.range(0, seats.count())
+                        .mapToObj(seat -> seats.firmOf(seat).name() + seats.numberOf(seat)))
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -44,7 +44,7 @@ final class BenchTable {
         runs.add(run);
     }
 
-    List<String> lines() {
+    List<String> figures() {
         List<String> lines = new ArrayList<>();
         lines.add(Text.format(
                 "%-11s  p50    p99  p99.9 | floor   p99  p99.9 | ratio   p99 p99.9", Text.format("%,d/s", rate)));
@@ -65,6 +65,12 @@ final class BenchTable {
                 median(Run::gatewayCores),
                 median(Run::writtenBytes),
                 median(run -> run.halyard.rejectedPercent())));
+        return lines;
+    }
+
+    /** The figures, and then the targets for the usual clients. */
+    List<String> lines() {
+        List<String> lines = figures();
         lines.add(String.join(
                 "; ",
                 verdict(
@@ -94,7 +100,7 @@ final class BenchTable {
         return target + (median(figure) <= limit ? " met" : " MISSED");
     }
 
-    private double median(ToDoubleFunction<Run> figure) {
+    double median(ToDoubleFunction<Run> figure) {
         return Scorecard.median(runs.stream().mapToDouble(figure).toArray());
     }
 }

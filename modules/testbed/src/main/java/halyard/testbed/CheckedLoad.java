@@ -4,12 +4,12 @@ import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;
 import halyard.flow.FlowScope;
-import halyard.flow.FlowSource;
 import halyard.flow.Profile;
 import halyard.load.LoadReport;
 import halyard.load.LoadRun;
 import halyard.load.LoadSettings;
 import halyard.load.Progress;
+import halyard.load.Window;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -37,7 +37,8 @@ final class CheckedLoad {
     CheckedLoad(ScratchCluster scratch, Profile profile, Duration patience, Consumer<String> narrator) {
         this(
                 scratch,
-                profile.withScope(FlowScope.of(scratch.cluster().venue())).source(),
+                Traffic.whole(profile.withScope(FlowScope.of(scratch.cluster().venue()))
+                        .source()),
                 scratch.recordFile(),
                 settings -> settings.patience(patience),
                 narrator);
@@ -46,19 +47,18 @@ final class CheckedLoad {
     /** Load without a record can't be checked. */
     CheckedLoad(
             ScratchCluster scratch,
-            FlowSource flow,
+            Traffic traffic,
             @Nullable Path record,
             UnaryOperator<LoadSettings> tuning,
             Consumer<String> narrator) {
         this.scratch = scratch;
         this.record = record;
         this.narrator = narrator;
-        ClusterFolder folder = scratch.cluster().folder();
-        LoadSettings settings = new LoadSettings(folder.venue(), folder::keyOf)
-                .clusterFolder(folder.path())
+        LoadSettings settings = scratch.loadSettings()
                 .record(record)
+                .recordOnly(record == null ? null : traffic.recorded())
                 .warnings(this::say);
-        load = new LoadRun(tuning.apply(settings), flow);
+        load = new LoadRun(tuning.apply(settings), traffic.parts());
     }
 
     /** Sends all that the cluster ever gets, and checks it. */
@@ -115,6 +115,19 @@ final class CheckedLoad {
         while (load.elapsedNs() < ns && !over) {
             Wait.sleep(Duration.ofMillis(5));
         }
+    }
+
+    void setSpeed(double speed) {
+        load.setSpeed(speed);
+    }
+
+    /** What is known so far of a stretch of the run. */
+    Window window(long fromNs, long toNs) {
+        return load.window(fromNs, toNs);
+    }
+
+    boolean isOver() {
+        return over;
     }
 
     /** Sends no more rows. */

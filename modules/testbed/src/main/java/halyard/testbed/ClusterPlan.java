@@ -18,6 +18,9 @@ public record ClusterPlan(
         @Nullable Double farRoundTripMs) {
     public static final ClusterPlan DEFAULT = new ClusterPlan(null, null, null, null);
 
+    static final double NEAR_MS = 2;
+    static final double FAR_MS = 70;
+
     /** The same plan on ports that are free now, unless it names its own. */
     public ClusterPlan onFreePorts() {
         int base = basePort == null ? Ports.freeBase(shardsOn(Machine.here())) : basePort;
@@ -29,8 +32,8 @@ public record ClusterPlan(
     }
 
     List<SiteLink> links(Ports ports) {
-        double near = Objects.requireNonNullElse(nearRoundTripMs, 2.0);
-        double far = Objects.requireNonNullElse(farRoundTripMs, 70.0);
+        double near = Objects.requireNonNullElse(nearRoundTripMs, NEAR_MS);
+        double far = Objects.requireNonNullElse(farRoundTripMs, FAR_MS);
         return List.of(
                 link(ports, Site.NORTH, Site.SOUTH, near),
                 link(ports, Site.NORTH, Site.WEST, far),

@@ -19,7 +19,7 @@ record Handovers(Trial trial, ScenarioSize size) implements Scenario.Script {
         List<String> refusals = new ArrayList<>();
         long quietEndNs = 2 * Trial.WARM_UP.toNanos();
         trial.start();
-        LoadReport report = trial.load(trial.flow(size.endlessPeak()), load -> {
+        LoadReport report = trial.load(trial.trafficFor(size.endlessPeak(), expectedSeconds()), load -> {
             load.awaitElapsed(quietEndNs);
             for (int run = 0; run < size.runs(); run++) {
                 int shard = run % trial.cluster.venue().shardCount();

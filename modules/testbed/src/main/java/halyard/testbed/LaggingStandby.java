@@ -1,19 +1,30 @@
 package halyard.testbed;
 
-import halyard.flow.FlowRow;
-import halyard.flow.FlowSource;
 import halyard.flow.Profile;
 import halyard.load.LoadReport;
-import halyard.orders.Sharding;
 import halyard.orders.Site;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
-/** North dies while South is far behind on the hot shard, so that only West has the entries. */
-record LaggingStandby(Trial trial, ScenarioSize size) implements Scenario.Script {
-    private static final int SAMPLED_ROWS = 2_000;
+/** North dies while South is far behind on the hot shard alone. */
+final class LaggingStandby implements Scenario.Script {
     private static final double LEAST_HOT_SHARE = 0.35;
+    /** About what a matcher gets through before a stalled index stops it. */
+    private static final long UNINDEXED_ENTRIES = 2_500_000;
+
+    private static final long LOOK_NS = Trial.SECOND_NS / 5;
+
+    /** A stretch in which South fell behind, and by how many entries. */
+    private record Fall(long fromNs, long toNs, long entries) {}
+
+    private final Trial trial;
+    private final ScenarioSize size;
+    private final List<Fall> falls = new ArrayList<>();
+
+    LaggingStandby(Trial trial, ScenarioSize size) {
+        this.trial = trial;
+        this.size = size;
+    }
 
     @Override
     public double expectedSeconds() {
@@ -22,25 +33,26 @@ record LaggingStandby(Trial trial, ScenarioSize size) implements Scenario.Script
 
     @Override
     public void play() {
+        LocalCluster cluster = trial.cluster;
         Profile profile = hotInNorth();
         int hot = hotShard(profile);
-        LocalCluster cluster = trial.cluster;
+        IdMemory.cap(cluster, size.idMemoryMb());
+        Handicap handicap =
+                size.lag().unmatched() ? new StalledMatcher(cluster, hot) : new BlockedReplica(cluster, hot);
         Outages kills = new Outages();
-        List<Long> lags = new ArrayList<>();
         trial.start();
-        LoadReport report = trial.load(trial.flow(profile), load -> {
+        LoadReport report = trial.load(trial.trafficFor(profile, expectedSeconds()), load -> {
             load.awaitElapsed(Trial.WARM_UP.toNanos());
             for (int run = 1; run <= size.runs(); run++) {
-                lags.add(leaveSouthBehind(load, hot));
-                long killNs = trial.announce(load, "kill north and wake south (" + run + ")");
+                falls.add(leaveSouthBehind(load, hot, handicap));
+                long killNs = trial.announce(load, "kill north and release south (" + run + ")");
                 // South must not hear from North again, nor wait for North's processes to die.
                 cluster.isolate(Site.NORTH);
-                cluster.resume(cluster.engineIn(Site.SOUTH));
+                handicap.release();
                 cluster.kill(Site.NORTH.toString());
                 kills.sitOut(load, killNs, size.seconds());
                 load.say("start north");
-                trial.restore();
-                trial.returnHome(load);
+                trial.mend(load);
             }
             load.stop();
         });
@@ -49,36 +61,48 @@ record LaggingStandby(Trial trial, ScenarioSize size) implements Scenario.Script
         double[] gaps = kills.ackGapsMs(report);
         card.noteEach("Ack gap of each kill, ms", gaps);
         card.atLeast(
-                "entries that South lacked, least",
-                lags.stream().mapToDouble(Long::doubleValue).min().orElse(Double.NaN),
-                (double) size.lag());
+                "entries that South had not " + (size.lag().unmatched() ? "matched" : "received") + ", least",
+                Scorecard.least(falls.stream()
+                        .mapToDouble(fall -> (double) fall.entries)
+                        .toArray()),
+                (double) size.lag().entries());
+        // Acks wait for West only if South's journal is behind too.
+        card.show(
+                "p50 in the second before a kill, median, ms",
+                Scorecard.median(falls.stream()
+                        .mapToDouble(fall -> report.window(
+                                        Math.max(fall.fromNs, fall.toNs - Trial.SECOND_NS), fall.toNs)
+                                .northAndSouth()
+                                .p50())
+                        .toArray()));
         card.atMost("ack gap, median, ms", Scorecard.median(gaps), 1_000);
         card.atMost("ack gap, worst, ms", Scorecard.worst(gaps), 2_000);
         card.show("longest ack gap of the whole run, ms", report.longestAckGapMs());
         card.show("attempts in doubt, and resubmitted", (double) report.inDoubt());
     }
 
-    /** Returns how far behind it is. */
-    private long leaveSouthBehind(CheckedLoad load, int shard) {
-        load.say("pause south's engine");
-        trial.cluster.pause(trial.cluster.engineIn(Site.SOUTH));
-        long pausedAt = trial.cluster.shards().get(shard).position();
-        long giveUpNs = load.elapsedNs() + (long) ((2 * lagSeconds() + 10) * Trial.SECOND_NS);
+    private Fall leaveSouthBehind(CheckedLoad load, int shard, Handicap handicap) {
+        long fromNs = trial.announce(load, "hold back south's replica of shard " + shard);
+        long giveUpNs = fromNs + (long) ((2 * lagSeconds() + 10) * Trial.SECOND_NS);
         long lag = 0;
-        while (lag < size.lag() && load.elapsedNs() < giveUpNs) {
-            Outages.settle(load);
-            lag = trial.cluster.shards().get(shard).position() - pausedAt;
+        while (lag < size.lag().entries() && load.elapsedNs() < giveUpNs) {
+            handicap.hold();
+            load.awaitElapsed(load.elapsedNs() + LOOK_NS);
+            ShardState state = trial.cluster.shards().get(shard);
+            ReplicaState south = state.replica(Site.SOUTH);
+            lag = south.phase() == ReplicaState.Standing.UNREACHABLE ? 0 : state.position() - south.position();
         }
-        return lag;
+        return new Fall(fromNs, load.elapsedNs(), lag);
     }
 
     private double lagSeconds() {
-        return size.lag() / (LEAST_HOT_SHARE * size.rate());
+        long entries = size.lag().entries() + (size.lag().unmatched() ? UNINDEXED_ENTRIES : 0);
+        return entries / (LEAST_HOT_SHARE * size.rate());
     }
 
     private Profile hotInNorth() {
         while (true) {
-            Profile profile = size.endlessPeak();
+            Profile profile = size.endlessPeak().withScope(trial.wholeVenue());
             if (trial.cluster.venue().homeOf(hotShard(profile)) == Site.NORTH) {
                 return profile;
             }
@@ -86,15 +110,6 @@ record LaggingStandby(Trial trial, ScenarioSize size) implements Scenario.Script
     }
 
     private int hotShard(Profile profile) {
-        List<Integer> rowsByShard =
-                new ArrayList<>(Collections.nCopies(trial.cluster.venue().shardCount(), 0));
-        FlowRow row = new FlowRow();
-        try (FlowSource flow = trial.flow(profile)) {
-            for (int i = 0; i < SAMPLED_ROWS && flow.next(row); i++) {
-                int shard = Sharding.shardOf(row.action.instrument, rowsByShard.size());
-                rowsByShard.set(shard, rowsByShard.get(shard) + 1);
-            }
-        }
-        return rowsByShard.indexOf(Collections.max(rowsByShard));
+        return trial.shardOf(profile.hotInstruments().get(0));
     }
 }

@@ -188,6 +188,26 @@ public final class LocalCluster {
         }
     }
 
+    /** Freezes a node and wakes it. Returns how long it really was frozen. */
+    Duration pauseFor(String node, Duration span) {
+        return processes
+                .running(node)
+                .orElseThrow(() -> new ClusterException(node + " is not running"))
+                .pauseFor(span);
+    }
+
+    /** For the node's later starts by this object. */
+    void addJvmFlag(String node, String flag) {
+        processes.addJvmFlag(node, flag);
+    }
+
+    SiteLink link(Site one, Site other) {
+        return links.stream()
+                .filter(link -> link.joins(one) && link.joins(other))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** One power cut everywhere at the same instant. */
     void killAllSites() {
         paths.locked(() -> processes.kill(nodes.stream()

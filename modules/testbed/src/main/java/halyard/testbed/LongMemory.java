@@ -6,12 +6,8 @@ import halyard.flow.Profile;
 import halyard.load.LoadReport;
 import halyard.load.Window;
 import halyard.orders.Site;
-import halyard.venue.Tuning;
-import halyard.venue.Venue;
-import halyard.venue.VenueFile;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** After a long history, the very first IDs still get their first outcomes, whichever replica leads. */
 final class LongMemory implements Scenario.Script {
@@ -35,7 +31,7 @@ final class LongMemory implements Scenario.Script {
 
     @Override
     public void play() {
-        int capMb = capIdMemory();
+        int capMb = IdMemory.cap(trial.cluster, size.idMemoryMb());
         trial.start();
         FlowSource flow = trial.flow(bulk);
         FirstIds first = new FirstIds(trial.cluster.folder(), flow);
@@ -77,7 +73,7 @@ final class LongMemory implements Scenario.Script {
         requireRemembered(first, "after the rebuild", Site.NORTH);
 
         trial.say("Trading on with the rebuilt replicas as primaries, with a record...");
-        trial.load(trial.flow(Profile.of(Profile.freshSeed(), Phase.of(size.rate(), size.seconds()))), load -> {});
+        trial.load(trial.traffic(trial.wholeVenue(), Phase.of(size.rate(), size.seconds())), load -> {});
     }
 
     private void requireRemembered(FirstIds first, String when, Site site) {
@@ -98,26 +94,5 @@ final class LongMemory implements Scenario.Script {
                 return;
             }
         }
-    }
-
-    /** Returns the cap in force. The nodes read the venue file when they start. */
-    private int capIdMemory() {
-        Venue venue = trial.cluster.venue();
-        Tuning usual = venue.tuning();
-        int capMb = Objects.requireNonNullElse(size.idMemoryMb(), usual.idMemoryMb());
-        Tuning capped = new Tuning(
-                usual.takeoverTimeoutMs(), usual.spinMicros(), capMb, usual.journalSegmentMb(), usual.warmUpSeconds());
-        VenueFile.write(
-                new Venue(
-                        venue.id(),
-                        venue.shardCount(),
-                        venue.engines(),
-                        venue.gateways(),
-                        venue.instruments(),
-                        venue.firms(),
-                        venue.routes(),
-                        capped),
-                trial.cluster.folder().paths().venueFile());
-        return capMb;
     }
 }

@@ -13,8 +13,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /** Starts, signals and finds a cluster's processes. It touches only those whose identity it wrote down. */
@@ -29,6 +31,7 @@ final class NodeProcesses {
     record PidFile(ProcessId process, long folderInode) {}
 
     private final ClusterPaths paths;
+    private final Map<String, List<String>> jvmFlagsByNode = new ConcurrentHashMap<>();
 
     NodeProcesses(ClusterPaths paths) {
         this.paths = paths;
@@ -59,12 +62,17 @@ final class NodeProcesses {
                 .toList();
     }
 
+    void addJvmFlag(String name, String flag) {
+        jvmFlagsByNode.computeIfAbsent(name, unused -> new ArrayList<>()).add(flag);
+    }
+
     /** The node gets a session of its own, so that it outlives this command and its terminal. */
     void start(Node node, Machine machine, List<String> extraArguments) {
         List<String> command = new ArrayList<>(List.of(
                 "setsid",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(NodeJvm.flagsInLocalCluster(node.kind(), machine));
+        command.addAll(jvmFlagsByNode.getOrDefault(node.name(), List.of()));
         String ownFlags = Objects.requireNonNullElse(System.getenv("HALYARD_NODE_JAVA_OPTS"), "");
         Arrays.stream(ownFlags.split("\\s+")).filter(flag -> !flag.isEmpty()).forEach(command::add);
         command.addAll(List.of(

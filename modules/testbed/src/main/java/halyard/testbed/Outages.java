@@ -39,6 +39,15 @@ final class Outages {
         load.awaitElapsed(load.elapsedNs() + 2 * LEAD_NS);
     }
 
+    /** The settled part of the warm-up, which no fault has touched. */
+    static Window before(LoadReport report) {
+        return report.window(Trial.SECOND_NS, Trial.WARM_UP.toNanos() - LEAD_NS);
+    }
+
+    List<Outage> all() {
+        return outages;
+    }
+
     double[] each(ToDoubleFunction<Outage> figure) {
         return outages.stream().mapToDouble(figure).toArray();
     }

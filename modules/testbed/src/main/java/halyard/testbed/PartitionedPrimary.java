@@ -17,7 +17,7 @@ record PartitionedPrimary(Trial trial, ScenarioSize size) implements Scenario.Sc
         String engine = cluster.engineIn(Site.NORTH);
         Outages outages = new Outages();
         trial.start();
-        LoadReport report = trial.load(trial.flow(size.endlessPeak()), load -> {
+        LoadReport report = trial.load(trial.trafficFor(size.endlessPeak(), expectedSeconds()), load -> {
             load.awaitElapsed(Trial.WARM_UP.toNanos());
             for (int run = 0; run < size.runs(); run++) {
                 long cutNs = trial.announce(load, "isolate north");
@@ -51,7 +51,6 @@ record PartitionedPrimary(Trial trial, ScenarioSize size) implements Scenario.Sc
 
     private void mend(CheckedLoad load) {
         load.say("north is back");
-        trial.restore();
-        trial.returnHome(load);
+        trial.mend(load);
     }
 }

@@ -1,10 +1,13 @@
 package halyard.testbed;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +53,31 @@ record ProcessId(long pid, String birth) {
             if (kill.onExit().join().exitValue() != 0 && running.stream().allMatch(ProcessId::isRunning)) {
                 throw new ClusterException("can't send SIG" + signal + ": "
                         + complaint.lines().findFirst().orElse(""));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Returns how long it was stopped. One shell sends both signals, because starting another could take as long as the
+     * pause. It also sends the second if this process dies.
+     */
+    Duration pauseFor(Duration span) {
+        String script = "kill -s STOP $0 && echo; read -r line; kill -s CONT $0 && echo";
+        try {
+            Process shell = new ProcessBuilder("sh", "-c", script, Long.toString(pid)).start();
+            long stoppedNs;
+            try (InputStream said = shell.getInputStream()) {
+                try (OutputStream unused = shell.getOutputStream()) {
+                    said.read();
+                    stoppedNs = System.nanoTime();
+                    Wait.sleep(span);
+                }
+                if (said.read() < 0) {
+                    throw new ClusterException("can't pause process " + pid);
+                }
+                return Duration.ofNanos(System.nanoTime() - stoppedNs);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -36,15 +36,16 @@ final class Rebuild implements Scenario.Script {
         long spikeNs = (long) (fill.seconds() * Trial.SECOND_NS);
         long spikeEndNs = spikeNs + size.seconds() * Trial.SECOND_NS;
         trial.start();
-        LoadReport report = trial.load(new FlowChain(trial.flow(fill), trial.flow(size.endlessPeak())), load -> {
-            load.awaitElapsed(spikeNs);
-            trial.announce(load, "the books are filled, and the spike begins");
-            load.awaitElapsed(spikeEndNs);
-            for (int run = 0; run < size.runs(); run++) {
-                rebuild(load);
-            }
-            load.stop();
-        });
+        LoadReport report =
+                trial.load(Traffic.whole(new FlowChain(trial.flow(fill), trial.flow(size.endlessPeak()))), load -> {
+                    load.awaitElapsed(spikeNs);
+                    trial.announce(load, "the books are filled, and the spike begins");
+                    load.awaitElapsed(spikeEndNs);
+                    for (int run = 0; run < size.runs(); run++) {
+                        rebuild(load);
+                    }
+                    load.stop();
+                });
 
         Scorecard card = trial.card;
         List<Window> live = rebuilds.stream()

@@ -17,7 +17,9 @@ public enum Scenario {
     LONG_MEMORY(5, 1, LongMemory::new),
     SURGE(90, 1, Surge::new),
     PARTITIONED_PRIMARY(3, 5, PartitionedPrimary::new),
-    LAGGING_STANDBY(3, 20, LaggingStandby::new);
+    LAGGING_STANDBY(3, 20, LaggingStandby::new),
+    FAIRNESS(8, 1, Fairness::new),
+    STEADY(1_800, 1, Steady::new);
 
     public final int fullSeconds;
     public final int fullRuns;
@@ -45,7 +47,7 @@ public enum Scenario {
         if (this == SITE_LOSS || this == PARTITIONED_PRIMARY || this == LAGGING_STANDBY) {
             ScenarioSize.requireWithin("--seconds", size.seconds(), Outages.TAKEOVER_NS / Trial.SECOND_NS + 1, 3_600);
         }
-        if ((this == SURGE || this == LONG_MEMORY) && size.runs() > 1) {
+        if ((this == SURGE || this == LONG_MEMORY || this == FAIRNESS || this == STEADY) && size.runs() > 1) {
             throw new ClusterException(this + " needs a new venue, so it can't be repeated with --runs");
         }
     }
@@ -54,10 +56,11 @@ public enum Scenario {
     public List<String> run(
             ScratchCluster scratch,
             ScenarioSize size,
+            Economy economy,
             @Nullable Duration limit,
             @Nullable Path plot,
             Consumer<String> narrator) {
-        Trial trial = new Trial(scratch, narrator);
+        Trial trial = new Trial(scratch, economy, narrator);
         Script chosen = script.apply(trial, size);
         Duration allowed = limit == null ? TimeLimit.forLoad(size.rate(), chosen.expectedSeconds()) : limit;
         String title = Text.format(

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param orders the resting orders before a rebuild
  * @param actions the length of a long history
  * @param idMemoryMb each replica's cap for IDs, or null for the cluster's own
- * @param capacity the actions a second that the venue is said to sustain
- * @param lag the entries that a standby falls behind
  */
 public record ScenarioSize(
         int rate,
@@ -25,9 +23,30 @@ public record ScenarioSize(
         long orders,
         long actions,
         @Nullable Integer idMemoryMb,
-        int capacity,
-        long lag) {
+        Excess excess,
+        Lag lag) {
     private static final int LEAST_ID_MEMORY_MB = 16;
+
+    /**
+     * What an overload is measured against.
+     *
+     * @param capacity the actions a second that are sustained, or null to find out
+     * @param oneShard whether an overload is all on one shard, and the capacity that shard's
+     */
+    public record Excess(@Nullable Integer capacity, boolean oneShard) {
+        public Excess {
+            if (capacity != null) {
+                requireWithin("--capacity", capacity, 100, 30_000_000);
+            }
+        }
+    }
+
+    /** How far a standby falls behind, and whether it has those entries and has only not matched them. */
+    public record Lag(long entries, boolean unmatched) {
+        public Lag {
+            requireWithin("--lag", entries, 1, 1_000_000_000);
+        }
+    }
 
     public ScenarioSize {
         requireWithin("--rate", rate, 100, 10_000_000);
@@ -37,8 +56,6 @@ public record ScenarioSize(
         requireWithin("--actions", actions, 10_000, 100_000_000_000L);
         requireWithin(
                 "--id-memory-mb", idMemoryMb == null ? LEAST_ID_MEMORY_MB : idMemoryMb, LEAST_ID_MEMORY_MB, 1 << 20);
-        requireWithin("--capacity", capacity, 100, 30_000_000);
-        requireWithin("--lag", lag, 1, 1_000_000_000);
     }
 
     static void requireWithin(String option, long value, long min, long max) {

@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.load.Latency;
 import halyard.load.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,7 +9,7 @@ import java.util.stream.Collectors;
 
 /** Figures beside their targets. A figure that could not be measured is NaN, and misses its target. */
 final class Scorecard {
-    private static final String ROW = "%-42s %11s %12s %s";
+    private static final String ROW = "%-54s %11s %12s %s";
 
     private final List<String> notes = new ArrayList<>();
     private final List<String> rows = new ArrayList<>();
@@ -23,6 +24,17 @@ final class Scorecard {
 
     void show(String figure, double value) {
         rows.add(Text.format(ROW, figure, number(value), "", ""));
+    }
+
+    /** Cancels are served first, whatever else goes on. */
+    void judgeCancels(String stage, Window window) {
+        atMost(stage + ": cancels rejected", (double) window.cancelsRejected(), 0);
+        atMost(stage + ": p99 of cancels, ms", p99(window.cancelLatency()), 10);
+    }
+
+    /** A fault or a bad client shows in the others' latency if it adds more than two runs differ by. */
+    void judgeUnmoved(String figure, double p99Ms, Window before) {
+        atMost(figure, p99Ms, 1.2 * p99(before));
     }
 
     void note(String line) {
@@ -52,11 +64,17 @@ final class Scorecard {
         return Arrays.stream(values).max().orElse(Double.NaN);
     }
 
+    static double least(double[] values) {
+        return Arrays.stream(values).min().orElse(Double.NaN);
+    }
+
     /** Of North's and South's clients. */
     static double p99(Window window) {
-        return window.northAndSouth().count() == 0
-                ? Double.NaN
-                : window.northAndSouth().p99();
+        return p99(window.northAndSouth());
+    }
+
+    static double p99(Latency latency) {
+        return latency.count() == 0 ? Double.NaN : latency.p99();
     }
 
     private void judge(String figure, double value, String target, boolean met) {

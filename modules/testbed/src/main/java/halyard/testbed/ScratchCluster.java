@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.load.LoadSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -48,6 +49,11 @@ public final class ScratchCluster implements AutoCloseable {
     public synchronized boolean keep(Kept what) {
         kept = what;
         return Files.exists(new ClusterPaths(path).logs());
+    }
+
+    LoadSettings loadSettings() {
+        ClusterFolder folder = cluster.folder();
+        return new LoadSettings(folder.venue(), folder::keyOf).clusterFolder(folder.path());
     }
 
     Path recordFile() {

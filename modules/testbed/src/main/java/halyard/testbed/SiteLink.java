@@ -47,6 +47,11 @@ public record SiteLink(Site first, Site second, Address control, double roundTri
         }
     }
 
+    /** Until it is stretched again or its relay restarts. A factor of 1 is the link as it was made. */
+    void stretch(double factor) {
+        new RelayControl(control).setDelay(duration(factor * roundTripMs), duration(jitterMs));
+    }
+
     private List<Site> blockedSenders(NetworkFaults faults) {
         return Stream.of(first, second)
                 .filter(from -> faults.blocks(from, from == first ? second : first))

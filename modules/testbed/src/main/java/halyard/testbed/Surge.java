@@ -1,10 +1,9 @@
 package halyard.testbed;
 
 import halyard.flow.Phase;
-import halyard.flow.Profile;
 import halyard.load.LoadReport;
 import halyard.load.Window;
-import java.util.List;
+import java.util.stream.IntStream;
 
 /** A new venue goes from normal load to the spike with no ramp, and then gets three times what it can sustain. */
 final class Surge implements Scenario.Script {
@@ -15,90 +14,101 @@ final class Surge implements Scenario.Script {
     private final Trial trial;
     private final ScenarioSize size;
     private final Phase calm;
-    private final Phase overload;
-    private double memoryGrowthPercent = Double.NaN;
+    private final int overloadSeconds;
 
     Surge(Trial trial, ScenarioSize size) {
         this.trial = trial;
         this.size = size;
         calm = Phase.of(size.rate() / 10, CALM_SECONDS);
-        overload = Phase.of(3 * size.capacity(), Math.min(size.seconds(), LONGEST_OVERLOAD_SECONDS));
+        overloadSeconds = Math.min(size.seconds(), LONGEST_OVERLOAD_SECONDS);
     }
 
     @Override
     public double expectedSeconds() {
-        return 3 * CALM_SECONDS + size.seconds() + (double) overload.rows() / size.rate();
+        return 3 * CALM_SECONDS + size.seconds() + Overload.RAMP_SECONDS + 6.0 * overloadSeconds;
     }
 
     @Override
     public void play() {
         trial.start();
-        List<ShardState> before = trial.cluster.shards();
-        spike();
+        Epochs epochs = new Epochs(trial.cluster);
+        Window spike = spike();
         if (trial.problems().isEmpty()) {
-            overload();
+            overload(Overload.of(trial, size), shareOfOrders(spike));
         }
-        List<ShardState> after = trial.cluster.shards();
-        trial.card.atMost(
-                "shards that changed their epoch",
-                (double) before.stream()
-                        .filter(shard -> shard.epoch() != after.get(shard.id()).epoch())
-                        .count(),
-                0);
+        epochs.judge(trial.card);
     }
 
-    private void spike() {
-        Profile profile = Profile.of(Profile.freshSeed(), calm, Phase.of(size.rate(), size.seconds()));
-        LoadReport report = trial.load(trial.flow(profile), load -> {
-            load.awaitElapsed(CALM_NS);
-            trial.announce(load, "the spike begins");
-        });
-        Window spike = report.window(CALM_NS, Long.MAX_VALUE);
-        trial.card.atMost("spike: rejected, %", spike.rejectedPercent(), 0.01);
-        trial.card.atMost(
-                "spike: rejected in its first second, %",
-                report.window(CALM_NS, CALM_NS + Trial.SECOND_NS).rejectedPercent(), 0.01);
-        trial.card.show("spike: p99, ms", Scorecard.p99(spike));
-    }
-
-    private void overload() {
-        long endNs = CALM_NS + (long) (overload.seconds() * Trial.SECOND_NS);
-        LoadReport report = trial.load(
-                trial.flow(Profile.of(Profile.freshSeed(), calm, overload, calm)),
-                settings -> settings.retry(false).forgetRejected(true),
-                load -> {
+    private Window spike() {
+        LoadReport report =
+                trial.load(trial.traffic(trial.wholeVenue(), calm, Phase.of(size.rate(), size.seconds())), load -> {
                     load.awaitElapsed(CALM_NS);
-                    trial.announce(load, Text.format("overload of %,d actions/s, without retries", overload.rate()));
-                    load.awaitElapsed(CALM_NS + (endNs - CALM_NS) / 3);
-                    long earlyBytes = residentBytes();
-                    load.awaitElapsed(endNs);
-                    memoryGrowthPercent = 100.0 * (residentBytes() - earlyBytes) / earlyBytes;
+                    trial.announce(load, "the spike begins");
+                });
+        Scorecard card = trial.card;
+        Window spike = report.window(CALM_NS, Long.MAX_VALUE);
+        card.atMost("spike: rejected, %", spike.rejectedPercent(), 0.01);
+        card.atMost(
+                "spike: rejected in its first second, %",
+                secondFrom(report, CALM_NS).rejectedPercent(), 0.01);
+        card.show("spike: p99, ms", Scorecard.p99(spike));
+        card.show("spike: p99 in its first second, ms", Scorecard.p99(secondFrom(report, CALM_NS)));
+        card.judgeCancels("spike", spike);
+        return spike;
+    }
+
+    /** The capacity counts cancels too, so accepted orders are held against their usual share of it. */
+    private void overload(Overload overload, double usualShareOfOrders) {
+        long endNs = CALM_NS + overloadSeconds * Trial.SECOND_NS;
+        Phase excess = overload.lasting(overloadSeconds);
+        MemoryGrowth memory = new MemoryGrowth();
+        LoadReport report =
+                trial.load(trial.traffic(overload.scope(), calm, excess, calm), Overload::withoutRetries, load -> {
+                    load.awaitElapsed(CALM_NS);
+                    trial.announce(load, Text.format("overload of %,d actions/s, without retries", excess.rate()));
+                    memory.watch(trial.cluster, load, CALM_NS, endNs);
                     trial.announce(load, "normal load");
                 });
 
         Scorecard card = trial.card;
         Window over = report.window(CALM_NS, endNs);
         double accepted = over.perSecond(over.acksArrived());
+        double least = 0.9 * overload.capacity();
         if (over.rejected() == 0) {
-            card.note("Nothing was rejected, so this was no overload: the capacity is higher.");
+            card.note(
+                    "Nothing was rejected, so this was no overload: the capacity is higher, or the generator fell short.");
         }
         card.show("overload: rows sent a second", over.perSecond(over.offered()));
-        card.show("overload: the generator's lag, p99, ms", report.sendLag().p99());
-        card.atLeast("overload: accepted a second", accepted, 0.9 * size.capacity());
-        card.show("overload: of those, not cancels", accepted * (over.acked() - over.cancelsAcked()) / over.acked());
+        card.show("overload: the generator's lag, p99, ms", over.sendLag().p99());
+        card.show("overload: rejected, %", over.rejectedPercent());
+        card.atLeast("overload: accepted a second", accepted, least);
+        card.atLeast(
+                "overload: accepted in the worst second",
+                Scorecard.least(IntStream.range(0, overloadSeconds)
+                        .mapToDouble(second -> (double) secondFrom(report, CALM_NS + second * Trial.SECOND_NS)
+                                .acksArrived())
+                        .toArray()),
+                least);
+        card.atLeast(
+                "overload: accepted a second, cancels apart",
+                accepted * shareOfOrders(over),
+                least * usualShareOfOrders);
         card.atMost("overload: p99 of the accepted, ms", Scorecard.p99(over), 15);
-        card.atMost("overload: p99 of rejects, ms", over.rejectLatency().p99(), 5);
-        card.atMost("overload: p99 of cancels, ms", over.cancelLatency().p99(), 10);
-        card.atMost("overload: cancels rejected", (double) over.cancelsRejected(), 0);
-        card.atMost("overload: growth of memory, %", memoryGrowthPercent, 10);
+        card.atMost("overload: p99 of rejects, ms", Scorecard.p99(over.rejectLatency()), 5);
+        card.judgeCancels("overload", over);
+        memory.judge(card, "overload");
+        card.atMost("overload: rows without an answer", (double) report.unresolved(), 0);
         card.atMost(
                 "p99 from 1 s to 2 s after it, ms",
-                Scorecard.p99(report.window(endNs + Trial.SECOND_NS, endNs + 2 * Trial.SECOND_NS)),
+                Scorecard.p99(secondFrom(report, endNs + Trial.SECOND_NS)),
                 1.5 * Scorecard.p99(report.window(Trial.SECOND_NS, CALM_NS - Trial.SECOND_NS)));
     }
 
-    private long residentBytes() {
-        return Usage.of(trial.cluster, NodeKind.ENGINE).residentBytes()
-                + Usage.of(trial.cluster, NodeKind.GATEWAY).residentBytes();
+    private static Window secondFrom(LoadReport report, long fromNs) {
+        return report.window(fromNs, fromNs + Trial.SECOND_NS);
+    }
+
+    private static double shareOfOrders(Window window) {
+        return 1 - (double) window.cancelsAcked() / window.acked();
     }
 }

@@ -4,10 +4,13 @@ import halyard.check.CheckResult;
 import halyard.check.Verdict;
 import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
+import halyard.flow.Phase;
 import halyard.flow.Profile;
+import halyard.load.Audience;
 import halyard.load.LoadReport;
 import halyard.load.LoadSettings;
 import halyard.load.Progress;
+import halyard.orders.Sharding;
 import halyard.orders.Site;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What the scenarios share: a new cluster, loads one after another, and the check of their records at the end. */
 final class Trial {
@@ -26,6 +30,7 @@ final class Trial {
     private static final Duration LOAD_PATIENCE = Duration.ofSeconds(30);
     private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(30);
     private static final long CLIENTS_RETURN_NS = 3 * SECOND_NS;
+    private static final double LULL_SPEED = 0.1;
     private static final long DISK_RESERVE = 10_000_000_000L;
     private static final long PROGRESS_NS = 10 * SECOND_NS;
 
@@ -34,6 +39,7 @@ final class Trial {
     final Plot plot = new Plot();
 
     private final ScratchCluster scratch;
+    private final Economy economy;
     private final Consumer<String> narrator;
     private final long diskReserve;
     private final List<String> problems = new ArrayList<>();
@@ -44,8 +50,9 @@ final class Trial {
     private long nextProgressNs;
     private boolean diskRanLow;
 
-    Trial(ScratchCluster scratch, Consumer<String> narrator) {
+    Trial(ScratchCluster scratch, Economy economy, Consumer<String> narrator) {
         this.scratch = scratch;
+        this.economy = economy;
         this.narrator = narrator;
         cluster = scratch.cluster();
         diskReserve = Math.min(DISK_RESERVE, freeBytes() / 2);
@@ -56,18 +63,52 @@ final class Trial {
     }
 
     FlowSource flow(Profile profile) {
-        return profile.withScope(FlowScope.of(cluster.venue())).source();
+        return profile.withScope(wholeVenue()).source();
     }
 
-    LoadReport load(FlowSource flow, Consumer<CheckedLoad> script) {
-        return load(flow, UnaryOperator.identity(), script);
+    FlowScope wholeVenue() {
+        return FlowScope.of(cluster.venue());
+    }
+
+    FlowScope oneShard(int shard) {
+        return wholeVenue()
+                .withInstruments(cluster.venue().instruments().stream()
+                        .filter(instrument -> shardOf(instrument.id()) == shard)
+                        .toList());
+    }
+
+    int shardOf(int instrument) {
+        return Sharding.shardOf(instrument, cluster.venue().shardCount());
+    }
+
+    Traffic traffic(FlowScope scope, Phase... phases) {
+        Profile profile = Profile.of(Profile.freshSeed(), phases).withScope(scope);
+        return traffic(profile, (double) profile.rows());
+    }
+
+    /** For a load on the whole venue that its script stops after about that long. */
+    Traffic trafficFor(Profile profile, double seconds) {
+        return traffic(profile.withScope(wholeVenue()), profile.peak().rate() * seconds);
+    }
+
+    private Traffic traffic(Profile profile, double expectedRows) {
+        return Traffic.of(
+                profile, expectedRows, economy.checkedActions(), cluster.venue().shardCount());
+    }
+
+    LoadReport load(Traffic traffic, Consumer<CheckedLoad> script) {
+        return load(traffic, UnaryOperator.identity(), script);
     }
 
     /** Sends recorded load to its end, while the script runs on another thread. */
-    LoadReport load(FlowSource flow, UnaryOperator<LoadSettings> tuning, Consumer<CheckedLoad> script) {
+    LoadReport load(Traffic traffic, UnaryOperator<LoadSettings> tuning, Consumer<CheckedLoad> script) {
         Path record = scratch.path().resolve("record-" + (recorded.size() + 1));
-        CheckedLoad load = new CheckedLoad(
-                scratch, flow, record, settings -> tuning.apply(settings.patience(LOAD_PATIENCE)), narrator);
+        CheckedLoad load = prepare(traffic, record, tuning);
+        if (traffic.recorded() != null) {
+            card.note(Text.format(
+                    "Load %d recorded %,d instruments for check.",
+                    loads + 1, traffic.recorded().size()));
+        }
         firstIsRecorded |= loads == 0;
         LoadReport report = send(load, script);
         recorded.add(load);
@@ -75,8 +116,17 @@ final class Trial {
     }
 
     LoadReport loadUnrecorded(FlowSource flow, Consumer<CheckedLoad> script) {
-        return send(
-                new CheckedLoad(scratch, flow, null, settings -> settings.patience(LOAD_PATIENCE), narrator), script);
+        return send(prepare(Traffic.whole(flow), null, UnaryOperator.identity()), script);
+    }
+
+    /** From another load's script, on instruments that it leaves alone. This one is neither recorded nor plotted. */
+    LoadReport loadBeside(Traffic traffic, UnaryOperator<LoadSettings> tuning, Consumer<CheckedLoad> script) {
+        CheckedLoad load = prepare(traffic, null, settings -> tuning.apply(settings.warmUp(false)));
+        return load.send(() -> script.accept(load), progress -> {}, problems);
+    }
+
+    Audience audience() {
+        return new Audience(scratch.loadSettings().warnings(narrator));
     }
 
     /** Tells of an event under load, marks it in the plot, and returns its time. */
@@ -104,6 +154,11 @@ final class Trial {
         }
     }
 
+    /** What the loads may still fill. */
+    long spareDiskBytes() {
+        return freeBytes() - diskReserve;
+    }
+
     boolean diskRanLow() {
         return diskRanLow;
     }
@@ -120,6 +175,16 @@ final class Trial {
         return (System.nanoTime() - startNs) / 1e9;
     }
 
+    /** Brings the cluster back to where it was before a fault. Returns the seconds until every replica served. */
+    double mend(CheckedLoad load) {
+        if (economy.brisk() && returns > 0) {
+            load.setSpeed(LULL_SPEED);
+        }
+        double seconds = restore();
+        returnHome(load);
+        return seconds;
+    }
+
     /**
      * Gets the shards and the clients home after a fault. The shards go by themselves the first time. After that they
      * are handed home, because each return that doesn't last doubles their wait.
@@ -130,7 +195,10 @@ final class Trial {
             card.note("The shards did not return home by themselves within " + HANDOVER_LIMIT.toSeconds() + " s.");
         }
         placePrimaries(cluster.venue()::homeOf);
-        load.awaitElapsed(load.elapsedNs() + CLIENTS_RETURN_NS);
+        long homeNs = load.elapsedNs();
+        load.awaitElapsed(homeNs + CLIENTS_RETURN_NS / 2);
+        load.setSpeed(1);
+        load.awaitElapsed(homeNs + CLIENTS_RETURN_NS);
     }
 
     /** A primary refuses while the other replica is still catching up, so this asks again for a while. */
@@ -187,6 +255,11 @@ final class Trial {
 
     private boolean isHome(ShardState shard) {
         return shard.primary() == cluster.venue().homeOf(shard.id());
+    }
+
+    private CheckedLoad prepare(Traffic traffic, @Nullable Path record, UnaryOperator<LoadSettings> tuning) {
+        return new CheckedLoad(
+                scratch, traffic, record, settings -> tuning.apply(settings.patience(LOAD_PATIENCE)), narrator);
     }
 
     private LoadReport send(CheckedLoad load, Consumer<CheckedLoad> script) {

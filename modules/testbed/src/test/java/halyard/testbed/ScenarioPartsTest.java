@@ -9,11 +9,14 @@ import halyard.flow.Phase;
 import halyard.flow.Profile;
 import halyard.load.Latency;
 import halyard.load.Window;
+import halyard.orders.Sharding;
 import java.io.StringReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.xml.sax.InputSource;
@@ -78,6 +81,47 @@ class ScenarioPartsTest {
         assertThat(svg).doesNotContain("NaN", "Infinity");
     }
 
+    @Test
+    void aLongLoadRecordsASampleOfEveryShardThatFitsItsBudget() {
+        Profile profile = Profile.of(3, Phase.of(100_000, 2));
+        assertThat(Traffic.of(profile, 200_000, 200_000, 4).recorded()).isNull();
+
+        Set<Integer> recorded =
+                Objects.requireNonNull(Traffic.of(profile, 200_000, 20_000, 4).recorded());
+        int rows = 0;
+        FlowRow row = new FlowRow();
+        for (FlowSource flow = profile.source(); flow.next(row); ) {
+            rows += recorded.contains(row.action.instrument) ? 1 : 0;
+        }
+
+        assertThat(rows).isBetween(5_000, 20_000);
+        assertThat(recorded.stream().map(id -> Sharding.shardOf(id, 4))).contains(0, 1, 2, 3);
+    }
+
+    @Test
+    void aSteadyCycleIsAsBusyAsTheDiskAllows() {
+        SteadyCycle roomy = SteadyCycle.fitting(30, 400_000, 2_400_000, 1e9);
+        SteadyCycle tight = SteadyCycle.fitting(30, 400_000, 2_400_000, 3_440_000);
+
+        assertThat(roomy.spike().seconds()).isEqualTo(13.5);
+        assertThat(tight.phases()).map(Phase::seconds).containsExactly(13.0, 3.0, 1.0, 13.0);
+        assertThatThrownBy(() -> SteadyCycle.fitting(30, 400_000, 2_400_000, 1_000_000))
+                .hasMessageContaining("disk");
+    }
+
+    @Test
+    void aPositionIsAsOldAsTheMomentAtWhichThePrimaryPassedIt() {
+        PositionTrail trail = new PositionTrail();
+        trail.add(0, 0);
+        trail.add(100 * MS, 0);
+        trail.add(200 * MS, 1_000);
+        trail.add(300 * MS, 3_000);
+
+        assertThat(trail.ageNs(3_000, 310 * MS)).isZero();
+        assertThat(trail.ageNs(2_000, 310 * MS)).isEqualTo(60 * MS);
+        assertThat(trail.ageNs(0, 310 * MS)).isEqualTo(210 * MS);
+    }
+
     private static Window slice(long index, long acked) {
         Latency latency = new Latency(acked, 3, 5, 7, 9);
         return new Window(
@@ -87,9 +131,12 @@ class ScenarioPartsTest {
                 acked,
                 40 - acked,
                 Map.of(),
+                Map.of(),
                 latency,
                 0,
                 0,
+                latency,
+                latency,
                 latency,
                 latency,
                 acked,

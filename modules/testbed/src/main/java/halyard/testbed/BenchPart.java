@@ -1,0 +1,20 @@
+package halyard.testbed;
+
+import java.util.Locale;
+
+/** What the bench can measure. */
+public enum BenchPart {
+    /** Against the floor, at a tenth of the peak and at the peak. */
+    LATENCY,
+    /** The highest rate that holds. */
+    CAPACITY,
+    /** The same on one instrument. */
+    INSTRUMENT,
+    /** Against the floor at the peak, with many sessions and feeds. */
+    SESSIONS;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

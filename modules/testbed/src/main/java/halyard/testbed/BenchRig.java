@@ -1,0 +1,58 @@
+package halyard.testbed;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Gives each of a bench's measurements a new cluster on the same disk, checks it afterwards, and keeps the results. */
+final class BenchRig {
+    final BenchSize size;
+    final Consumer<String> narrator;
+    final List<String> problems = new ArrayList<>();
+
+    private final Path parent;
+    private final ClusterPlan plan;
+    private final List<String> results = new ArrayList<>();
+
+    /** The cluster is not yet started. */
+    interface Measurement<T> {
+        T take(Trial trial, Path folder) throws IOException;
+    }
+
+    BenchRig(Path parent, ClusterPlan plan, BenchSize size, Consumer<String> narrator) {
+        this.parent = parent;
+        this.plan = plan;
+        this.size = size;
+        this.narrator = narrator;
+    }
+
+    <T> T measure(int rate, double expectedSeconds, Measurement<T> measurement) {
+        try (ScratchCluster scratch = new ScratchCluster(parent, "bench", plan)) {
+            Trial trial = new Trial(scratch, size.economy(), narrator);
+            T result = TimeLimit.within(TimeLimit.forLoad(rate, expectedSeconds), () -> {
+                T taken = measurement.take(trial, scratch.path());
+                trial.check();
+                return taken;
+            });
+            problems.addAll(trial.problems());
+            if (!trial.problems().isEmpty() && scratch.keep(ScratchCluster.Kept.LOGS)) {
+                narrator.accept("The nodes' logs are in " + scratch.path());
+            }
+            if (trial.diskRanLow()) {
+                throw new ClusterException("the load ended early: the disk ran low");
+            }
+            return result;
+        }
+    }
+
+    /** Adds a figure to the last line. */
+    void result(String name, double value) {
+        results.add(Text.format(value == Math.rint(value) ? "%s=%.0f" : "%s=%.2f", name, value));
+    }
+
+    String lastLine() {
+        return "RESULT " + String.join(" ", results) + " problems=" + problems.size();
+    }
+}

@@ -1,0 +1,42 @@
+package halyard.testbed;
+
+import halyard.flow.Phase;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How big a bench is.
+ *
+ * @param rate the peak; the normal rate is a tenth of it
+ * @param sessions the order sessions of the part with many
+ * @param hold the first rate to hold, or null to find one by a ramp
+ */
+public record BenchSize(
+        int rate,
+        int seconds,
+        int runs,
+        int sessions,
+        @Nullable Integer hold,
+        Economy economy) {
+    public BenchSize {
+        ScenarioSize.requireWithin("--rate", rate, 1_000, 10_000_000);
+        ScenarioSize.requireWithin("--seconds", seconds, 1, 3_600);
+        ScenarioSize.requireWithin("--runs", runs, 1, 10);
+        ScenarioSize.requireWithin("--sessions", sessions, 100, 20_000);
+        if (hold != null) {
+            ScenarioSize.requireWithin("--hold", hold, 1_000, 30_000_000);
+        }
+    }
+
+    /** A measurement follows the warm-up. */
+    long fromNs() {
+        return Trial.WARM_UP.toNanos();
+    }
+
+    long toNs() {
+        return fromNs() + seconds * Trial.SECOND_NS;
+    }
+
+    Phase phaseAt(int atRate) {
+        return Phase.of(atRate, toNs() / 1e9);
+    }
+}

@@ -1,0 +1,32 @@
+package halyard.testbed;
+
+import halyard.orders.Site;
+import halyard.relay.RelayControl;
+import halyard.runtime.Address;
+
+/**
+ * South's replica of a shard hears from neither peer, since it would fetch from West what North can't send. Other shards,
+ * and South's gateways on their way to the primary, are not touched.
+ */
+record BlockedReplica(LocalCluster cluster, int shard) implements Handicap {
+    @Override
+    public void hold() {
+        relay(Site.NORTH).blockRoute(entrance(Site.NORTH, Site.SOUTH));
+        relay(Site.WEST).blockRoute(entrance(Site.SOUTH, Site.WEST));
+    }
+
+    @Override
+    public void release() {
+        relay(Site.WEST).healRoute(entrance(Site.SOUTH, Site.WEST));
+        relay(Site.NORTH).healRoute(entrance(Site.NORTH, Site.SOUTH));
+    }
+
+    private RelayControl relay(Site peer) {
+        return new RelayControl(cluster.link(Site.SOUTH, peer).control());
+    }
+
+    /** Of two replicas, the one in the earlier site dials. */
+    private Address entrance(Site from, Site to) {
+        return cluster.venue().route(from, cluster.venue().replicaAddress(shard, to));
+    }
+}
