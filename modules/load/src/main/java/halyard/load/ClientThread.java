@@ -22,12 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** A loop and the clients on it. */
 final class ClientThread implements AutoCloseable {
     private static final Duty NO_DUTY = nowNs -> Long.MAX_VALUE;
+    /** A client sends and reads without a visit, which serves its timers. Visiting thousands would slow every turn. */
+    private static final int VISITS_PER_TURN = 80;
+
+    private static final long NEXT_VISITS_NS = 1_000_000;
 
     private final NettyLoop loop;
     private final Troubles troubles;
     private final List<Client> clients = new ArrayList<>();
     private @Nullable Recorder recorder;
     private Duty duty = NO_DUTY;
+    private int lastVisited;
 
     /** A client and the site that it belongs in. */
     record Client(ClientCore core, Site home, boolean subscriber) {
@@ -113,9 +118,11 @@ final class ClientThread implements AutoCloseable {
 
     private long work(long nowNs) {
         long dueNs = duty.work(nowNs);
-        for (int i = 0; i < clients.size(); i++) {
-            dueNs = Math.min(dueNs, clients.get(i).core.work(nowNs));
+        int visits = Math.min(clients.size(), VISITS_PER_TURN);
+        for (int i = 0; i < visits; i++) {
+            lastVisited = (lastVisited + 1) % clients.size();
+            dueNs = Math.min(dueNs, clients.get(lastVisited).core.work(nowNs));
         }
-        return dueNs;
+        return visits < clients.size() ? Math.min(dueNs, nowNs + NEXT_VISITS_NS) : dueNs;
     }
 }

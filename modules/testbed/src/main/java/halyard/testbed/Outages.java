@@ -65,8 +65,10 @@ final class Outages {
         return gaps;
     }
 
+    /** From the first of these faults on. */
     double rejectedPercentOutsideTakeovers(LoadReport report) {
-        Window warm = report.window(Trial.WARM_UP.toNanos() - LEAD_NS, Long.MAX_VALUE);
+        long firstNs = outages.isEmpty() ? Trial.WARM_UP.toNanos() : outages.get(0).fromNs;
+        Window warm = report.window(firstNs - LEAD_NS, Long.MAX_VALUE);
         long offered = warm.offered();
         long rejected = warm.rejected();
         for (Outage outage : outages) {

@@ -9,10 +9,12 @@ import halyard.flow.Phase;
 import halyard.flow.Profile;
 import halyard.load.Latency;
 import halyard.load.Window;
+import halyard.orders.ActionKind;
 import halyard.orders.Sharding;
 import java.io.StringReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -120,6 +122,21 @@ class ScenarioPartsTest {
         assertThat(trail.ageNs(3_000, 310 * MS)).isZero();
         assertThat(trail.ageNs(2_000, 310 * MS)).isEqualTo(60 * MS);
         assertThat(trail.ageNs(0, 310 * MS)).isEqualTo(210 * MS);
+    }
+
+    @Test
+    void aFloodOfCancelsNamesOnlyIdsThatNoRowUses() {
+        Set<String> ids = new HashSet<>();
+        FlowRow row = new FlowRow();
+        for (FlowSource flood =
+                        new CancelsOfNothing(Profile.of(1, Phase.of(2_000, 1)).source());
+                flood.next(row); ) {
+            assertThat(row.action.kind).isEqualTo(ActionKind.CANCEL);
+            ids.add(row.action.clientId.toString());
+            ids.add(row.action.refId.toString());
+        }
+
+        assertThat(ids).hasSize(2_000);
     }
 
     private static Window slice(long index, long acked) {
