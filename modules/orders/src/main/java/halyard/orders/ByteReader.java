@@ -1,17 +1,40 @@
 package halyard.orders;
 
-import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** A reusable cursor that reads compact encodings and never passes its limit. */
+/**
+ * A reusable cursor that reads compact encodings and never passes its limit. The bounds are checked once, in {@link
+ * #wrap}, and every read is then one whole word from inside the buffer: lengths are too random for branches.
+ */
 public final class ByteReader {
-    private DirectBuffer buffer = new UnsafeBuffer();
+
+    private final UnsafeBuffer shortCopy = new UnsafeBuffer(new byte[Long.BYTES]);
+
+    @SuppressWarnings("UnusedVariable") // It keeps direct memory from being freed.
+    private DirectBuffer buffer = shortCopy;
+
+    private byte @Nullable [] array = shortCopy.byteArray();
+    private long address = shortCopy.addressOffset();
+    private int lastWord;
     private int offset;
     private int limit;
 
-    public ByteReader wrap(DirectBuffer buffer, int offset, int length) {
-        this.buffer = buffer;
+    public ByteReader wrap(DirectBuffer source, int offset, int length) {
+        if (offset < 0 || length < 0 || length > source.capacity() - offset) {
+            throw cutShort();
+        }
+        DirectBuffer whole = source;
+        if (source.capacity() < Long.BYTES) {
+            shortCopy.putBytes(0, source, 0, source.capacity());
+            whole = shortCopy;
+        }
+        buffer = whole;
+        array = whole.byteArray();
+        address = whole.addressOffset();
+        lastWord = whole.capacity() - Long.BYTES;
         this.offset = offset;
         this.limit = offset + length;
         return this;
@@ -26,45 +49,27 @@ public final class ByteReader {
     }
 
     public int peekByte() {
-        require(1);
-        return buffer.getByte(offset) & 0xFF;
+        if (offset >= limit) {
+            throw cutShort();
+        }
+        return UnsafeApi.getByte(array, address + offset) & 0xFF;
     }
 
     public int readByte() {
-        require(1);
-        return buffer.getByte(offset++) & 0xFF;
+        int value = peekByte();
+        offset++;
+        return value;
     }
 
     /** Reads a number that is not negative, seven bits to a byte. */
     public long readVarLong() {
-        if (offset + Long.BYTES > buffer.capacity()) {
-            return readVarLongByBytes();
-        }
-        // Lengths are too random for branches, so all bytes are gathered at once.
-        long word = buffer.getLong(offset, ByteOrder.LITTLE_ENDIAN);
-        long lastBytes = ~word & 0x8080808080808080L;
+        long word = peekWord(0);
+        long lastBytes = ~word & Ascii.TOP_BITS;
         if (lastBytes == 0) {
-            return readVarLongByBytes();
+            return readLongest(word);
         }
-        int count = (Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
-        require(count);
-        offset += count;
-        long bits = word & (lastBytes ^ (lastBytes - 1));
-        bits = (bits & 0x007F007F007F007FL) | ((bits & 0x7F007F007F007F00L) >>> 1);
-        bits = (bits & 0x00003FFF00003FFFL) | ((bits & 0x3FFF00003FFF0000L) >>> 2);
-        return (bits & 0x000000000FFFFFFFL) | ((bits & 0x0FFFFFFF00000000L) >>> 4);
-    }
-
-    private long readVarLongByBytes() {
-        long value = 0;
-        for (int shift = 0; shift < 63; shift += 7) {
-            int next = readByte();
-            value |= (long) (next & 0x7F) << shift;
-            if (next < 0x80) {
-                return value;
-            }
-        }
-        throw new MalformedDataException("a number has more than 63 bits");
+        skip((Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1);
+        return SevenBits.gather(word & (lastBytes ^ (lastBytes - 1)));
     }
 
     public int readVarInt() {
@@ -75,18 +80,10 @@ public final class ByteReader {
         return (int) value;
     }
 
-    /** Reads {@code count} bytes, at most eight, as a little-endian number. */
+    /** Reads {@code count} bytes, one to eight, as a little-endian number. */
     public long readWord(int count) {
-        require(count);
-        long word = 0;
-        if (offset + Long.BYTES <= buffer.capacity()) {
-            word = buffer.getLong(offset, ByteOrder.LITTLE_ENDIAN) & (-1L >>> (Long.SIZE - count * Byte.SIZE));
-        } else {
-            for (int i = 0; i < count; i++) {
-                word |= (buffer.getByte(offset + i) & 0xFFL) << (i * Byte.SIZE);
-            }
-        }
-        offset += count;
+        long word = peekWord(0) & Ascii.lowBytes(count);
+        skip(count);
         return word;
     }
 
@@ -98,9 +95,30 @@ public final class ByteReader {
         return values[code];
     }
 
-    private void require(int count) {
+    /** The eight bytes that start this far ahead. Those past the limit may be anything. */
+    long peekWord(int distance) {
+        int wanted = offset + distance;
+        int from = Math.min(wanted, lastWord);
+        return UnsafeApi.getLong(array, address + from) >>> ((wanted - from) * Byte.SIZE);
+    }
+
+    void skip(int count) {
         if (count > limit - offset) {
-            throw new MalformedDataException("a record is cut short");
+            throw cutShort();
         }
+        offset += count;
+    }
+
+    private long readLongest(long firstEight) {
+        skip(Long.BYTES);
+        int last = readByte();
+        if (last >= 0x80) {
+            throw new MalformedDataException("a number has more than 63 bits");
+        }
+        return SevenBits.gather(firstEight) | (long) last << SevenBits.IN_A_WORD;
+    }
+
+    private static MalformedDataException cutShort() {
+        return new MalformedDataException("a record is cut short");
     }
 }

@@ -1,8 +1,6 @@
 package halyard.orders;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import org.agrona.AsciiEncoding;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -10,11 +8,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client order ID of 1 to 36 printable ASCII characters, held in a packed form that is the same in memory, in the
- * journal and in events. Mutable, so that the order path makes no garbage.
- *
- * <p>The first byte gives the packed length and the form. Text is kept as it is, a UUID takes 16 bytes, and digits at
- * the end become a number behind the stem.
+ * A client order ID of 1 to 36 printable ASCII characters, held in the packed form of {@link IdText}, which is the same
+ * in memory, in the journal and in events. Mutable, so that the order path makes no garbage.
  */
 public final class ClientId {
     public static final int MAX_TEXT_LENGTH = 36;
@@ -24,17 +19,15 @@ public final class ClientId {
 
     // The low six bits of the first byte count the bytes that follow it.
     private static final int LENGTH_MASK = 0x3F;
-    private static final int FORM_MASK = 0xC0;
-    private static final int TEXT = 0x00;
-    private static final int COUNTER = 0x40;
-    private static final int LOWER_UUID = 0x80;
-    private static final int UPPER_UUID = 0xC0;
-    private static final int UUID_BYTES = 16;
-    private static final int MAX_COUNTER_DIGITS = 18;
-    private static final int LONGEST_NUMBER = 19;
-    private static final long HYPHEN_PLACES = 1L << 8 | 1L << 13 | 1L << 18 | 1L << 23;
+    /** A UUID and most other IDs fit in three words, which are handled without a branch. */
+    private static final int USUAL_BYTES = 3 * Long.BYTES;
 
-    private final long[] words = new long[WORDS];
+    // Fields and not an array, which would be one more cache miss. Bytes past the packed length are zero.
+    private long word0;
+    private long word1;
+    private long word2;
+    private long word3;
+    private long word4;
 
     /** An empty ID. */
     public ClientId() {}
@@ -57,105 +50,67 @@ public final class ClientId {
     /** Returns false, leaving the ID empty, if the text is no ID. */
     public boolean setText(DirectBuffer text, int offset, int length) {
         clear();
-        if (length < 1 || length > MAX_TEXT_LENGTH) {
-            return false;
+        boolean valid = IdText.pack(text, offset, length, this);
+        if (!valid) {
+            clear();
         }
-        if (length == MAX_TEXT_LENGTH && packUuid(text, offset)) {
-            return true;
-        }
-        int stem = length;
-        long counter = 0;
-        long scale = 1;
-        for (int i = length - 1; i >= Math.max(0, length - MAX_COUNTER_DIGITS); i--, scale *= 10) {
-            int digit = text.getByte(offset + i) - '0';
-            if (digit < 0 || digit > 9) {
-                break;
-            }
-            counter += digit * scale;
-            stem = digit == 0 ? stem : i; // Leading zeros stay in the stem.
-        }
-        for (int i = 0; i < stem; i++) {
-            int character = text.getByte(offset + i);
-            if (character < ' ' || character > '~') {
-                clear();
-                return false;
-            }
-            put(1 + i, character);
-        }
-        int end = 1 + stem;
-        // The top bit tells a counter's bytes from the stem's.
-        for (long rest = counter; rest != 0; rest >>>= 7) {
-            put(end++, (int) (rest & 0x7F) | 0x80);
-        }
-        put(0, (counter == 0 ? TEXT : COUNTER) | (end - 1));
-        return true;
+        return valid;
     }
 
-    /** Writes the text and returns its length. */
+    /** Writes the text and returns its length. Up to seven bytes after it may be overwritten too. */
     public int getText(MutableDirectBuffer text, int offset) {
-        if (isUuid()) {
-            return unpackUuid(text, offset);
-        }
-        int stem = stemLength();
-        for (int i = 0; i < stem; i++) {
-            text.putByte(offset + i, (byte) get(1 + i));
-        }
-        return isCounter() ? stem + text.putNaturalLongAscii(offset + stem, counter()) : stem;
+        return IdText.unpack(this, text, offset);
     }
 
     /** Whether {@link #getText} gives a valid text. That is in doubt only after {@link #read} from a stranger. */
     public boolean hasValidText() {
-        int length = packedLength() - 1;
-        if (isUuid()) {
-            return length == UUID_BYTES;
-        }
-        int stem = stemLength();
-        for (int i = 1; i <= stem; i++) {
-            if (get(i) < ' ' || get(i) > '~') {
-                return false;
-            }
-        }
-        if (!isCounter()) {
-            return stem == length && length > 0;
-        }
-        return stem <= MAX_TEXT_LENGTH - LONGEST_NUMBER
-                || stem + AsciiEncoding.digitCount(counter()) <= MAX_TEXT_LENGTH;
+        return IdText.unpacksToValidText(this);
     }
 
     public boolean isEmpty() {
-        return words[0] == 0;
+        return word0 == 0;
     }
 
     /** Whether the ID ends in a number above zero, and is no UUID. */
     public boolean isCounter() {
-        return (words[0] & FORM_MASK) == COUNTER;
+        return IdText.isCounter(this);
     }
 
     /** The number at the end of a counter. */
     public long counter() {
-        long counter = 0;
-        for (int i = packedLength() - 1; i > 0 && get(i) >= 0x80; i--) {
-            counter = counter << 7 | (get(i) & 0x7F);
-        }
-        return counter & Long.MAX_VALUE;
+        return IdText.counter(this, IdText.stemLength(this));
     }
 
     /** A hash of the text before a counter's number. */
     public long stemHash(long seed) {
         long hash = seed;
-        for (int i = stemLength(); i > 0; i--) {
-            hash = (hash ^ get(i)) * 0x9E3779B97F4A7C15L;
+        for (int i = IdText.stemLength(this); i > 0; i--) {
+            hash = (hash ^ ((word(i >>> 3) >>> (i << 3)) & 0xFF)) * 0x9E3779B97F4A7C15L;
         }
         return mix(hash);
     }
 
     /** A hash of the ID in its scope. Stored indexes depend on it. */
     public long hash(long seed, int account, int instrument) {
-        long hash = mix(seed ^ ((long) account << 32 | instrument));
-        for (int i = 0, count = wordCount(); i < count; i++) {
-            hash = mix(hash ^ words[i]);
+        int length = packedLength();
+        long hash = mix(mix(seed ^ ((long) account << 32 | instrument)) ^ word0);
+        hash = mixIfReached(hash, word1, length - Long.BYTES);
+        hash = mixIfReached(hash, word2, length - 2 * Long.BYTES);
+        if (length > USUAL_BYTES) {
+            hash = mixIfReached(mix(hash ^ word3), word4, length - 4 * Long.BYTES);
         }
         return hash;
+    }
+
+    /** A quicker hash of the ID in its scope, for tables in memory. Only a secret seed keeps IDs from colliding. */
+    public long quickHash(long seed, int account, int instrument) {
+        long scope = (long) account << 32 | instrument;
+        long hash = fold(word0 ^ seed, word1 ^ (seed * 0x9E3779B97F4A7C15L + 0xC2B2AE3D27D4EB4FL))
+                + fold(word2 ^ (seed * 0x165667B19E3779F9L + 0x85EBCA77C2B2AE63L), scope ^ ~seed * 0xBF58476D1CE4E5B9L);
+        if (packedLength() > USUAL_BYTES) {
+            hash = fold(hash ^ word3, word4 ^ (seed * 0x94D049BB133111EBL + 0x27D4EB2F165667C5L));
+        }
+        return fold(hash, 0xD6E8FEB86659FD93L);
     }
 
     /** How many words are in use. The rest are zero. */
@@ -164,24 +119,42 @@ public final class ClientId {
     }
 
     public long word(int index) {
-        return words[index];
+        return switch (index) {
+            case 0 -> word0;
+            case 1 -> word1;
+            case 2 -> word2;
+            case 3 -> word3;
+            case 4 -> word4;
+            default -> 0;
+        };
     }
 
     /** Restores one word that {@link #word} returned. */
     public void setWord(int index, long word) {
-        words[index] = word;
+        switch (index) {
+            case 0 -> word0 = word;
+            case 1 -> word1 = word;
+            case 2 -> word2 = word;
+            case 3 -> word3 = word;
+            case 4 -> word4 = word;
+            default -> throw new IndexOutOfBoundsException(index);
+        }
     }
 
     public void set(ClientId other) {
-        for (int i = 0; i < WORDS; i++) {
-            words[i] = other.words[i];
-        }
+        word0 = other.word0;
+        word1 = other.word1;
+        word2 = other.word2;
+        word3 = other.word3;
+        word4 = other.word4;
     }
 
     public void clear() {
-        for (int i = 0; i < WORDS; i++) {
-            words[i] = 0;
-        }
+        word0 = 0;
+        word1 = 0;
+        word2 = 0;
+        word3 = 0;
+        word4 = 0;
     }
 
     public ClientId copy() {
@@ -191,24 +164,38 @@ public final class ClientId {
     }
 
     public void write(ByteWriter out) {
-        for (int i = 0, left = packedLength(); left > 0; i++, left -= Long.BYTES) {
-            out.writeWord(words[i], Math.min(left, Long.BYTES));
+        int length = packedLength();
+        out.writeWord(word0, inWord(length));
+        out.writeWord(word1, inWord(length - Long.BYTES));
+        out.writeWord(word2, inWord(length - 2 * Long.BYTES));
+        if (length > USUAL_BYTES) {
+            out.writeWord(word3, inWord(length - 3 * Long.BYTES));
+            out.writeWord(word4, inWord(length - 4 * Long.BYTES));
         }
     }
 
     public void read(ByteReader in) {
-        int left = 1 + (in.peekByte() & LENGTH_MASK);
-        if (left == 1 || left > 1 + MAX_TEXT_LENGTH) {
+        int length = 1 + (in.peekByte() & LENGTH_MASK);
+        if (length == 1 || length > 1 + MAX_TEXT_LENGTH) {
             throw new MalformedDataException("a client ID has an impossible length");
         }
-        for (int i = 0; i < WORDS; i++, left -= Long.BYTES) {
-            words[i] = left > 0 ? in.readWord(Math.min(left, Long.BYTES)) : 0;
-        }
+        word0 = peek(in, 0, length);
+        word1 = peek(in, Long.BYTES, length);
+        word2 = peek(in, 2 * Long.BYTES, length);
+        word3 = length > USUAL_BYTES ? peek(in, 3 * Long.BYTES, length) : 0;
+        word4 = length > USUAL_BYTES ? peek(in, 4 * Long.BYTES, length) : 0;
+        in.skip(length);
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof ClientId id && words[0] == id.words[0] && Arrays.equals(words, id.words);
+        return other instanceof ClientId id
+                && ((word0 ^ id.word0)
+                                | (word1 ^ id.word1)
+                                | (word2 ^ id.word2)
+                                | (word3 ^ id.word3)
+                                | (word4 ^ id.word4))
+                        == 0;
     }
 
     @Override
@@ -222,61 +209,37 @@ public final class ClientId {
         return text.getStringWithoutLengthAscii(0, getText(text, 0));
     }
 
-    private boolean isUuid() {
-        return (words[0] & LOWER_UUID) != 0;
+    int packedLength() {
+        return 1 + (int) (word0 & LENGTH_MASK);
     }
 
-    private int packedLength() {
-        return 1 + (int) (words[0] & LENGTH_MASK);
+    /** The eight packed bytes from this one on. */
+    long bytesAt(int index) {
+        int shift = index << 3;
+        return word(index >>> 3) >>> shift | word((index >>> 3) + 1) << 1 << ~shift;
     }
 
-    private int stemLength() {
-        int length = packedLength() - 1;
-        while (length > 0 && get(length) >= 0x80) {
-            length--;
+    /** Sets up to eight packed bytes that were zero. */
+    void addBytes(int index, long bytes) {
+        int first = index >>> 3;
+        int shift = index << 3;
+        setWord(first, word(first) | bytes << shift);
+        if (first + 1 < WORDS) {
+            setWord(first + 1, word(first + 1) | bytes >>> 1 >>> ~shift);
         }
-        return length;
     }
 
-    private boolean packUuid(DirectBuffer text, int offset) {
-        int cases = 0;
-        for (int i = 0, nibble = 0; i < MAX_TEXT_LENGTH; i++) {
-            int character = text.getByte(offset + i);
-            boolean hyphen = (HYPHEN_PLACES >>> i & 1) != 0;
-            int digit = HexDigits.VALUES[character & 0xFF];
-            cases |= hyphen ? 0 : digit;
-            if (hyphen ? character != '-' : digit < 0 || (cases & HexDigits.BOTH) == HexDigits.BOTH) {
-                clear();
-                return false;
-            }
-            if (!hyphen) {
-                put(1 + (nibble >> 1), (digit & 0xF) << ((~nibble & 1) << 2));
-                nibble++;
-            }
-        }
-        put(0, ((cases & HexDigits.UPPER) != 0 ? UPPER_UUID : LOWER_UUID) | UUID_BYTES);
-        return true;
+    private static long peek(ByteReader in, int distance, int length) {
+        int halfBits = inWord(length - distance) * (Byte.SIZE / 2); // One shift can't be by all 64.
+        return in.peekWord(distance) & ~(-1L << halfBits << halfBits);
     }
 
-    private int unpackUuid(MutableDirectBuffer text, int offset) {
-        String digits = (words[0] & FORM_MASK) == UPPER_UUID ? "0123456789ABCDEF" : "0123456789abcdef";
-        for (int i = 0, nibble = 0; i < MAX_TEXT_LENGTH; i++) {
-            char character = '-';
-            if ((HYPHEN_PLACES >>> i & 1) == 0) {
-                character = digits.charAt(get(1 + (nibble >> 1)) >> ((~nibble & 1) << 2) & 0xF);
-                nibble++;
-            }
-            text.putByte(offset + i, (byte) character);
-        }
-        return MAX_TEXT_LENGTH;
+    private static int inWord(int bytesLeft) {
+        return Math.max(0, Math.min(Long.BYTES, bytesLeft));
     }
 
-    private int get(int index) {
-        return (int) (words[index >>> 3] >>> (index << 3)) & 0xFF;
-    }
-
-    private void put(int index, int value) {
-        words[index >>> 3] |= (long) value << (index << 3);
+    private static long mixIfReached(long hash, long word, int bytesLeft) {
+        return hash ^ ((hash ^ mix(hash ^ word)) & (-bytesLeft >> (Integer.SIZE - 1)));
     }
 
     private static long mix(long value) {
@@ -285,17 +248,7 @@ public final class ClientId {
         return mixed ^ mixed >>> 32;
     }
 
-    /** Each character's value as a hex digit, with a flag for its letter case, or -1. */
-    private static final class HexDigits {
-        static final int LOWER = 0x10;
-        static final int UPPER = 0x20;
-        static final int BOTH = LOWER | UPPER;
-        static final byte[] VALUES = new byte[256];
-
-        static {
-            for (int c = 0; c < VALUES.length; c++) {
-                VALUES[c] = (byte) (Character.digit(c, 16) | (c >= 'a' ? LOWER : c >= 'A' ? UPPER : 0));
-            }
-        }
+    private static long fold(long left, long right) {
+        return left * right ^ Math.multiplyHigh(left, right);
     }
 }
