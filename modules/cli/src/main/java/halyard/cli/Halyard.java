@@ -1,6 +1,8 @@
 package halyard.cli;
 
 import halyard.orders.Site;
+import halyard.runtime.Cores;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -35,7 +37,13 @@ import picocli.CommandLine.TypeConversionException;
             HelpCommand.class,
         })
 public final class Halyard {
+    /** The commands whose threads, or whose children's, are on the path of an ack. */
+    private static final Set<String> TIMED = Set.of("node", "load", "floor", "demo", "chaos", "scenario", "bench");
+
     public static void main(String[] args) {
+        if (args.length > 0 && TIMED.contains(args[0])) {
+            Cores.avoidDiskInterrupts();
+        }
         System.exit(commandLine().execute(args));
     }
 

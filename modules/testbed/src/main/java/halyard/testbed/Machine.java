@@ -2,6 +2,7 @@ package halyard.testbed;
 
 import com.sun.management.OperatingSystemMXBean;
 import halyard.orders.Site;
+import halyard.runtime.Cores;
 import halyard.venue.Tuning;
 import java.lang.management.ManagementFactory;
 
@@ -10,7 +11,7 @@ public record Machine(int cores, long memoryMb) {
     public static Machine here() {
         long bytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return new Machine(Runtime.getRuntime().availableProcessors(), bytes >> 20);
+        return new Machine(Cores.given(), bytes >> 20);
     }
 
     /** Twelve processes on so few cores wait for the scheduler for longer than the usual takeover timeout. */

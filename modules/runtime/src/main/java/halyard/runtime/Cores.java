@@ -1,0 +1,88 @@
+package halyard.runtime;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps a process off the core that takes the disk's interrupts. A disk with one queue sends them all to one core, where
+ * the journals' syncs leave a thread a third of its speed, and Linux may not move it away for 100 ms.
+ */
+public final class Cores {
+    /** With fewer, the core is worth more than the trouble that it gives. */
+    private static final int MIN_CORES = 12;
+
+    private static final String ALLOWED = "Cpus_allowed_list:";
+    private static final String DISK_WORK = "BLOCK:";
+
+    private static final int AT_START = Runtime.getRuntime().availableProcessors();
+
+    private Cores() {}
+
+    /** How many this process was given, the avoided one included. */
+    public static int given() {
+        return AT_START;
+    }
+
+    /** Applies to every thread, present and future. It does nothing where the interrupts are spread, or off Linux. */
+    public static void avoidDiskInterrupts() {
+        try {
+            BitSet cores = allowed(Files.readAllLines(Path.of("/proc/self/status")));
+            int busy = takingDiskInterrupts(Files.readAllLines(Path.of("/proc/softirqs")));
+            if (busy >= 0 && cores.get(busy) && cores.cardinality() >= MIN_CORES) {
+                cores.clear(busy);
+                confineTo(cores);
+            }
+        } catch (IOException notLinux) {
+            // The tail of the latency is then merely longer.
+        }
+    }
+
+    static BitSet allowed(List<String> status) {
+        var cores = new BitSet();
+        for (String range : valuesOf(ALLOWED, status)) {
+            String[] ends = range.split("-", -1);
+            cores.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1);
+        }
+        return cores;
+    }
+
+    /** The core that has done most of the disk's completions since the machine started, or -1. */
+    static int takingDiskInterrupts(List<String> softInterrupts) {
+        long[] counts = valuesOf(DISK_WORK, softInterrupts).stream()
+                .mapToLong(Long::parseLong)
+                .toArray();
+        long total = Arrays.stream(counts).sum();
+        for (int core = 0; core < counts.length; core++) {
+            if (counts[core] > total / 2) {
+                return core;
+            }
+        }
+        return -1;
+    }
+
+    private static List<String> valuesOf(String label, List<String> lines) {
+        return lines.stream()
+                .map(String::strip)
+                .filter(line -> line.startsWith(label))
+                .flatMap(line ->
+                        Arrays.stream(line.substring(label.length()).strip().split("[,\\s]+")))
+                .toList();
+    }
+
+    /** The JDK has no call for this. */
+    private static void confineTo(BitSet cores) throws IOException {
+        String list = cores.stream().mapToObj(String::valueOf).collect(Collectors.joining(","));
+        String pid = String.valueOf(ProcessHandle.current().pid());
+        new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", list, pid)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start()
+                .onExit()
+                .join();
+    }
+}

@@ -1,0 +1,24 @@
+package halyard.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CoresTest {
+    @Test
+    void readsRangesAndSingleCores() {
+        var status = List.of("Cpus_allowed:\t0f3", "Cpus_allowed_list:\t0-1,4,6-7");
+
+        assertThat(Cores.allowed(status).stream()).containsExactly(0, 1, 4, 6, 7);
+    }
+
+    @Test
+    void namesACoreOnlyIfItTakesMostOfTheDisksInterrupts() {
+        assertThat(Cores.takingDiskInterrupts(List.of("  NET_RX:  900  1  1", "   BLOCK:   3   0   800")))
+                .isEqualTo(2);
+        assertThat(Cores.takingDiskInterrupts(List.of("   BLOCK:   300   250   400")))
+                .isEqualTo(-1);
+        assertThat(Cores.takingDiskInterrupts(List.of("   BLOCK:   0   0"))).isEqualTo(-1);
+    }
+}
