@@ -10,14 +10,16 @@ final class Book {
     long sequence;
     int orderCount;
 
-    private final Ladder[] ladders;
+    private final Ladder bids;
+    private final Ladder asks;
 
     Book(int instrument, Slab nodes) {
         sequenceWeight = Hashing.hash(Hashing.hash(instrument)) | 1;
-        ladders = new Ladder[] {new Ladder(nodes, Side.BUY), new Ladder(nodes, Side.SELL)};
+        bids = new Ladder(nodes, Side.BUY);
+        asks = new Ladder(nodes, Side.SELL);
     }
 
     Ladder ladder(Side side) {
-        return ladders[side.ordinal()];
+        return side == Side.BUY ? bids : asks;
     }
 }

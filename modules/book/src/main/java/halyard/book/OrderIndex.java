@@ -93,7 +93,7 @@ final class OrderIndex {
     }
 
     private int hash(int account, int instrument, ClientId id) {
-        return (int) id.hash(seed, account, instrument);
+        return (int) id.quickHash(seed, account, instrument);
     }
 
     private int bucketOf(int hash) {

@@ -3,7 +3,6 @@ package halyard.book;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
 
@@ -18,8 +17,8 @@ import org.agrona.UnsafeApi;
 final class Slab {
     static final int NONE = 0;
 
-    private static final int PAGE_BITS = 14;
-    private static final int PAGE_WORDS = 1 << PAGE_BITS;
+    private static final int PAGE_WORDS = PageReserve.PAGE_BYTES / Long.BYTES;
+    private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_WORDS);
     private static final int OFFSET_MASK = PAGE_WORDS - 1;
     private static final int MAX_PAGES = (1 << (Integer.SIZE - 1 - PAGE_BITS)) - 1;
     private static final int MAX_RECORD_WORDS = 12;
@@ -105,7 +104,7 @@ final class Slab {
             origins = Arrays.copyOf(origins, page * 2);
         }
         int words = page > 0 ? PAGE_WORDS : Math.max(FIRST_PAGE_WORDS, capacity * FIRST_PAGE_GROWTH);
-        ByteBuffer memory = BufferUtil.allocateDirectAligned(words * Long.BYTES, BitUtil.CACHE_LINE_LENGTH);
+        ByteBuffer memory = PageReserve.take(words * Long.BYTES);
         if (pages[page] != null) {
             memory.put(pages[page].clear());
         }

@@ -45,7 +45,7 @@ final class SubmissionTable {
         }
         Submission submission = slots.get(free.popInt());
         submission.action.set(action);
-        submission.hash = action.clientId.hash(seed, action.account, action.instrument);
+        submission.hash = action.clientId.quickHash(seed, action.account, action.instrument);
         submission.reused = false;
         if (++size > buckets.length / 2) {
             grow();
@@ -63,7 +63,7 @@ final class SubmissionTable {
     /** The oldest open submission up to {@code lastSerial} that has been sent with the ack's ID. */
     @Nullable
     Submission answeredBy(Ack ack, long lastSerial) {
-        long hash = ack.clientId.hash(seed, ack.account, ack.instrument);
+        long hash = ack.clientId.quickHash(seed, ack.account, ack.instrument);
         Submission oldest = null;
         for (Submission other = buckets[bucketOf(hash)]; other != null; other = other.next) {
             if (other.attempts > 0

@@ -45,7 +45,7 @@ final class Admission {
         this.repeats = repeats;
         this.space = space;
         maxWaiting = parts.settings().maxWaiting();
-        unpacker = new AttemptQueue.Unpacker(new Lookahead(parts));
+        unpacker = new AttemptQueue.Unpacker(sequencer.lookahead());
         share = new FairShare(maxWaiting * 3 / 4);
     }
 

@@ -1,18 +1,22 @@
 package halyard.engine;
 
+import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Gathers attempts into small groups before admission, so that their lookups share their cache misses. */
 final class Arrivals {
+    private final Loop loop;
     private final Admission admission;
     private final Lookahead lookahead;
     private final List<Attempt> group = new ArrayList<>();
     private int count;
+    private long groupNs;
 
-    Arrivals(ReplicaParts parts, Admission admission) {
+    Arrivals(Loop loop, Admission admission, Lookahead lookahead) {
+        this.loop = loop;
         this.admission = admission;
-        lookahead = new Lookahead(parts);
+        this.lookahead = lookahead;
     }
 
     /** The attempt to fill in next. It counts once it is {@link #accept}ed. */
@@ -23,6 +27,12 @@ final class Arrivals {
         Attempt attempt = group.get(count);
         attempt.replies = replies;
         return attempt;
+    }
+
+    /** The time, read once for each group. */
+    long nowNs() {
+        groupNs = count == 0 ? loop.nanoTime() : groupNs;
+        return groupNs;
     }
 
     void accept(long nowNs) {

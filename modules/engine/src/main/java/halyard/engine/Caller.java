@@ -110,7 +110,7 @@ final class Caller implements LinkHandler {
             peer.onFrame(from, frame, length);
             return;
         }
-        heardNs = parts.loop().nanoTime();
+        heardNs = arrivals.nowNs();
         boolean isSubmit;
         try {
             isSubmit = read(frame, length);

@@ -17,6 +17,7 @@ final class CheckpointCopy extends HistoryCopy {
     private static final String NAME = "checkpoint.copy";
 
     private final Checkpoints checkpoints;
+    private final long hashSeed;
     private long fileLength = Long.MAX_VALUE;
     private long historyOffset = Long.MAX_VALUE;
 
@@ -32,6 +33,7 @@ final class CheckpointCopy extends HistoryCopy {
     CheckpointCopy(ReplicaParts parts, Site peer, Checkpoints checkpoints) {
         super(parts, peer);
         this.checkpoints = checkpoints;
+        hashSeed = parts.loop().random().nextLong();
         parts.loop().log("copies a checkpoint from " + peer);
     }
 
@@ -138,8 +140,7 @@ final class CheckpointCopy extends HistoryCopy {
 
     private void load() {
         try {
-            loaded = CheckpointFile.read(
-                    Objects.requireNonNull(file), parts.venue().id());
+            loaded = CheckpointFile.read(Objects.requireNonNull(file), hashSeed);
         } catch (MalformedDataException e) {
             loaded = null; // The next try has the peer write a fresh one.
         }

@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.book.PageReserve;
 import halyard.runtime.Disk;
 import halyard.runtime.FileDisk;
 import halyard.runtime.NettyLoop;
@@ -30,7 +31,7 @@ public final class EngineProcess {
                     .map(shard -> start(venue, node, shard, disk.folder("shard-" + shard)))
                     .toList();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(running)));
-            Thread.currentThread().join();
+            PageReserve.keepFilled();
         } catch (RuntimeException e) {
             throw e;
         } catch (Exception e) {

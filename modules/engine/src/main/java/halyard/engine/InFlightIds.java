@@ -70,8 +70,13 @@ final class InFlightIds {
         return find(scope, id, RESERVATION) != ABSENT;
     }
 
+    /** Loads the bucket of an ID into the cache. The result means nothing, but must be kept. */
+    long warm(Action scope, ClientId id) {
+        return newestByHash[bucketOf(id.quickHash(hashSeed, scope.account, scope.instrument))];
+    }
+
     private void add(Action scope, ClientId id, long kind, long batchOffset) {
-        long hash = id.hash(hashSeed, scope.account, scope.instrument);
+        long hash = id.quickHash(hashSeed, scope.account, scope.instrument);
         int bucket = bucketOf(hash);
         long older = newestByHash[bucket] >>> SUMMARY_BITS;
         long summary = older < oldest ? 0 : newestByHash[bucket] & ((1 << SUMMARY_BITS) - 1);
@@ -87,7 +92,7 @@ final class InFlightIds {
 
     private long find(Action scope, ClientId id, long kind) {
         long wanted = scopeOf(scope) | kind;
-        long hash = id.hash(hashSeed, scope.account, scope.instrument);
+        long hash = id.quickHash(hashSeed, scope.account, scope.instrument);
         long newest = newestByHash[bucketOf(hash)];
         if ((newest & summaryBit(hash)) == 0) {
             return ABSENT;

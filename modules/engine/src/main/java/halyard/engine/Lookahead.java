@@ -11,23 +11,38 @@ final class Lookahead {
 
     private final History history;
     private final ShardMatcher matcher;
+    private final InFlightIds inFlight;
+    private final Action[] actions = new Action[GROUP];
     private final Action[] cancels = new Action[GROUP];
-    private int cancelCount;
+    private int count;
 
-    Lookahead(ReplicaParts parts) {
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
+
+    Lookahead(ReplicaParts parts, InFlightIds inFlight) {
+        this.inFlight = inFlight;
         history = parts.history();
         matcher = parts.matcher();
     }
 
     /** At most {@link #GROUP} between two calls of {@link #load}. */
     void add(Action action) {
-        history.prefetch(action.account, action.instrument, action.clientId);
-        if (action.kind == ActionKind.CANCEL) {
-            cancels[cancelCount++] = action;
-        }
+        actions[count++] = action;
     }
 
     void load() {
+        long sum = 0;
+        int cancelCount = 0;
+        for (int i = 0; i < count; i++) {
+            Action action = actions[i];
+            sum += inFlight.warm(action, action.clientId);
+            history.prefetch(action.account, action.instrument, action.clientId);
+            if (action.kind == ActionKind.CANCEL) {
+                cancels[cancelCount++] = action;
+            }
+        }
+        loaded = sum;
+        count = 0;
         Books books = matcher.state().books;
         books.prefetch(cancels, cancelCount);
         for (int i = 0; i < cancelCount; i++) {
@@ -36,6 +51,5 @@ final class Lookahead {
                 history.prefetch(cancel.account, cancel.instrument, cancel.refId);
             }
         }
-        cancelCount = 0;
     }
 }

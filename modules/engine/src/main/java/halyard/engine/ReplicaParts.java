@@ -25,7 +25,7 @@ record ReplicaParts(
 
     /** Opens the replica's folder, or throws if it is another replica's. Blocks. */
     static ReplicaParts open(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
-        MatchedState state = CheckpointFile.readLatest(disk, venue.id(), loop);
+        MatchedState state = CheckpointFile.readLatest(disk, loop.random().nextLong(), loop);
         var identity = new ReplicaIdentity(venue.id(), venue.shardCount(), shard, site.ordinal());
         var journal = new Journal(loop, disk.folder("journal"), settings.journal(), identity, state.anchor());
         var history = new History(loop, disk.folder("history"), settings.history(), venue.id(), state.historyOffset);

@@ -26,6 +26,7 @@ final class Sequencer {
     private final Replication replication;
     private final Repeats repeats;
     private final InFlightIds inFlight;
+    private final Lookahead lookahead;
     private final int maxInFlightBytes;
     private final UnsafeBuffer batch;
     private final ByteWriter out = new ByteWriter();
@@ -44,9 +45,14 @@ final class Sequencer {
         replication = parts.replication();
         tail = journal.newReader();
         maxInFlightBytes = parts.settings().maxInFlightBytes();
-        inFlight = new InFlightIds(maxInFlightBytes / 16, parts.venue().id());
+        inFlight = new InFlightIds(maxInFlightBytes / 16, loop.random().nextLong());
+        lookahead = new Lookahead(parts, inFlight);
         batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
         out.wrap(batch, Batch.HEADER_LENGTH);
+    }
+
+    Lookahead lookahead() {
+        return lookahead;
     }
 
     /** Whether it leads this epoch, and its lookups cover the whole journal. */
@@ -135,8 +141,8 @@ final class Sequencer {
 
     private IdState lookUpRef(Action cancel) {
         boolean seen = cancel.refId.equals(cancel.clientId)
-                || inFlight.batchOf(cancel, cancel.refId) != InFlightIds.ABSENT
-                || matcher.state().books.isOpen(cancel.account, cancel.instrument, cancel.refId);
+                || matcher.state().books.isOpen(cancel.account, cancel.instrument, cancel.refId)
+                || inFlight.batchOf(cancel, cancel.refId) != InFlightIds.ABSENT;
         return seen ? IdState.SEQUENCED : history.lookUp(cancel.account, cancel.instrument, cancel.refId);
     }
 

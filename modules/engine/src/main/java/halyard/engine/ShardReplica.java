@@ -52,7 +52,7 @@ public final class ShardReplica implements Duty {
         sequencer = new Sequencer(parts, repeats);
         space = new DiskSpace(parts, files);
         admission = new Admission(parts, sequencer, repeats, space);
-        arrivals = new Arrivals(parts, admission);
+        arrivals = new Arrivals(loop, admission, sequencer.lookahead());
         checkpoints = new Checkpoints(parts, files);
         catchup = new Catchup(parts, checkpoints);
         statusIntervalNs = venue.tuning().takeoverTimeoutNs() / 4;

@@ -14,7 +14,7 @@ final class BatchIndexer {
     private final LogReader reader;
     private final EntryScanner scanner;
     private final Batch batch;
-    private final CacheWarmer warmer = new CacheWarmer();
+
     private @Nullable IoBuffer output;
 
     BatchIndexer(Storage storage, Segments segments, IdHasher hasher, Runs runs, IdFilter filter, CounterMarks marks) {
@@ -104,16 +104,10 @@ final class BatchIndexer {
         return offset;
     }
 
+    /** The batch is sorted, so this is one sweep through the filter. */
     private void addToFilter() {
-        for (int from = 0; from < batch.count(); from += CacheWarmer.CAPACITY) {
-            int to = Math.min(batch.count(), from + CacheWarmer.CAPACITY);
-            for (int i = from; i < to; i++) {
-                filter.warm(batch.hash(i), warmer);
-            }
-            warmer.load();
-            for (int i = from; i < to; i++) {
-                filter.add(batch.hash(i));
-            }
+        for (int i = 0; i < batch.count(); i++) {
+            filter.add(batch.hash(i));
         }
     }
 }

@@ -29,12 +29,15 @@ final class CounterMarks {
     private final int slotBits;
     private final int slotMask;
     private final int accountPageMask;
-    private final CacheWarmer warmer = new CacheWarmer();
+
     private final int[] accounts = new int[WAITING];
     private final long[] stems = new long[WAITING];
     private final long[] counters = new long[WAITING];
     private int waiting;
     private long end;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
 
     CounterMarks(Storage storage, long seed) {
         this.storage = storage;
@@ -74,7 +77,7 @@ final class CounterMarks {
             accounts[waiting] = account;
             stems[waiting] = id.stemHash(seed);
             counters[waiting] = id.counter();
-            warmer.add(page(pageOf(account)), slot(account));
+
             if (++waiting == WAITING) {
                 flush();
             }
@@ -82,7 +85,12 @@ final class CounterMarks {
     }
 
     void flush() {
-        warmer.load();
+        // Misses in a tight loop overlap.
+        long sum = 0;
+        for (int i = 0; i < waiting; i++) {
+            sum += page(pageOf(accounts[i])).getLong(slot(accounts[i]));
+        }
+        loaded = sum;
         for (int i = 0; i < waiting; i++) {
             raise(page(0), slot((int) stems[i]), name(stems[i], 0), counters[i]);
             raise(page(pageOf(accounts[i])), slot(accounts[i]), name(stems[i], accounts[i]), counters[i]);

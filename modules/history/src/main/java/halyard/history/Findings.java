@@ -25,8 +25,9 @@ final class Findings {
         endedLater = false;
     }
 
+    /** An order's ending shows that it was sequenced, however far back its action lies. */
     IdState state() {
-        return actionPlace != NONE ? IdState.SEQUENCED : reserved ? IdState.RESERVED : IdState.ABSENT;
+        return actionPlace != NONE || endedLater ? IdState.SEQUENCED : reserved ? IdState.RESERVED : IdState.ABSENT;
     }
 
     long actionPlace() {

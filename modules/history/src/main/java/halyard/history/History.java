@@ -81,8 +81,7 @@ public final class History implements AutoCloseable {
 
     /** Hits are confirmed against the whole ID in the log. */
     public IdState lookUp(int account, int instrument, ClientId id) {
-        Findings findings = index.find(account, instrument, id);
-        return findings == null ? IdState.PENDING : findings.state();
+        return index.stateOf(account, instrument, id);
     }
 
     /** Changes whenever an answer that was pending may now succeed. */

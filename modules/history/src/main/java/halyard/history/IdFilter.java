@@ -66,11 +66,14 @@ final class IdFilter {
         return present != 0;
     }
 
-    void warm(long hash, CacheWarmer warmer) {
-        Slab slab = slabOf(hash);
-        if (slab != null) {
-            warmer.add(slab.bits, line(slab, hash));
+    /** Loads the lines of these hashes into the cache, all at once. The result means nothing, but must be kept. */
+    long warm(long[] hashes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            Slab slab = slabOf(hashes[i]);
+            sum += slab == null ? 0 : slab.bits.getLong(line(slab, hashes[i]));
         }
+        return sum;
     }
 
     /** For the indexer's thread. */

@@ -22,7 +22,7 @@ final class IdIndex {
     private final IdKey key = new IdKey();
     private final Findings inMemory = new Findings();
     private final Findings nothing = new Findings();
-    private final CacheWarmer warmer = new CacheWarmer();
+    private final long[] prefetchedHashes = new long[MAX_PREFETCHED];
     private final IdKey[] prefetched = new IdKey[MAX_PREFETCHED];
     private int prefetchedCount;
     private boolean awaitsEndOfGroup;
@@ -61,39 +61,42 @@ final class IdIndex {
 
     void prefetch(int account, int instrument, ClientId id) {
         long hash = hasher.hash(account, instrument, id);
+        prefetchedHashes[prefetchedCount] = hash;
         prefetched[prefetchedCount++].set(account, instrument, id, hash);
-        warm(hash);
         if (prefetchedCount == MAX_PREFETCHED) {
             finishPrefetches();
         }
     }
 
+    IdState stateOf(int account, int instrument, ClientId id) {
+        finishPrefetches();
+        Findings findings = find(account, instrument, id, hasher.hash(account, instrument, id), false);
+        return findings == null ? IdState.PENDING : findings.state();
+    }
+
     /** All that history says of an ID, valid until the next call; or null if that is pending. */
     @Nullable
     Findings find(int account, int instrument, ClientId id) {
-        long hash = hasher.hash(account, instrument, id);
-        warm(hash);
         finishPrefetches();
-        return find(account, instrument, id, hash);
-    }
-
-    private void warm(long hash) {
-        indexer.warm(hash, warmer);
-        recent.warm(hash, warmer);
+        return find(account, instrument, id, hasher.hash(account, instrument, id), true);
     }
 
     private void finishPrefetches() {
-        warmer.load();
+        if (prefetchedCount == 0) {
+            return;
+        }
+        indexer.warm(prefetchedHashes, prefetchedCount);
+        recent.warm(prefetchedHashes, prefetchedCount);
         for (int i = 0; i < prefetchedCount; i++) {
-            IdKey early = prefetched[i];
-            if (indexer.mayHold(early.hash)) {
-                find(early.account, early.instrument, early.id, early.hash);
+            if (indexer.mayHold(prefetchedHashes[i])) {
+                IdKey early = prefetched[i];
+                find(early.account, early.instrument, early.id, early.hash, false);
             }
         }
         prefetchedCount = 0;
     }
 
-    private @Nullable Findings find(int account, int instrument, ClientId id, long hash) {
+    private @Nullable Findings find(int account, int instrument, ClientId id, long hash, boolean needsAction) {
         boolean mayBeInRuns = indexer.mayHold(hash);
         if (!recent.mayHoldUnindexed(hash) && !mayBeInRuns) {
             return indexer.hasCaughtUp() ? nothing : null;
@@ -101,7 +104,7 @@ final class IdIndex {
         key.set(account, instrument, id, hash);
         inMemory.clear();
         recent.search(key, inMemory);
-        if (!inMemory.lacks(Place.ACTION)) {
+        if (needsAction ? !inMemory.lacks(Place.ACTION) : inMemory.state() == IdState.SEQUENCED) {
             return inMemory;
         }
         if (!indexer.hasCaughtUp()) {

@@ -26,6 +26,9 @@ final class Indexer {
     private long stalledAtRepairs = -1;
     private long jobsEnded;
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
+
     Indexer(Storage storage, EventLog log, IdHasher hasher, Runs runs, RecentIds recent) {
         this.storage = storage;
         this.runs = runs;
@@ -55,8 +58,8 @@ final class Indexer {
         return runs.end() > 0 && filter.mayHold(hash);
     }
 
-    void warm(long hash, CacheWarmer warmer) {
-        filter.warm(hash, warmer);
+    void warm(long[] hashes, int count) {
+        loaded = filter.warm(hashes, count);
     }
 
     /** True if the marks rule the ID out likewise. */

@@ -22,6 +22,9 @@ final class Probes {
     private final PlaceReader tailReader;
     private final ProbeReader[] readers = new ProbeReader[READERS];
     private final @Nullable Probe[] buckets;
+    /** For each bucket, a bit for each of its probes' hashes, so that most appended IDs read no probe. */
+    private final short[] summaries;
+
     private final ArrayDeque<Probe> oldestFirst = new ArrayDeque<>();
     private final ArrayDeque<Probe> free = new ArrayDeque<>();
     private final ArrayDeque<Probe> queue = new ArrayDeque<>();
@@ -36,6 +39,7 @@ final class Probes {
         this.runs = runs;
         tailReader = new PlaceReader(log.tail);
         buckets = new Probe[BitUtil.findNextPositivePowerOfTwo(2 * storage.settings.maxProbes())];
+        summaries = new short[buckets.length];
         Arrays.setAll(readers, i -> new ProbeReader(storage, log.segments, runs, this::onRead));
     }
 
@@ -87,6 +91,9 @@ final class Probes {
         }
         for (int i = 0; i < entries.count; i++) {
             long hash = entries.hashes[i];
+            if ((summaries[bucket(hash)] & summaryBit(hash)) == 0) {
+                continue;
+            }
             for (Probe probe = buckets[bucket(hash)]; probe != null; probe = probe.nextInBucket) {
                 if (probe.key.hash == hash) {
                     tailReader.confirm(probe.key, entries.places[i], probe.findings);
@@ -138,6 +145,7 @@ final class Probes {
         probe.stalledAtRepairs = -1;
         probe.nextInBucket = buckets[bucket(key.hash)];
         buckets[bucket(key.hash)] = probe;
+        summaries[bucket(key.hash)] |= summaryBit(key.hash);
         oldestFirst.add(probe);
         return probe;
     }
@@ -165,13 +173,19 @@ final class Probes {
         if (oldest.equals(buckets[bucket])) {
             buckets[bucket] = oldest.nextInBucket;
         }
+        summaries[bucket] = 0;
         for (Probe probe = buckets[bucket]; probe != null; probe = probe.nextInBucket) {
+            summaries[bucket] |= summaryBit(probe.key.hash);
             if (oldest.equals(probe.nextInBucket)) {
                 probe.nextInBucket = oldest.nextInBucket;
             }
         }
         oldest.group = null;
         return oldest;
+    }
+
+    private static short summaryBit(long hash) {
+        return (short) (1 << ((hash >>> 16) & 15));
     }
 
     private int bucket(long hash) {
@@ -186,10 +200,10 @@ final class Probes {
             reading++;
             started++;
             queue.add(probe);
-            dispatch();
         }
     }
 
+    /** Once a turn, because waking a thread costs as much as ten actions. */
     private void dispatch() {
         for (int i = 0; i < READERS && !queue.isEmpty() && runs.isWhole(); i++) {
             readers[i].offer(queue, log.writer.durableEnd());

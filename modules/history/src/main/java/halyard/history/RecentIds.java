@@ -18,7 +18,7 @@ final class RecentIds {
     private final List<RecentTable> tables = new ArrayList<>();
     private final ArrayDeque<RecentTable> used = new ArrayDeque<>();
     private final Spare<RecentTable> spare;
-    private final CacheWarmer warmer = new CacheWarmer();
+
     private final IdKey reservedKey = new IdKey();
     private final Findings reservation = new Findings();
     private @Nullable RecentTable toClear;
@@ -56,10 +56,7 @@ final class RecentIds {
             startTable(entries.count);
         }
         RecentTable table = active;
-        for (int i = 0; i < entries.count; i++) {
-            table.warm(entries.hashes[i], warmer);
-        }
-        warmer.load();
+        table.warm(entries.hashes, entries.count);
         for (int i = 0; i < entries.count; i++) {
             if (!repeatsReservation(entries.hashes[i], entries.places[i])) {
                 table.add(entries.hashes[i], entries.places[i]);
@@ -71,9 +68,9 @@ final class RecentIds {
         }
     }
 
-    void warm(long hash, CacheWarmer warmer) {
+    void warm(long[] hashes, int count) {
         for (int i = firstUnindexed; i < tables.size(); i++) {
-            tables.get(i).warm(hash, warmer);
+            tables.get(i).warm(hashes, count);
         }
     }
 

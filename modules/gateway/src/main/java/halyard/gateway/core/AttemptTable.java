@@ -120,7 +120,7 @@ final class AttemptTable {
     }
 
     private int bucketOf(Action action) {
-        return (int) action.clientId.hash(seed + action.session, action.account, action.instrument)
+        return (int) action.clientId.quickHash(seed + action.session, action.account, action.instrument)
                 & (buckets.length - 1);
     }
 }
