@@ -20,6 +20,7 @@ final class Lane {
     private @Nullable Worker worker;
     private @Nullable DamageException damage;
     private boolean busy;
+    private boolean prompt;
 
     Lane(Storage storage, String name, Runnable task, Done done) {
         this.storage = storage;
@@ -29,13 +30,20 @@ final class Lane {
         this.guardedAttempt = () -> storage.runIfOpen(attempt);
     }
 
+    /** Marks its tasks as short ones that an ack waits for. */
+    Lane prompt() {
+        prompt = true;
+        return this;
+    }
+
     boolean isBusy() {
         return busy;
     }
 
     void start() {
         if (worker == null) {
-            worker = storage.loop.worker("history-" + name);
+            String fullName = "history-" + name;
+            worker = prompt ? storage.loop.promptWorker(fullName) : storage.loop.worker(fullName);
         }
         busy = true;
         damage = null;

@@ -26,7 +26,7 @@ final class ProbeReader {
         this.runs = runs;
         this.onRead = onRead;
         reader = new PlaceReader(new LogReader(storage, segments, EventBlock.MAX_LENGTH));
-        lane = new Lane(storage, "probe", this::readAll, damage -> finish());
+        lane = new Lane(storage, "probe", this::readAll, damage -> finish()).prompt();
     }
 
     /** Takes some of the queue, unless it is busy. The runs must be whole. */

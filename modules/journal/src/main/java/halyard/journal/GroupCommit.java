@@ -32,7 +32,7 @@ final class GroupCommit {
         this.state = state;
         this.ring = ring;
         this.segments = segments;
-        worker = loop.worker("sync");
+        worker = loop.promptWorker("sync");
         staged = disk.allocateAligned(settings.maxTransfer());
         stagedView = new UnsafeBuffer(staged);
     }

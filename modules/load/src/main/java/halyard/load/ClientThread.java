@@ -50,6 +50,7 @@ final class ClientThread implements AutoCloseable {
         this.troubles = troubles;
         loop = new NettyLoop(name, 0, troubles::onCrash);
 
+        loop.wakePromptly();
         loop.start(started -> {
             recorder = record == null ? null : record.recorderFor(started);
             return this::work;

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * Keeps a process off the core that takes the disk's interrupts. A disk with one queue sends them all to one core, where
@@ -74,15 +73,10 @@ public final class Cores {
                 .toList();
     }
 
-    /** The JDK has no call for this. */
     private static void confineTo(BitSet cores) throws IOException {
-        String list = cores.stream().mapToObj(String::valueOf).collect(Collectors.joining(","));
-        String pid = String.valueOf(ProcessHandle.current().pid());
-        new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", list, pid)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .start()
-                .onExit()
-                .join();
+        try (var threads = Files.list(Path.of("/proc/self/task"))) {
+            threads.forEach(thread ->
+                    Scheduler.confine(Integer.parseInt(thread.getFileName().toString()), cores));
+        }
     }
 }

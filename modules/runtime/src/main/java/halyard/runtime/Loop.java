@@ -30,6 +30,11 @@ public interface Loop {
     /** A new helper thread for work that blocks. */
     Worker worker(String name);
 
+    /** Like {@link #worker}, for short tasks that an ack waits for. */
+    default Worker promptWorker(String name) {
+        return worker(name);
+    }
+
     /** Writes one line to the node's log. Not for the order path. */
     void log(String line);
 

@@ -184,6 +184,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public Worker promptWorker(String workerName) {
+        Worker worker = worker(workerName);
+        worker.run(Scheduler::wakePromptly, () -> {});
+        return worker;
+    }
+
+    @Override
     public void log(String line) {
         if (!muted) {
             System.out.println(LOG_TIME.format(Instant.now()) + " " + name + " " + line);
@@ -196,6 +203,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
      */
     public void setBeat(long beatNs) {
         this.beatNs = beatNs;
+    }
+
+    /** For a loop on the path of an ack that sleeps between its turns: it needn't wait for a core when it wakes. */
+    public void wakePromptly() {
+        execute(Scheduler::wakePromptly);
     }
 
     /** Drops this loop's log lines. Call it before {@link #start}. */
@@ -270,7 +282,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             }
             if (hasWork && spinNs > 0 && isLively(nowNs)) {
                 spinUntilNs = nanoTime() + spinNs;
-            } else if (!hasWork && nowNs < spinUntilNs) {
+            } else if (!hasWork && polls) {
                 Thread.yield(); // The scheduler may have put a worker behind this thread.
             }
         }

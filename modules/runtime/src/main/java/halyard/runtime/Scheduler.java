@@ -1,0 +1,55 @@
+package halyard.runtime;
+
+import com.sun.jna.Function;
+import com.sun.jna.NativeLibrary;
+import com.sun.jna.Platform;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.BitSet;
+
+/** The requests to Linux's scheduler that the JDK lacks. None needs a privilege, and one that fails costs only speed. */
+final class Scheduler {
+    private static final int ATTRIBUTES_LENGTH = 48;
+    private static final int POLICY_AT = 4;
+    private static final int FLAGS_AT = 8;
+    private static final int SLICE_AT = 24;
+    private static final int ORDINARY_POLICY = 0;
+    private static final long NOT_INHERITED = 1;
+    private static final long SHORTEST_SLICE_NS = 100_000;
+    private static final long THIS_THREAD = 0;
+
+    private Scheduler() {}
+
+    /**
+     * Lets this thread run as soon as it wakes. Otherwise it may wait some milliseconds for the end of another's time
+     * slice. Linux has this from 6.12, and ignores it before.
+     */
+    static void wakePromptly() {
+        var attributes = ByteBuffer.allocate(ATTRIBUTES_LENGTH).order(ByteOrder.nativeOrder());
+        // The C library has no name for these two calls.
+        long set = Platform.isIntel() ? 314 : 274;
+        long get = set + 1;
+        if (call("syscall", get, THIS_THREAD, attributes.array(), (long) ATTRIBUTES_LENGTH, 0L)
+                && attributes.getInt(POLICY_AT) == ORDINARY_POLICY) {
+            attributes.putLong(FLAGS_AT, NOT_INHERITED).putLong(SLICE_AT, SHORTEST_SLICE_NS);
+            call("syscall", set, THIS_THREAD, attributes.array(), 0L);
+        }
+    }
+
+    static void confine(int thread, BitSet cores) {
+        long[] mask = cores.toLongArray();
+        call("sched_setaffinity", thread, (long) mask.length * Long.BYTES, mask);
+    }
+
+    private static boolean call(String name, Object... arguments) {
+        if (!Platform.isLinux() || !Platform.is64Bit() || !(Platform.isIntel() || Platform.isARM())) {
+            return false;
+        }
+        try {
+            Function function = NativeLibrary.getProcess().getFunction(name);
+            return function.invokeInt(arguments) == 0;
+        } catch (LinkageError noNativeCode) {
+            return false;
+        }
+    }
+}
