@@ -14,7 +14,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * one, sessions take turns, cancels and reduces go first, and {@link FairShare} says whom to reject.
  */
 final class Admission {
-    private static final int ACTIONS_A_TURN = 2048;
+    private static final int ACTIONS_A_TURN = 512;
     private static final int URGENT_SHARE = 32;
     private static final int NORMAL_SHARE = 4;
 
@@ -98,7 +98,7 @@ final class Admission {
             wakeDiskWaiters();
         }
         // However many attempts it must turn away, most of a turn goes to those that it takes.
-        budget += heldUpThisTurn / 4;
+        budget += heldUpThisTurn / 8;
         heldUpThisTurn = 0;
         boolean moved = true;
         while (moved && budget > 0) {

@@ -10,8 +10,8 @@ final class FairShare {
 
     private static final long TARGET_WAIT_NS = 4_000_000;
     private static final long SHEDDING_MAX_WAIT_NS = 2 * TARGET_WAIT_NS;
-    private static final long BURST_NS = 200_000_000;
-    private static final long BURST_MAX_WAIT_NS = 2 * BURST_NS;
+    private static final long BURST_NS = 25_000_000;
+    private static final long BURST_MAX_WAIT_NS = 400_000_000;
     private static final int MIN_LIMIT = 4;
 
     private final int unlimited;
