@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>
+      <artifactId>halyard-flow</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
       <artifactId>halyard-relay</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -44,13 +44,18 @@ final class FloorCommand implements Callable<Integer> {
     @Option(names = "--dir", paramLabel = "D", description = "A folder on the disk to measure. Nothing is left in it.")
     Path folder = Path.of(".");
 
+    @Option(
+            names = "--bursty",
+            description = "Follows the bursts and the skew of the load profiles, and not an even pace.")
+    boolean bursty;
+
     @Option(names = "--json", description = "Prints JSON instead of a table.")
     boolean json;
 
     @Override
     public Integer call() throws IOException {
-        var settings =
-                new FloorSettings(rate, seconds, warmUpSeconds, journals, spinMicros, sync, writesInFlight, folder);
+        var settings = new FloorSettings(
+                rate, seconds, warmUpSeconds, journals, spinMicros, sync, writesInFlight, folder, bursty);
         FloorReport report = Floor.run(settings);
         if (json) {
             System.out.println(new ObjectMapper()

@@ -11,14 +11,13 @@ import org.HdrHistogram.Histogram;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** One site's open-loop client. It sends on an even schedule, whatever comes back, and times from that schedule. */
+/** One site's open-loop client. It sends on a schedule, whatever comes back, and times from that schedule. */
 final class BareClient implements Duty, LinkHandler {
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_SENDS_PER_TURN = 4096;
 
     private final Loop loop;
-    private final int journals;
-    private final double gapNs;
+    private final Schedule schedule;
     private final long warmUpCount;
     private final long totalCount;
     private final CompletableFuture<Histogram> result;
@@ -28,11 +27,16 @@ final class BareClient implements Duty, LinkHandler {
     private long startNs;
     private long sent;
 
-    BareClient(Loop loop, Layout layout, Site site, FloorSettings settings, CompletableFuture<Histogram> result) {
+    BareClient(
+            Loop loop,
+            Layout layout,
+            Site site,
+            FloorSettings settings,
+            Schedule schedule,
+            CompletableFuture<Histogram> result) {
         this.loop = loop;
         this.result = result;
-        journals = settings.journals();
-        gapNs = 1e9 * Layout.SITES.size() / settings.rate();
+        this.schedule = schedule;
         warmUpCount = (long) settings.rate() * settings.warmUpSeconds() / Layout.SITES.size();
         totalCount = warmUpCount + measuredCount(settings);
         record.putInt(Wire.SITE_OFFSET, site.ordinal());
@@ -45,7 +49,7 @@ final class BareClient implements Duty, LinkHandler {
 
     @Override
     public void onOpen(Link link) {
-        startNs = loop.nanoTime();
+        startNs = schedule.start(loop.nanoTime());
     }
 
     @Override
@@ -55,10 +59,11 @@ final class BareClient implements Duty, LinkHandler {
         }
         for (int i = 0; i < MAX_SENDS_PER_TURN && sent < totalCount && scheduledNs(sent) <= nowNs; i++) {
             record.putLong(Wire.SCHEDULED_NS_OFFSET, scheduledNs(sent));
-            record.putInt(Wire.JOURNAL_OFFSET, (int) (sent++ % journals));
+            record.putLong(Wire.NUMBER_OFFSET, sent);
+            record.putInt(Wire.JOURNAL_OFFSET, schedule.journal(sent++));
             Wire.sendUnlessFull(gateway, record, 0);
         }
-        long giveUpNs = scheduledNs(totalCount) + PATIENCE_NS;
+        long giveUpNs = scheduledNs(totalCount - 1) + PATIENCE_NS;
         if (latencyMicros.getTotalCount() == totalCount - warmUpCount || nowNs >= giveUpNs) {
             result.complete(latencyMicros.copy());
         }
@@ -68,7 +73,7 @@ final class BareClient implements Duty, LinkHandler {
     @Override
     public void onFrame(Link link, DirectBuffer frame, int length) {
         long scheduledNs = frame.getLong(Wire.SCHEDULED_NS_OFFSET);
-        if (scheduledNs >= scheduledNs(warmUpCount)) {
+        if (frame.getLong(Wire.NUMBER_OFFSET) >= warmUpCount) {
             latencyMicros.recordValue((loop.nanoTime() - scheduledNs) / 1000);
         }
     }
@@ -79,6 +84,6 @@ final class BareClient implements Duty, LinkHandler {
     }
 
     private long scheduledNs(long index) {
-        return startNs + (long) (index * gapNs);
+        return startNs + schedule.timeNs(index);
     }
 }

@@ -39,13 +39,17 @@ public final class Floor {
     private static FloorReport measure(Layout layout, FloorSettings settings) {
         Map<Site, CompletableFuture<Histogram>> results = new EnumMap<>(Site.class);
         List<NettyLoop> loops = new ArrayList<>();
+        var schedule = new Schedule(settings);
         try {
             for (Site site : Layout.SITES) {
                 var result = new CompletableFuture<Histogram>();
                 results.put(site, result);
                 NettyLoop loop = new NettyLoop("client-" + site, settings.spinNs(), result::completeExceptionally);
                 loops.add(loop);
-                loop.start(started -> new BareClient(started, layout, site, settings, result));
+                if (settings.spinMicros() == 0) {
+                    loop.wakePromptly();
+                }
+                loop.start(started -> new BareClient(started, layout, site, settings, schedule, result));
             }
             Map<Site, FloorReport.Latency> latencyMs = new EnumMap<>(Site.class);
             results.forEach((site, result) -> latencyMs.put(site, FloorReport.Latency.of(result.join())));

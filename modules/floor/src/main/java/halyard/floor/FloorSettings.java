@@ -12,6 +12,7 @@ import java.util.List;
  * @param spinMicros how long each thread polls after its last work before it sleeps
  * @param writesInFlight how many writes to one journal may overlap
  * @param folder where the journals go; its disk is the one measured
+ * @param bursty whether records follow the bursts and the skew of the load profiles, and not an even pace
  */
 public record FloorSettings(
         int rate,
@@ -21,7 +22,8 @@ public record FloorSettings(
         int spinMicros,
         SyncMode sync,
         int writesInFlight,
-        Path folder) {
+        Path folder,
+        boolean bursty) {
     public FloorSettings {
         requireWithin("the rate", rate, 2, 10_000_000);
         requireWithin("the seconds", seconds, 1, 3600);
@@ -36,7 +38,7 @@ public record FloorSettings(
     }
 
     List<String> toArguments() {
-        return List.<Object>of(rate, seconds, warmUpSeconds, journals, spinMicros, sync, writesInFlight, folder)
+        return List.<Object>of(rate, seconds, warmUpSeconds, journals, spinMicros, sync, writesInFlight, folder, bursty)
                 .stream()
                 .map(Object::toString)
                 .toList();
@@ -52,7 +54,8 @@ public record FloorSettings(
                 numbers[4],
                 SyncMode.valueOf(words.get(5)),
                 Integer.parseInt(words.get(6)),
-                Path.of(words.get(7)));
+                Path.of(words.get(7)),
+                Boolean.parseBoolean(words.get(8)));
     }
 
     private static void requireWithin(String what, int value, int min, int max) {

@@ -17,6 +17,7 @@ final class Wire {
     static final int SCHEDULED_NS_OFFSET = 0;
     static final int JOURNAL_OFFSET = 8;
     static final int SITE_OFFSET = 12;
+    static final int NUMBER_OFFSET = 16;
 
     private static final int MAX_BACKLOG = 32 * 1024 * 1024;
 

@@ -16,7 +16,7 @@ class FloorTest {
     @CsvSource({"2, WRITE_THROUGH, 2", "1, FDATASYNC, 1", "1, NONE, 1"})
     void everyRecordIsAckedAfterARoundTripAndNothingIsLeftBehind(
             int journals, SyncMode sync, int writes, @TempDir Path folder) throws IOException {
-        FloorReport report = Floor.run(new FloorSettings(2000, 1, 0, journals, 0, sync, writes, folder));
+        FloorReport report = Floor.run(new FloorSettings(2000, 1, 0, journals, 0, sync, writes, folder, journals > 1));
 
         assertThat(report.offered()).isEqualTo(2000);
         assertThat(report.acked()).isEqualTo(2000);
@@ -29,9 +29,9 @@ class FloorTest {
 
     @Test
     void badSettingsAreRefused(@TempDir Path folder) {
-        assertThatThrownBy(() -> new FloorSettings(2000, 1, 0, 0, 0, SyncMode.NONE, 1, folder))
+        assertThatThrownBy(() -> new FloorSettings(2000, 1, 0, 0, 0, SyncMode.NONE, 1, folder, false))
                 .hasMessage("the number of journals must be from 1 to 32, not 0");
-        var missing = new FloorSettings(2000, 1, 0, 1, 0, SyncMode.NONE, 1, folder.resolve("missing"));
+        var missing = new FloorSettings(2000, 1, 0, 1, 0, SyncMode.NONE, 1, folder.resolve("missing"), false);
         assertThatThrownBy(() -> Floor.run(missing)).hasMessageContaining("missing is not a folder");
     }
 }

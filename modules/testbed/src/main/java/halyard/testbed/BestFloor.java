@@ -33,7 +33,8 @@ final class BestFloor {
                         spinMicros,
                         SyncMode.WRITE_THROUGH,
                         1,
-                        folder));
+                        folder,
+                        false));
                 narrator.accept(Text.format(
                         "Floor, %d journals, %s: p99 %.2f ms",
                         journals, spinMicros == 0 ? "sleeping" : "spinning", worseP99(floor)));
