@@ -1,0 +1,74 @@
+package halyard.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+
+/** The cursors move whole words without a check of their own, so these tests stay at the buffers' ends. */
+class EncodingTest {
+    @Provide
+    Arbitrary<List<Long>> numbers() {
+        return Arbitraries.randomValue(random -> random.nextLong() >>> (1 + random.nextInt(63)))
+                .list()
+                .ofMinSize(1);
+    }
+
+    @Property
+    void numbersHaveSevenBitsToAByte(@ForAll("numbers") List<Long> numbers) {
+        byte[] expected = plainly(numbers);
+        var growing = new ExpandableArrayBuffer(1);
+        var out = new ByteWriter().wrap(growing, 0);
+        numbers.forEach(out::writeVarLong);
+        var in = new ByteReader().wrap(new UnsafeBuffer(expected), 0, expected.length);
+
+        assertThat(Arrays.copyOf(growing.byteArray(), out.offset())).isEqualTo(expected);
+        assertThat(numbers.stream().map(unused -> in.readVarLong())).isEqualTo(numbers);
+        assertThat(in.hasMore()).isFalse();
+    }
+
+    @Property
+    void neitherCursorPassesTheEndOfItsBuffer(@ForAll("numbers") List<Long> numbers) {
+        byte[] encoded = plainly(numbers);
+        int shortLength = encoded.length - 1;
+        byte[] memory = new byte[encoded.length + Long.BYTES];
+        var out = new ByteWriter().wrap(new UnsafeBuffer(memory, 0, shortLength), 0);
+        var in = new ByteReader().wrap(new UnsafeBuffer(encoded, 0, shortLength), 0, shortLength);
+
+        assertThatThrownBy(() -> numbers.forEach(out::writeVarLong)).isInstanceOf(IndexOutOfBoundsException.class);
+        assertThat(Arrays.copyOfRange(memory, shortLength, memory.length)).containsOnly(0);
+        assertThatThrownBy(() -> numbers.forEach(unused -> in.readVarLong()))
+                .isInstanceOf(MalformedDataException.class);
+    }
+
+    @Test
+    void aStretchOutsideTheBufferIsRefused() {
+        var buffer = new UnsafeBuffer(new byte[16]);
+        for (int[] stretch : new int[][] {{-1, 4}, {0, 17}, {12, 5}, {4, -1}, {1, Integer.MAX_VALUE}}) {
+            assertThatThrownBy(() -> new ByteReader().wrap(buffer, stretch[0], stretch[1]))
+                    .isInstanceOf(MalformedDataException.class);
+        }
+    }
+
+    private static byte[] plainly(List<Long> numbers) {
+        var bytes = new ByteArrayOutputStream();
+        for (long number : numbers) {
+            long rest = number;
+            for (; rest >= 0x80; rest >>>= 7) {
+                bytes.write((int) rest | 0x80);
+            }
+            bytes.write((int) rest);
+        }
+        return bytes.toByteArray();
+    }
+}
