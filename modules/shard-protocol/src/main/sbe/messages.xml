@@ -155,4 +155,7 @@
     <field name="historyOffset" id="2" type="int64" description="Where the history ended at the checkpoint."/>
     <data name="bytes" id="3" type="Bytes"/>
   </sbe:message>
+  <sbe:message name="FairRate" id="32" description="From an overloaded primary, every few milliseconds. It holds for 100 ms.">
+    <field name="perSecond" id="1" type="int32" description="The most new orders that a gateway should pass on for one session, and for one instrument. 0 lifts the limit."/>
+  </sbe:message>
 </sbe:messageSchema>

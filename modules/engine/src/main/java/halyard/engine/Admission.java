@@ -6,17 +6,16 @@ import halyard.orders.RejectCause;
 import halyard.replication.Replication;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Stands before the sequencer. Without a backlog, attempts pass straight through in the order that they came. With
- * one, sessions take turns, cancels and reduces go first, and {@link FairShare} says whom to reject.
+ * one, sessions take turns, cancels and reduces go first, and {@link FairRate} tells the gateways whom to reject.
  */
 final class Admission {
     private static final int ACTIONS_A_TURN = 512;
     private static final int URGENT_SHARE = 32;
-    private static final int NORMAL_SHARE = 4;
+    private static final int NORMAL_SHARE = 16;
 
     private static final long MAX_AGE_NS = 1_000_000_000;
 
@@ -26,9 +25,9 @@ final class Admission {
     private final DiskSpace space;
     private final AttemptQueue.Unpacker unpacker;
     private final int maxWaiting;
-    private final FairShare share;
+    private final FairRate fairRate = new FairRate();
     private final Int2ObjectHashMap<SessionQueue> sessions = new Int2ObjectHashMap<>();
-    private final Int2IntHashMap waitingByInstrument = new Int2IntHashMap(0);
+
     private final ArrayDeque<SessionQueue> urgentLane = new ArrayDeque<>();
     private final ArrayDeque<SessionQueue> normalLane = new ArrayDeque<>();
     private final ArrayDeque<SessionQueue> awaitingDisk = new ArrayDeque<>();
@@ -37,7 +36,7 @@ final class Admission {
     private int heldUpThisTurn;
     private int openEpoch;
     private long seenProgress;
-    private long nextStepNs;
+    private long fairRateChanges;
 
     Admission(ReplicaParts parts, Sequencer sequencer, Repeats repeats, DiskSpace space) {
         this.parts = parts;
@@ -46,7 +45,6 @@ final class Admission {
         this.space = space;
         maxWaiting = parts.settings().maxWaiting();
         unpacker = new AttemptQueue.Unpacker(sequencer.lookahead());
-        share = new FairShare(maxWaiting * 3 / 4);
     }
 
     boolean isOpen() {
@@ -59,7 +57,17 @@ final class Admission {
     }
 
     boolean isShedding() {
-        return share.isShedding();
+        return fairRate.isShedding();
+    }
+
+    /** See {@link FairRate}. */
+    int fairRate() {
+        return fairRate.perSecond();
+    }
+
+    /** Goes up each time that the gateways should hear the fair rate. */
+    long fairRateChanges() {
+        return fairRateChanges;
     }
 
     /** Whether an attempt would now pass straight through. */
@@ -78,9 +86,12 @@ final class Admission {
             refuse(attempt, RejectCause.DISK_FULL);
         } else if (nowNs - attempt.arrivedNs > MAX_AGE_NS) {
             refuse(attempt, RejectCause.OVERLOAD);
-        } else if (!passesStraightThrough(attempt, urgent)) {
-            heldUpThisTurn++;
-            enqueue(attempt, urgent, nowNs);
+        } else {
+            fairRate.onArrived();
+            if (!passesStraightThrough(attempt, urgent)) {
+                heldUpThisTurn++;
+                enqueue(attempt, urgent, nowNs);
+            }
         }
     }
 
@@ -107,18 +118,22 @@ final class Admission {
         }
         boolean outOfBudget = budget <= 0;
         budget = ACTIONS_A_TURN;
-        if (waiting == 0) {
-            share.onNothingWaiting(nowNs);
-            if (!share.isShedding()) {
-                return Long.MAX_VALUE;
-            }
+        if (waiting == 0 && !fairRate.isShedding()) {
+            fairRate.onIdle(nowNs);
+            return Long.MAX_VALUE;
         }
-        if (nowNs >= nextStepNs) {
-            nextStepNs = nowNs + FairShare.STEP_NS;
-            expire(awaitingDisk, nowNs);
-            share.step(nowNs, Math.max(expire(urgentLane, nowNs), expire(normalLane, nowNs)), waiting);
+        if (nowNs >= fairRate.nextStepNs()) {
+            step(nowNs);
         }
-        return outOfBudget ? nowNs : nextStepNs;
+        return outOfBudget ? nowNs : fairRate.nextStepNs();
+    }
+
+    private void step(long nowNs) {
+        boolean wasShedding = fairRate.isShedding();
+        expire(awaitingDisk, nowNs);
+        long longestWaitNs = Math.max(expire(urgentLane, nowNs), expire(normalLane, nowNs));
+        fairRate.step(nowNs, longestWaitNs, sessions.size());
+        fairRateChanges += wasShedding || fairRate.isShedding() ? 1 : 0;
     }
 
     private boolean passesStraightThrough(Attempt attempt, boolean urgent) {
@@ -128,8 +143,16 @@ final class Admission {
         if (waiting > 0 && !queueOf(attempt.action.session).isEmpty()) {
             return false;
         }
-        budget--;
-        return sequencer.offer(attempt);
+        return sequence(attempt);
+    }
+
+    private boolean sequence(Attempt attempt) {
+        boolean taken = sequencer.offer(attempt);
+        if (taken) {
+            budget--;
+            fairRate.onServed();
+        }
+        return taken;
     }
 
     private void enqueue(Attempt attempt, boolean urgent, long nowNs) {
@@ -138,24 +161,16 @@ final class Admission {
         AttemptQueue into = action.kind == ActionKind.CANCEL ? queue.cancels : queue.others;
         boolean fits = urgent
                 ? waiting < maxWaiting && into.size() < maxWaiting / 8
-                : waiting < maxWaiting * 3 / 4
-                        && into.size() < maxWaiting / 2
-                        && isWithinShare(into.size(), action.instrument);
+                : waiting < maxWaiting * 3 / 4 && into.size() < maxWaiting / 2;
         if (!fits) {
             refuse(attempt, RejectCause.OVERLOAD);
             return;
         }
         into.add(attempt, nowNs);
 
-        count(action, 1);
+        waiting++;
 
         schedule(queue);
-    }
-
-    /** A turn's worth may always wait, so that shedding never leaves the sequencer idle. */
-    private boolean isWithinShare(int ofSession, int instrument) {
-        return waiting < ACTIONS_A_TURN
-                || (share.allows(ofSession) && share.allows(waitingByInstrument.get(instrument)));
     }
 
     /** Gives each session in a lane one turn. Returns whether anything was sequenced. */
@@ -168,10 +183,8 @@ final class Admission {
             int left = urgent ? URGENT_SHARE : NORMAL_SHARE;
 
             while (left-- > 0 && mayGo(queue, urgent)) {
-                if (sequencer.offer(queue.front().first())) {
+                if (sequence(queue.front().first())) {
                     dropFirst(queue.front());
-
-                    budget--;
                 } else {
                     queue.awaitsDisk = true;
                     awaitingDisk.addLast(queue);
@@ -208,15 +221,13 @@ final class Admission {
         }
     }
 
-    /** Rejects what has waited too long, and returns the longest wait that it found among new orders. */
+    /** Rejects what has waited too long, and returns the longest wait that it found. */
     private long expire(ArrayDeque<SessionQueue> lane, long nowNs) {
         long longest = 0;
         for (int turns = lane.size(); turns > 0; turns--) {
             SessionQueue queue = lane.removeFirst();
             lane.addLast(queue);
-            if (!queue.others.isEmpty()) {
-                longest = Math.max(longest, nowNs - queue.others.first().arrivedNs);
-            }
+            longest = Math.max(longest, Math.max(waitOf(queue.others, nowNs), waitOf(queue.cancels, nowNs)));
             expireHeads(queue.cancels, nowNs);
             expireHeads(queue.others, nowNs);
             if (lane != urgentLane && queue.isUrgent()) {
@@ -224,6 +235,10 @@ final class Admission {
             }
         }
         return longest;
+    }
+
+    private static long waitOf(AttemptQueue attempts, long nowNs) {
+        return attempts.isEmpty() ? 0 : nowNs - attempts.first().arrivedNs;
     }
 
     private void expireHeads(AttemptQueue attempts, long nowNs) {
@@ -234,7 +249,7 @@ final class Admission {
     }
 
     private boolean hasExpired(Attempt attempt, long nowNs) {
-        return nowNs - attempt.queuedNs > (attempt.action.kind.isUrgent() ? MAX_AGE_NS : share.maxWaitNs());
+        return nowNs - attempt.queuedNs > (attempt.action.kind.isUrgent() ? MAX_AGE_NS : fairRate.maxWaitNs());
     }
 
     private void refuseAll(RejectCause cause) {
@@ -268,20 +283,8 @@ final class Admission {
     }
 
     private void dropFirst(AttemptQueue attempts) {
-        count(attempts.first().action, -1);
+        waiting--;
         attempts.removeFirst();
-    }
-
-    private void count(Action action, int change) {
-        waiting += change;
-        if (!action.kind.isUrgent()) {
-            int ofInstrument = waitingByInstrument.get(action.instrument) + change;
-            if (ofInstrument == 0) {
-                waitingByInstrument.remove(action.instrument);
-            } else {
-                waitingByInstrument.put(action.instrument, ofInstrument);
-            }
-        }
     }
 
     private SessionQueue queueOf(int session) {

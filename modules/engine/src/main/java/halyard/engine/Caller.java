@@ -51,6 +51,7 @@ final class Caller implements LinkHandler {
     private final TransitClock transit = new TransitClock();
     private @Nullable LinkHandler peer;
     private boolean greeted;
+    private boolean submits;
     private boolean closed;
     private long heardNs;
     private long maxSilenceNs = MAX_SILENCE_NS;
@@ -82,6 +83,12 @@ final class Caller implements LinkHandler {
         if (greeted) {
             replies.status(phase, parts, note);
             statusDue = false;
+        }
+    }
+
+    void sendFairRate(int perSecond) {
+        if (submits) {
+            replies.fairRate(perSecond);
         }
     }
 
@@ -120,6 +127,7 @@ final class Caller implements LinkHandler {
             return;
         }
         if (isSubmit) {
+            submits = true;
             arrivals.accept(heardNs); // Outside the try: its failures must stop the replica.
         }
     }

@@ -49,6 +49,9 @@ public final class EngineProcess {
             }
         });
         loop.setBeat(venue.tuning().beatNs(node.site()));
+        if (venue.tuning().spinNs(node.site()) == 0) {
+            loop.wakePromptly();
+        }
         loop.start(self -> {
             started.complete(
                     new ShardReplica(venue, node.site(), shard, self, disk, ReplicaSettings.of(venue.tuning())));

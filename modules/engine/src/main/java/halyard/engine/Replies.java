@@ -13,6 +13,7 @@ import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CheckpointPartEncoder;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
+import halyard.shardprotocol.sbe.FairRateEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
@@ -38,6 +39,7 @@ final class Replies {
     private final Link link;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final RejectEncoder reject = new RejectEncoder();
+    private final FairRateEncoder fairRate = new FairRateEncoder();
     private final RepeatEncoder repeat = new RepeatEncoder();
     private final EventsEncoder events = new EventsEncoder();
     private final ReplicaStatusEncoder status = new ReplicaStatusEncoder();
@@ -54,6 +56,12 @@ final class Replies {
     void reject(long attempt, RejectCause cause) {
         reject.wrapAndApplyHeader(claim(0), 0, header).attempt(attempt).cause((short) cause.ordinal());
         link.commit(reject.limit());
+    }
+
+    void fairRate(int perSecond) {
+        link.commit(fairRate.wrapAndApplyHeader(claim(0), 0, header)
+                .perSecond(perSecond)
+                .limit());
     }
 
     void repeat(long attempt, StoredAction first) {

@@ -37,6 +37,7 @@ public final class ShardReplica implements Duty {
     private final long statusIntervalNs;
     private Phase announcedPhase = Phase.RECOVERING;
     private int announcedEpoch;
+    private long announcedFairRates;
     private String announcedNote = "";
     private long logNoteNs = Long.MAX_VALUE;
     private long nextStatusNs;
@@ -140,6 +141,8 @@ public final class ShardReplica implements Duty {
         }
         long deadline = nextStatusNs;
         boolean serving = parts.isServing();
+        boolean fairRateDue = announcedFairRates != admission.fairRateChanges();
+        announcedFairRates = admission.fairRateChanges();
         for (int i = callers.size() - 1; i >= 0; i--) {
             Caller caller = callers.get(i);
             if (caller.isFinished()) {
@@ -147,6 +150,9 @@ public final class ShardReplica implements Duty {
                 continue;
             }
             deadline = Math.min(deadline, caller.publish(nowNs, serving));
+            if (fairRateDue) {
+                caller.sendFairRate(admission.fairRate());
+            }
             if (announce || caller.isStatusDue()) {
                 caller.sendStatus(phase, announcedNote);
             }

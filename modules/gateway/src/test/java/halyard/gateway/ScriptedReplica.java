@@ -17,6 +17,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.EventsEncoder;
+import halyard.shardprotocol.sbe.FairRateEncoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
@@ -98,6 +99,14 @@ final class ScriptedReplica implements Duty {
         phase = newPhase;
         epoch = newEpoch;
         statusDueNs = 0;
+        wake();
+    }
+
+    void announceFairRate(int perSecond) {
+        peers.forEach(peer -> peer.send(frame -> new FairRateEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .perSecond(perSecond)
+                .limit()));
         wake();
     }
 

@@ -10,6 +10,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.FairRateDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.RefusalDecoder;
@@ -47,6 +48,7 @@ final class ReplicaLink implements LinkHandler {
     private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
     private final EventsDecoder events = new EventsDecoder();
     private final RejectDecoder reject = new RejectDecoder();
+    private final FairRateDecoder fairRate = new FairRateDecoder();
     private final RepeatDecoder repeat = new RepeatDecoder();
     private @Nullable Link link;
     private long connectAtNs;
@@ -160,6 +162,9 @@ final class ReplicaLink implements LinkHandler {
                 reject.wrapAndApplyHeader(frame, 0, header);
                 shard.router.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
             }
+            case FairRateDecoder.TEMPLATE_ID ->
+                shard.router.onFairRate(
+                        this, fairRate.wrapAndApplyHeader(frame, 0, header).perSecond());
             case RepeatDecoder.TEMPLATE_ID -> onRepeat(frame);
             case RefusalDecoder.TEMPLATE_ID ->
                 drop(new RefusalDecoder().wrapAndApplyHeader(frame, 0, header).reason());

@@ -26,6 +26,7 @@ final class Router {
     private final Replicas replicas;
     private final Int2ObjectHashMap<Session> sessions;
     private final AttemptTable table;
+    private final Throttle throttle;
     /** The numbers of held cancels. Those that have been answered since are skipped. */
     private final LongArrayQueue held = new LongArrayQueue();
     /** The numbers of attempts that get a copy of the group now being read. */
@@ -39,6 +40,7 @@ final class Router {
         this.shard = shard;
         this.replicas = replicas;
         this.sessions = sessions;
+        throttle = new Throttle(context, shard);
         table = new AttemptTable(
                 shard,
                 context.settings().pendingAttempts(),
@@ -47,7 +49,7 @@ final class Router {
 
     void submit(Session session, long request, Action action, boolean resubmission) {
         boolean urgent = action.kind.isUrgent();
-        boolean admitted = table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE);
+        boolean admitted = table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE) && throttle.passes(session, action);
         if (!(admitted || (resubmission && table.admits(session, LOOKUPS_LEAVE)))
                 || table.isCrowded(action, MAX_ATTEMPTS_AT_ONE_ACTION)) {
             session.reject(request, RejectCause.OVERLOAD, null);
@@ -90,6 +92,12 @@ final class Router {
             reject(attempt, cause);
         }
         releaseHeld();
+    }
+
+    void onFairRate(ReplicaLink from, int perSecond) {
+        if (from.equals(replicas.primary())) {
+            throttle.onFairRate(perSecond);
+        }
     }
 
     void onRepeat(long number, RepeatedGroup group) {

@@ -26,6 +26,10 @@ public final class Session {
     /** By shard. */
     final int[] pendingAttempts;
 
+    // By shard, for the Throttle.
+    final long[] ordersWholeNs;
+    final long[] cancelsWholeNs;
+
     int pendingQueries;
     long nextTickNs;
 
@@ -47,6 +51,8 @@ public final class Session {
         this.client = client;
         hadRoomNs = core.awakeNs();
         pendingAttempts = new int[core.shards.length];
+        ordersWholeNs = new long[core.shards.length];
+        cancelsWholeNs = new long[core.shards.length];
         reports = new Reader[core.shards.length];
         for (int shard = 0; shard < reports.length; shard++) {
             Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;

@@ -1,0 +1,108 @@
+package halyard.engine;
+
+/**
+ * Decides when a shard is overloaded, and then how many new orders a second each gateway may pass on for one session, and
+ * for one instrument. The rate moves to keep the backlog short, so the loudest take the rejects and the quiet never
+ * reach it.
+ */
+final class FairRate {
+    static final long STEP_NS = 2_000_000;
+    static final int UNLIMITED = 0;
+
+    /** After a stall the wait is long too, but the backlog shrinks. */
+    private static final long GROWING_WAIT_NS = 15_000_000;
+
+    private static final int GROWING_STEPS = 3;
+    private static final long STANDING_WAIT_NS = 4_000_000;
+    private static final long STANDING_NS = 200_000_000;
+    private static final long USUAL_MAX_WAIT_NS = 2 * STANDING_NS;
+    private static final long SHEDDING_MAX_WAIT_NS = 8_000_000;
+    private static final long TARGET_WAIT_NS = 2_000_000;
+    /** How soon a wait that is off its target should be back there. */
+    private static final double SETTLE_NS = 20_000_000;
+    /** Cancels and the far site's lag take their part, so the rate may have to be under an even share. */
+    private static final int LEAST_SHARE_DIVISOR = 2;
+
+    private static final double HIGHEST = 4_000_000;
+
+    private double rate = UNLIMITED;
+    /** Actions a second, in the latest steps that had a backlog. */
+    private double capacity;
+
+    private int arrived;
+    private int served;
+    private int growingSteps;
+    private long stepStartNs;
+    private long lastCalmNs;
+    private long lastLimitingNs;
+
+    int perSecond() {
+        return (int) rate;
+    }
+
+    boolean isShedding() {
+        return rate != UNLIMITED;
+    }
+
+    /** A new order that has waited this long is rejected. */
+    long maxWaitNs() {
+        return isShedding() ? SHEDDING_MAX_WAIT_NS : USUAL_MAX_WAIT_NS;
+    }
+
+    void onArrived() {
+        arrived++;
+    }
+
+    void onServed() {
+        served++;
+    }
+
+    /** Nothing waits, and it is not shedding. */
+    void onIdle(long nowNs) {
+        lastCalmNs = nowNs;
+        growingSteps = 0;
+        beginStep(nowNs);
+    }
+
+    long nextStepNs() {
+        return stepStartNs + STEP_NS;
+    }
+
+    void step(long nowNs, long longestWaitNs, int sessions) {
+        double seconds = (nowNs - stepStartNs) / 1e9;
+        lastCalmNs = longestWaitNs <= STANDING_WAIT_NS ? nowNs : lastCalmNs;
+        growingSteps = arrived > served ? growingSteps + 1 : 0;
+        if (longestWaitNs > TARGET_WAIT_NS || served / seconds > capacity) {
+            capacity += (served / seconds - capacity) / 4;
+        }
+        if (isShedding()) {
+            adjust(nowNs, arrived / seconds, longestWaitNs, sessions);
+        } else if ((longestWaitNs > GROWING_WAIT_NS && growingSteps >= GROWING_STEPS)
+                || nowNs - lastCalmNs > STANDING_NS) {
+            rate = clamp(capacity, 1, HIGHEST);
+            lastLimitingNs = nowNs;
+        }
+        beginStep(nowNs);
+    }
+
+    private void adjust(long nowNs, double arriving, long longestWaitNs, int sessions) {
+        double wanted = 1 + capacity * (1 + (TARGET_WAIT_NS - longestWaitNs) / SETTLE_NS);
+        // Only half of the correction, because the gateways' answer to the last one is still on its way.
+        double correction = Math.sqrt(clamp(wanted / Math.max(arriving, Double.MIN_NORMAL), 0.25, 1.5));
+        rate = clamp(rate * correction, 1 + capacity / LEAST_SHARE_DIVISOR / Math.max(1, sessions), HIGHEST);
+        lastLimitingNs = rate < HIGHEST / 2 ? nowNs : lastLimitingNs;
+        if (nowNs - lastLimitingNs > STANDING_NS && nowNs - lastCalmNs < STANDING_NS) {
+            rate = UNLIMITED;
+        }
+    }
+
+    private void beginStep(long nowNs) {
+        stepStartNs = nowNs;
+        arrived = 0;
+        served = 0;
+    }
+
+    private static double clamp(double value, double least, double most) {
+        return Math.max(least, Math.min(most, value));
+    }
+}
