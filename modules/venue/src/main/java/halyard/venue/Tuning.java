@@ -12,7 +12,7 @@ import halyard.orders.Site;
  * @param warmUpSeconds the longest that a starting node rehearses, to have its code compiled before the first order
  */
 public record Tuning(int takeoverTimeoutMs, int spinMicros, int idMemoryMb, int journalSegmentMb, int warmUpSeconds) {
-    public static final Tuning DEFAULT = new Tuning(120, 500, 1024, 32, 12);
+    public static final Tuning DEFAULT = new Tuning(120, 0, 1024, 32, 12);
 
     /** The least time between a busy loop's turns. West is 70 ms from any ack, so it can afford to save its cores. */
     public long beatNs(Site site) {
