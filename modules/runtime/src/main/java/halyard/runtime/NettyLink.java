@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Link} on a Netty channel. It is the last handler of the pipeline, so TLS can go in front of it. */
 final class NettyLink extends ChannelInboundHandlerAdapter implements Link, FrameReader.Sink {
-    private static final int MAX_READ_PER_TURN = 96 * 1024;
+    private static final int USUAL_READ_PER_TURN = 96 * 1024;
+    /** A link that is made for large frames carries a stream, which must keep up however long the turns are. */
+    private static final int TURNS_FOR_LARGEST_FRAME = 16;
 
     /** With this mark, "writable" means that the operating system has taken everything. */
     private static final WriteBufferWaterMark UNTIL_DRAINED = new WriteBufferWaterMark(1, 1);
@@ -28,6 +30,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private final NettyLoop loop;
     private final Links links;
     private final FrameReader reader;
+    private final int maxReadPerTurn;
     private final FrameWriter writer = new FrameWriter();
     private State state = State.CONNECTING;
     private @Nullable SocketChannel channel;
@@ -39,6 +42,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
         this.loop = loop;
         this.links = links;
         this.reader = new FrameReader(maxFrameLength, this);
+        maxReadPerTurn = Math.max(USUAL_READ_PER_TURN, maxFrameLength / TURNS_FOR_LARGEST_FRAME);
     }
 
     void dial(Address address, LinkHandler handler) {
@@ -57,7 +61,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
         socket.config()
                 .setWriteBufferWaterMark(UNTIL_DRAINED)
                 .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(FrameWriter.BUFFER_SIZE)
-                        .maxMessagesPerRead(MAX_READ_PER_TURN / FrameWriter.BUFFER_SIZE));
+                        .maxMessagesPerRead(maxReadPerTurn / FrameWriter.BUFFER_SIZE));
         socket.pipeline().addLast(this);
     }
 
