@@ -14,6 +14,8 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class Admission {
     private static final int ACTIONS_A_TURN = 512;
+    private static final long NS_FOR_ONE_MORE = 4_000;
+    private static final int MOST_MORE = 4096;
     private static final int URGENT_SHARE = 32;
     private static final int NORMAL_SHARE = 16;
 
@@ -33,7 +35,7 @@ final class Admission {
     private final ArrayDeque<SessionQueue> awaitingDisk = new ArrayDeque<>();
     private int budget = ACTIONS_A_TURN;
     private int waiting;
-    private int heldUpThisTurn;
+    private long lastTurnNs;
     private int openEpoch;
     private long seenProgress;
     private long fairRateChanges;
@@ -87,9 +89,8 @@ final class Admission {
         } else if (nowNs - attempt.arrivedNs > MAX_AGE_NS) {
             refuse(attempt, RejectCause.OVERLOAD);
         } else {
-            fairRate.onArrived();
+            fairRate.onArrived(nowNs - attempt.arrivedNs);
             if (!passesStraightThrough(attempt, urgent)) {
-                heldUpThisTurn++;
                 enqueue(attempt, urgent, nowNs);
             }
         }
@@ -108,9 +109,9 @@ final class Admission {
             seenProgress = parts.history().progress();
             wakeDiskWaiters();
         }
-        // However many attempts it must turn away, most of a turn goes to those that it takes.
-        budget += heldUpThisTurn / 8;
-        heldUpThisTurn = 0;
+        // Short turns keep the sockets read, but whatever makes a turn long must not starve the sequencer.
+        budget += (int) Math.min(MOST_MORE, (nowNs - lastTurnNs) / NS_FOR_ONE_MORE);
+        lastTurnNs = nowNs;
         boolean moved = true;
         while (moved && budget > 0) {
             moved = serve(urgentLane, true);

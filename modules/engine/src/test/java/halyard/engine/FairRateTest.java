@@ -14,6 +14,7 @@ class FairRateTest {
 
     private final FairRate fair = new FairRate();
     private long nowNs;
+    private long transitNs;
     private int backlog;
     private int heardRate = FairRate.UNLIMITED;
     private int sheddingSteps;
@@ -24,7 +25,9 @@ class FairRateTest {
         run(2, CAPACITY, 5_000_000);
         run(200, CAPACITY, 200_000);
         run(80, 0, 0);
-        run(2, CAPACITY, 8_000_000);
+        for (transitNs = 80_000_000; transitNs > 0; transitNs -= 10_000_000) {
+            run(2, CAPACITY, 1_200_000);
+        }
         run(300, CAPACITY, 200_000);
 
         assertThat(sheddingSteps).isZero();
@@ -44,7 +47,7 @@ class FairRateTest {
 
     @Test
     void aSlightOverloadIsShedTooAndSheddingEndsWithIt() {
-        run(600, CAPACITY, CAPACITY * 102 / 100);
+        run(1200, CAPACITY, CAPACITY * 102 / 100);
         assertThat(fair.isShedding()).isTrue();
 
         run(500, CAPACITY, 100_000);
@@ -59,7 +62,7 @@ class FairRateTest {
             int arriving = (int) (STEP_SECONDS
                     * Arrays.stream(demands).map(each -> Math.min(each, limit)).sum());
             int served = Math.min(backlog + arriving, (int) (capacity * STEP_SECONDS));
-            IntStream.range(0, arriving).forEach(unused -> fair.onArrived());
+            IntStream.range(0, arriving).forEach(unused -> fair.onArrived(transitNs));
             IntStream.range(0, served).forEach(unused -> fair.onServed());
             backlog += arriving - served;
             heardRate = fair.perSecond();
