@@ -20,7 +20,7 @@ public record Machine(int cores, long memoryMb) {
     }
 
     int defaultShards() {
-        return isSmall() ? 2 : 4;
+        return 2;
     }
 
     Tuning tuning(int shards) {
