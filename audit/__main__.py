@@ -14,6 +14,7 @@ from pathlib import Path
 from . import faults, record
 from .clients import Venue
 from .cluster import ROOT, Cluster, ClusterError
+from .cursors import CursorTrials
 from .record import Record, Trouble
 from .verdict import judge, print_verdict
 from .workload import Workload
@@ -61,8 +62,9 @@ async def break_things(arguments: argparse.Namespace, cluster: Cluster, log: Rec
 async def exercise(arguments: argparse.Namespace, cluster: Cluster, log: Record) -> None:
     scope, gateways = await cluster.create(arguments.base_port, arguments.shards)
     log.add(scope)
+    venue = Venue(scope, cluster.key, gateways, log, random.Random(arguments.seed))
     async with asyncio.TaskGroup() as tasks:
-        workload = Workload(Venue(scope, cluster.key, gateways, log, random.Random(arguments.seed)), tasks.create_task)
+        workload = Workload(venue, tasks.create_task)
         try:
             await break_things(arguments, cluster, log)
         except ClusterError as error:
@@ -70,6 +72,11 @@ async def exercise(arguments: argparse.Namespace, cluster: Cluster, log: Record)
         print(f"{log.now():6.1f} s  resubmitting every ID and replaying the streams", flush=True)
         await workload.finish()
         workload.stop()
+    print(f"{log.now():6.1f} s  trying cursors, before and after a resume that loses an order", flush=True)
+    try:
+        await CursorTrials(venue, cluster).run()
+    except ClusterError as error:
+        log.add(Trouble(str(error)))
 
 
 async def audit(arguments: argparse.Namespace, folder: Path, log: Record) -> None:

@@ -97,7 +97,7 @@ def waits_while_it_cannot_know(evidence: Evidence) -> Violations:
     for site, start, end in evidence.spans("halt"):
         for key, action in evidence.sequenced.items():
             if action.public_at < end and all(attempt.sent.time > start for attempt in evidence.attempts[key]):
-                yield Promise.RECOVERED, f"{action.seen} was made final with the vote of {site}'s old disk"
+                yield Promise.RECOVERED, f"{action.seen} was made final with the vote of a bad disk in {site}"
 
 
 CHECKS = (

@@ -4,8 +4,8 @@ from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
 from .evidence import Attempt, Evidence, Promise, Violations
-from .record import Trouble
-from .wire import Ack, Cause, Close, Closing, Invalid, Kind, Reject, key_of
+from .record import Flood, Trial, Trouble
+from .wire import Ack, Cause, Close, Closing, Invalid, Kind, Reject, Subscribe, key_of
 
 LIMIT_S = 2.0
 
@@ -82,14 +82,59 @@ def cancels_come_first(evidence: Evidence) -> Violations:
         yield Promise.CANCELS, f"{cancels} of {of_cancels} cancels were shed, and {orders} of {of_orders} new orders"
 
 
+def _was_shed(attempt: Attempt) -> bool:
+    answer = attempt.answer.message if attempt.answer else None
+    return isinstance(answer, Reject) and answer.cause == Cause.OVERLOAD
+
+
+def flooded(evidence: Evidence, *kinds: int) -> list[Attempt]:
+    """The attempts of these kinds that were sent during a flood."""
+    floods = evidence.spans("flood")
+    return [
+        attempt
+        for attempt in evidence.every_attempt()
+        if attempt.action.kind in kinds and any(start <= attempt.sent.time <= end for _, start, end in floods)
+    ]
+
+
+def flood_shares(evidence: Evidence) -> tuple[int, int, int, int]:
+    """How many of the audit's new orders were shed in floods, out of how many, and the same for the floods' actions."""
+    orders, floods = flooded(evidence, Kind.NEW), [flood for _, flood in evidence.each(Flood)]
+    return sum(map(_was_shed, orders)), len(orders), sum(f.shed for f in floods), sum(f.offered for f in floods)
+
+
+def floods_spare_the_quiet(evidence: Evidence) -> Violations:
+    for attempt in filter(_was_shed, flooded(evidence, Kind.CANCEL, Kind.REDUCE)):
+        yield Promise.CANCELS, f"{attempt.sent} was shed, far within its session's allowance: {attempt.answer}"
+    quiet, of_quiet, loud, of_loud = flood_shares(evidence)
+    if quiet >= 10 and quiet * of_loud >= loud * of_quiet:
+        yield Promise.FAIR, f"{quiet} of {of_quiet} quiet orders were shed, and {loud} of {of_loud} loud actions"
+
+
+def judges_cursors(evidence: Evidence) -> Violations:
+    for _, trial in evidence.each(Trial):
+        if trial.answer != trial.expected:
+            yield Promise.CURSORS, f"{trial.cursor} should be {trial.expected}, but the answer was: {trial.answer}"
+    subscriptions = {subscribe.request for _, subscribe in evidence.each(Subscribe)}
+    for entry, invalid in evidence.each(Invalid):
+        if invalid.request in subscriptions:
+            yield Promise.CURSORS, f"a well-behaved subscriber got {entry}"
+    for entry, close in evidence.each(Close):
+        if close.cause == Closing.BAD_CURSOR:
+            yield Promise.CURSORS, f"a well-behaved client got {entry}"
+
+
 def runs_soundly(evidence: Evidence) -> Violations:
     for entry, trouble in evidence.each(Trouble):
         yield Promise.SOUND, f"at {entry.time:.1f} s, {trouble.text}"
     for entry, close in evidence.each(Close):
-        if close.cause in (Closing.MALFORMED, Closing.BAD_KEY, Closing.BAD_CURSOR):
+        if close.cause in (Closing.MALFORMED, Closing.BAD_KEY):
             yield Promise.SOUND, f"a well-behaved client got {entry}"
     if not evidence.spans("ending") or not any(action.ack.fill_count for action in evidence.sequenced.values()):
         yield Promise.SOUND, "the record has no ending or no trade, so it proves little"
 
 
-CHECKS = (answers_in_time, keeps_trading, refuses_rightly, cancels_come_first, runs_soundly)
+CHECKS = (
+    answers_in_time, keeps_trading, refuses_rightly, cancels_come_first, floods_spare_the_quiet, judges_cursors,
+    runs_soundly,
+)

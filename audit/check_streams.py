@@ -25,7 +25,7 @@ def reports_count_up(evidence: Evidence) -> Violations:
             last[entry.client, shard] = told.report_number, told.position
             counts[session, shard] = max(counts[session, shard], told.report_number)
         elif isinstance(told, Heartbeat):
-            for shard, _, number, _, _ in told.shards:
+            for shard, _, number, *_ in told.shards:
                 if number > last[entry.client, shard][0]:
                     yield Promise.STREAMS, f"{entry} counts reports on shard {shard} that never came"
     if evidence.spans("ending"):

@@ -39,6 +39,8 @@ class Client:
     def __init__(self, venue: Venue, name: str, session: int, site: str, roams: bool) -> None:
         self.venue, self.name, self.session, self.site, self.roams = venue, name, session, site, roams
         self.positions = dict.fromkeys(range(venue.scope.shards), 0)  # the cursor of the stream that it follows
+        self.eras = dict.fromkeys(self.positions, 0)
+        self.seen = dict.fromkeys(self.positions, 0)
         self._next_site = site
         self._connection = 0
         self._writer: asyncio.StreamWriter | None = None
@@ -80,6 +82,12 @@ class Client:
                 await asyncio.sleep(0.05)
                 continue
             await self._converse(gateway, reader, writer)
+
+    def _saw(self, shard: int, era: int, position: int, repeat: bool = False) -> None:
+        if not repeat:
+            self.eras[shard] = max(self.eras[shard], era)
+        if era <= self.eras[shard]:
+            self.seen[shard] = max(self.seen[shard], position)
 
     def _note(self, message: object) -> None:
         self.venue.record.add(message, self.name, self._connection)
@@ -164,7 +172,7 @@ class Trader(Client):
             self._requests[pending.request] = key_of(pending.action)
 
     def report_cursors(self) -> wire.Rows:
-        return tuple((shard, position, self._report_numbers[shard]) for shard, position in self.positions.items())
+        return tuple((s, at, self._report_numbers[s], self.eras[s], self.seen[s]) for s, at in self.positions.items())
 
     def on_connected(self) -> None:
         self._requests.clear()
@@ -173,11 +181,13 @@ class Trader(Client):
 
     def on_message(self, message: object) -> None:
         if isinstance(message, wire.Heartbeat):
-            for shard, position, number, _, _ in message.shards:
+            for shard, position, number, _, _, era in message.shards:
+                self._saw(shard, era, 0)
                 self._advance(shard, position, number)
         elif isinstance(message, (wire.Ack, wire.Fill)):
             shard = self.venue.scope.shard_of(message.instrument)
             self.venue.latest[shard] = max(self.venue.latest.get(shard, 0), message.position)
+            self._saw(shard, wire.era_of(message.epoch), message.position, message.repeat)
             if not message.repeat:
                 self._advance(shard, message.position - 1, message.report_number)
             if isinstance(message, wire.Ack) and key_of(message) in self.pending:
@@ -213,18 +223,25 @@ class Subscriber(Client):
         return super().behind() + len(self._unstarted)
 
     def on_connected(self) -> None:
-        cursors = tuple(cursor for cursor in self.positions.items() if cursor[0] not in self._unstarted)
+        cursors = tuple(
+            (s, at, self.eras[s], self.seen[s]) for s, at in self.positions.items() if s not in self._unstarted
+        )
         instruments = tuple((instrument,) for instrument in self.venue.scope.instruments)
         self.send(wire.Subscribe(0, bool(self._unstarted), instruments, cursors))
 
     def on_message(self, message: object) -> None:
         if isinstance(message, wire.Heartbeat):
-            for shard, _, _, position, _ in message.shards:
-                self._advance(shard, position)
+            for shard, _, _, position, _, era in message.shards:
+                if position >= 0:
+                    self._saw(shard, era, 0)
+                    self._advance(shard, position)
         elif isinstance(message, wire.FeedUpdate):
-            self._advance(self.venue.scope.shard_of(message.instrument), message.position - 1)
+            shard = self.venue.scope.shard_of(message.instrument)
+            self._saw(shard, wire.era_of(message.epoch), message.position)
+            self._advance(shard, message.position - 1)
         elif isinstance(message, wire.SnapshotPart) and message.last:
             self._unstarted.discard(message.shard)
+            self._saw(message.shard, message.era, 0)
             self._advance(message.shard, message.position)
 
     def _advance(self, shard: int, position: int) -> None:

@@ -1,6 +1,7 @@
 """A local cluster, driven only through ./halyard and the files that docs/commands.md describes."""
 
 import asyncio
+import contextlib
 import hashlib
 import json
 import secrets
@@ -10,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from .clients import Gateway
-from .record import Scope
+from .record import Flood, Scope
 
 ROOT = Path(__file__).resolve().parent.parent
 _INSTRUMENTS = 2400
@@ -102,6 +103,33 @@ class Cluster:
                 best, since = progress, clock.time()
             elif clock.time() - since > 120:
                 raise ClusterError(f"the cluster did not recover: {unwell or shards}")
+
+    async def start_halted(self) -> None:
+        """Starts whatever has stopped, when the shards can't recover."""
+        with contextlib.suppress(ClusterError):  # it starts the engines, then rightly says that they don't serve
+            await self.halyard("up", "--patience", "4")
+        await self.require_running()
+
+    async def resume(self, without: str) -> None:
+        """Overrides the halt of every shard."""
+        for shard in range(len((await self.status())["shards"])):
+            await self.halyard("resume", f"--shard={shard}", f"--without={without}", "--accept-loss")
+
+    async def flood(self, seed: int) -> Flood:
+        """Offers far more than the venue can take, on the background's instruments, and sends nothing twice."""
+        path = self._background_folder / f"flood-{seed}.json"
+        try:
+            await run_command(
+                ROOT / "halyard", "load", "--dir", self._background_folder, "--profile", "spike", "--rate=3000000",
+                "--seconds=4", f"--seed={seed}", "--no-retry", "--quiet", "--report", path,
+            )
+        except ClusterError:
+            if not path.exists():  # otherwise it only left rows in doubt, as it may without retries
+                raise
+        report = json.loads(path.read_text())
+        if report["acked"] == 0 or report["invalid"] or report["faulty_streams"]:
+            raise ClusterError(f"the flood's clients failed; see background/{path.name}")
+        return Flood(report["offered"], report["rejected_by_cause"].get("overload", 0))
 
     async def start_background(self, rate: int, seconds: int, seed: int) -> None:
         with (self._background_folder / "load.log").open("w") as log:

@@ -22,6 +22,8 @@ class Promise(Enum):
     ANSWERED = "Each attempt is answered within 2 s"
     AVAILABLE = "No shard stops for over 2 s with one site out"
     CANCELS = "Cancels are served first"
+    FAIR = "Under overload, the quiet trade on"
+    CURSORS = "Just the lost and future cursors are refused"
     REFUSED = "A rejected or invalid attempt is never sequenced"
     MATCHED = "Outcomes, fills and books follow the rules"
     RECOVERED = "A restarted node catches up before it votes or answers"

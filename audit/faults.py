@@ -1,4 +1,4 @@
-"""The faults. Each is undone before the next, so at most one data folder is ever bad."""
+"""The faults. Each is undone before the next, and none may lose an acked action."""
 
 import asyncio
 import contextlib
@@ -6,14 +6,15 @@ import random
 import shutil
 from collections.abc import AsyncIterator, Iterator, Sequence
 
-from .cluster import Cluster, ClusterError, run_command
+from .cluster import Cluster, run_command
 from .record import Record, Span
 from .wire import SITES
 
 KINDS = (
     "kill-site", "kill-engine", "kill-gateway", "kill-all", "pause-site", "pause-engine", "isolate", "cut",
-    "one-way-cut", "empty-disk", "old-disk", "old-disk-alone",
+    "one-way-cut", "empty-disk", "old-disk", "old-disk-alone", "two-empty-disks", "resume", "overload",
 )
+_SITES_NAMED = {"kill-all": 0, "overload": 0, "cut": 2, "one-way-cut": 2, "two-empty-disks": 2, "resume": 2}
 
 
 def plan(seed: int, kinds: Sequence[str]) -> Iterator[tuple[str, str, str]]:
@@ -32,7 +33,7 @@ class Faults:
         self._cluster, self._record, self._chance = cluster, record, random.Random(seed)
 
     async def inflict(self, kind: str, site: str, other: str) -> None:
-        subject = f"{kind} {site} {other}" if "cut" in kind else kind if kind == "kill-all" else f"{kind} {site}"
+        subject = " ".join((kind, site, other)[:1 + _SITES_NAMED.get(kind, 1)])
         print(f"{self._record.now():6.1f} s  {subject}", flush=True)
         engine = f"{site}-engine"
         with self._span("fault", subject):
@@ -61,6 +62,13 @@ class Faults:
                     await self._restart(engine, site, lose_disk=True)
                 case "old-disk-alone":
                     await self._old_disk_alone(site, other)
+                case "two-empty-disks":
+                    await self._two_empty_disks(site, other)
+                case "resume":
+                    await self._resume(site, other)
+                case "overload":
+                    with self._span("flood", ""):
+                        self._record.add(await self._cluster.flood(self._chance.randrange(10**6, 10**9)))
             await self._cluster.require_running()
             await self._cluster.await_healthy()
 
@@ -131,9 +139,36 @@ class Faults:
                 await self._fault("isolate", witness)
             await self._cluster.require_running(f"{site}-engine")
             with self._span("halt", site):
-                with contextlib.suppress(ClusterError):  # it starts the engine, then rightly says that it can't recover
-                    await self._cluster.halyard("up", "--patience", "4")
-                await self._cluster.require_running()
+                await self._cluster.start_halted()
                 await asyncio.sleep(2)
             await self._fault("heal")
+            await self._cluster.await_healthy()
+
+    async def _two_empty_disks(self, site: str, other: str) -> None:
+        """The used disk may lack what the other two confirmed, so the shards must wait until one is restored."""
+        data = self._cluster.data(site)
+        with self._span("outage", ""):
+            await asyncio.gather(*(self._fault("kill", f"{each}-engine") for each in (site, other)))
+            data.rename(data.with_suffix(".old"))
+            await self._lose_disk(other)
+            with self._span("halt", f"{site} and {other}"):
+                await self._cluster.start_halted()
+                await asyncio.sleep(2)
+                await self._fault("kill", f"{site}-engine")
+            await self._lose_disk(site)
+            await self._cluster.halyard("up")
+            await self._cluster.await_healthy()
+
+    async def _resume(self, site: str, other: str) -> None:
+        """Restarts an engine while a site is away, and overrides the halt. Two intact disks lose nothing."""
+        with self._span("outage", ""):
+            await self._fault("isolate", site)
+            await self._fault("kill", f"{other}-engine")
+            with self._span("halt", other):
+                await self._cluster.start_halted()
+                await self._fault("kill", f"{site}-engine")
+            await self._fault("heal")
+            await self._cluster.resume(without=site)
+            await self._lose_disk(site)
+            await self._cluster.halyard("up")
             await self._cluster.await_healthy()

@@ -38,6 +38,7 @@ class Span(NamedTuple):
     outage:  more than one site was out, so the shards might wait
     halt:    no two sites could know every final entry, so the shards had to wait
     down:    the subject's engine was not running
+    flood:   far more was offered than the venue can take
     stall:   the audit itself did not run
     ending:  every ID was resubmitted, and every stream read to its end
     """
@@ -53,6 +54,21 @@ class Trouble(NamedTuple):
     text: str
 
 
+class Flood(NamedTuple):
+    """How many actions a flood offered, and how many of them were rejected for overload."""
+
+    offered: int
+    shed: int
+
+
+class Trial(NamedTuple):
+    """A cursor that was offered to a gateway. A right answer is "accepted" or "refused"."""
+
+    cursor: str
+    expected: str
+    answer: str
+
+
 class Entry(NamedTuple):
     time: float
     client: str
@@ -63,7 +79,7 @@ class Entry(NamedTuple):
         return f"{self.message}, of {self.client} on connection {self.connection} at {self.time:.3f} s"
 
 
-_TYPES = {kind.__name__: kind for kind in (*MESSAGES, Scope, Connected, Disconnected, Span, Trouble)}
+_TYPES = {kind.__name__: kind for kind in (*MESSAGES, Scope, Connected, Disconnected, Span, Trouble, Flood, Trial)}
 
 
 class Record:

@@ -4,7 +4,7 @@ from collections import Counter
 
 from . import check_history, check_matching, check_service, check_streams
 from .evidence import Evidence, Promise
-from .record import Entry
+from .record import Entry, Trial
 from .wire import Ack, Cause, FeedUpdate, Fill, Invalid, Kind, Outcome, Reject, Unknown
 
 Findings = dict[Promise, list[str]]
@@ -40,6 +40,10 @@ def print_verdict(evidence: Evidence, findings: Findings) -> bool:
         "shed:     {:,} of {:,} new orders, {:,} of {:,} cancels\n".format(
             *check_service.shed_share(evidence, Kind.NEW), *check_service.shed_share(evidence, Kind.CANCEL)
         )
+        + "floods:   shed {:,} of the audit's {:,} new orders, and {:,} of their own {:,} actions\n".format(
+            *check_service.flood_shares(evidence)
+        )
+        + f"cursors:  {_tally(Counter(trial.answer for _, trial in evidence.each(Trial)))}\n"
         + f"longest:  {wait:.2f} s for an answer, {gap:.2f} s without an ack ({evidence.during(gap_start + gap / 2)})\n"
     )
     for promise in Promise:

@@ -161,6 +161,7 @@ class SnapshotPart(NamedTuple):
     shard: int
     first: bool
     last: bool
+    era: int
     sequences: Rows
     orders: Rows
 
@@ -183,14 +184,14 @@ Request = Submit | StatusRequest | OpenOrdersRequest | Subscribe
 
 # Each message's ID, block and tail. A tail holds "id", "text" or a group's block, with "+id" if an ID ends each entry.
 _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
-    Logon: (1, "H", ("Hqq", "text")),
+    Logon: (1, "H", ("HqqHq", "text")),
     Submit: (3, "qqqiiBBB?", ("id", "id")),
     StatusRequest: (4, "qii", ("id",)),
     OpenOrdersRequest: (5, "qii", ()),
-    Subscribe: (6, "q?", ("i", "Hq")),
+    Subscribe: (6, "q?", ("i", "HqHq")),
     LogonAccepted: (21, "qiiHB", ()),
     Close: (22, "B", ("text",)),
-    Heartbeat: (23, "H", ("Hqqq?",)),
+    Heartbeat: (23, "H", ("Hqqq?H",)),
     Ack: (24, "qqqqqqqiiiiBB?", ("id", "id")),
     Fill: (25, "qqqqqqqqiiiiB??", ("id",)),
     Reject: (26, "qiBB", ()),
@@ -198,7 +199,7 @@ _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
     Unknown: (28, "q", ()),
     StatusReply: (29, "qqqqqqBB", ()),
     OpenOrders: (30, "qqH?", ("qqqqiiHB+id",)),
-    SnapshotPart: (32, "qH??", ("iq", "qqqqiB")),
+    SnapshotPart: (32, "qH??H", ("iq", "qqqqiB")),
     FeedUpdate: (33, "qqqii?", ("qqqBB",)),
     FeedHeartbeat: (34, "", ("iq",)),
 }
@@ -211,8 +212,12 @@ def key_of(action: Submit | Ack | StatusRequest) -> Key:
     return action.account, action.instrument, action.client_id
 
 
+def era_of(epoch: int) -> int:
+    return epoch // 1_000_000
+
+
 def _frame(message_id: int, block: bytes, tail: bytes) -> bytes:
-    return struct.pack("<IHHHH", 8 + len(block) + len(tail), len(block), message_id, 1, 0) + block + tail
+    return struct.pack("<IHHHH", 8 + len(block) + len(tail), len(block), message_id, 1, 1) + block + tail
 
 
 PING = _frame(2, b"", b"")

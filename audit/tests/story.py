@@ -22,16 +22,16 @@ def story() -> dict[str, Entry]:
     steps: dict[str, tuple[int, object]] = {"scope": (0, Scope(1, (1,), 7, 8))}
     for connection, site in enumerate(("north", "south", "west"), 1):
         steps[f"{site} connects"] = connection, Connected(f"{site}-gateway-1", site)
-        steps[f"{site} logs on"] = connection, Logon(connection, ((0, 0, 0),))
+        steps[f"{site} logs on"] = connection, Logon(connection, ((0, 0, 0, 0, 0),))
     steps |= {
         "feed connects": (4, Connected("west-gateway-1", "west")),
-        "subscribe": (4, Subscribe(20, False, ((1,),), ((0, 0),))),
+        "subscribe": (4, Subscribe(20, False, ((1,),), ((0, 0, 0, 0),))),
         "sell": (1, SELL),
         "sold": (1, SOLD),
         "added": (4, ADDED),
         "feed breaks": (4, Disconnected("closed")),
         "feed returns": (5, Connected("south-gateway-1", "south")),
-        "resume": (5, Subscribe(21, False, ((1,),), ((0, 1),))),
+        "resume": (5, Subscribe(21, False, ((1,),), ((0, 1, 0, 2),))),
         "added again": (5, ADDED),
         "bad buy": (2, BUY._replace(request=4, quantity=0)),
         "invalid": (2, Invalid(4, "no quantity")),
@@ -48,7 +48,7 @@ def story() -> dict[str, Entry]:
         "query": (1, StatusRequest(22, 7, 1, "s")),
         "status": (1, StatusReply(22, 4, 1, 100, 6, 4, Side.SELL, Status.OPEN)),
         "snapshot": (3, Subscribe(23, True, ((1,),), ())),
-        "book": (3, SnapshotPart(4, 0, True, True, ((1, 2),), ((1, 1, 100, 6, 1, Side.SELL),))),
+        "book": (3, SnapshotPart(4, 0, True, True, 0, ((1, 2),), ((1, 1, 100, 6, 1, Side.SELL),))),
     }
     ending = len(steps) / 100
     for connection in (1, 2, 3):

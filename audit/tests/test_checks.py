@@ -7,9 +7,9 @@ from typing import Any
 
 from audit import record
 from audit.evidence import Promise
-from audit.record import Entry, Span, Trouble
+from audit.record import Entry, Flood, Span, Trial, Trouble
 from audit.verdict import judge
-from audit.wire import Cause, Kind, Outcome, Reject, Status
+from audit.wire import Cause, Close, Closing, Invalid, Kind, Outcome, Reject, Status
 
 from .story import SELL, story
 
@@ -154,6 +154,38 @@ class CheckTest(unittest.TestCase):
             self.add(0.1, SELL._replace(request=request, kind=Kind.CANCEL, client_id=str(request), ref_id="s"), 1)
             self.add(0.1, Reject(request, 10, Cause.OVERLOAD, 3), 1)
         self.assertEqual(self.broken(), {Promise.CANCELS})
+
+    def shed_in_a_flood(self, count: int, kind: int, flood: Flood) -> None:
+        for request in range(100, 100 + count):
+            ref_id = "" if kind == Kind.NEW else "s"
+            self.add(0.1, SELL._replace(request=request, kind=kind, client_id=str(request), ref_id=ref_id), 1)
+            self.add(0.1, Reject(request, 10, Cause.OVERLOAD, 3), 1)
+        self.add(0.2, flood)
+        self.add(0.2, Span("flood", "", 0))
+
+    def test_one_reduce_shed_in_a_flood(self) -> None:
+        self.shed_in_a_flood(1, Kind.REDUCE, Flood(1000, 500))
+        self.assertEqual(self.broken(), {Promise.CANCELS})
+
+    def test_quiet_session_shed_more_than_the_flood(self) -> None:
+        self.shed_in_a_flood(10, Kind.NEW, Flood(1000, 500))
+        self.assertEqual(self.broken(), {Promise.FAIR})
+
+    def test_quiet_session_shed_less_than_the_flood(self) -> None:
+        self.shed_in_a_flood(10, Kind.NEW, Flood(1000, 900))
+        self.assertEqual(self.broken(), set())
+
+    def test_lost_cursor_accepted(self) -> None:
+        self.add(0.1, Trial("a lost position", "refused", "accepted"))
+        self.assertEqual(self.broken(), {Promise.CURSORS})
+
+    def test_good_feed_cursor_refused(self) -> None:
+        self.add(self.story["resume"].time, Invalid(21, "lost"), 5)
+        self.assertEqual(self.broken(), {Promise.CURSORS})
+
+    def test_good_report_cursor_refused(self) -> None:
+        self.add(0.1, Close(Closing.BAD_CURSOR, "lost"), 1)
+        self.assertEqual(self.broken(), {Promise.CURSORS})
 
     def test_node_exits(self) -> None:
         self.add(0.1, Trouble("west-engine exited by itself"))
