@@ -87,13 +87,13 @@ def _was_shed(attempt: Attempt) -> bool:
     return isinstance(answer, Reject) and answer.cause == Cause.OVERLOAD
 
 
-def flooded(evidence: Evidence, *kinds: int) -> list[Attempt]:
-    """The attempts of these kinds that were sent during a flood."""
+def flooded(evidence: Evidence, kind: int) -> list[Attempt]:
+    """The attempts of a kind that were sent during a flood."""
     floods = evidence.spans("flood")
     return [
         attempt
         for attempt in evidence.every_attempt()
-        if attempt.action.kind in kinds and any(start <= attempt.sent.time <= end for _, start, end in floods)
+        if attempt.action.kind == kind and any(start <= attempt.sent.time <= end for _, start, end in floods)
     ]
 
 
@@ -103,9 +103,11 @@ def flood_shares(evidence: Evidence) -> tuple[int, int, int, int]:
     return sum(map(_was_shed, orders)), len(orders), sum(f.shed for f in floods), sum(f.offered for f in floods)
 
 
-def floods_spare_the_quiet(evidence: Evidence) -> Violations:
-    for attempt in filter(_was_shed, flooded(evidence, Kind.CANCEL, Kind.REDUCE)):
-        yield Promise.CANCELS, f"{attempt.sent} was shed, far within its session's allowance: {attempt.answer}"
+def overload_spares_the_quiet(evidence: Evidence) -> Violations:
+    for attempt in filter(_was_shed, evidence.every_attempt()):
+        if attempt.action.kind in (Kind.CANCEL, Kind.REDUCE):
+            when = evidence.during(attempt.sent.time)
+            yield Promise.CANCELS, f"{attempt.sent} ({when}) was shed, far within its session's allowance"
     quiet, of_quiet, loud, of_loud = flood_shares(evidence)
     if quiet >= 10 and quiet * of_loud >= loud * of_quiet:
         yield Promise.FAIR, f"{quiet} of {of_quiet} quiet orders were shed, and {loud} of {of_loud} loud actions"
@@ -135,6 +137,6 @@ def runs_soundly(evidence: Evidence) -> Violations:
 
 
 CHECKS = (
-    answers_in_time, keeps_trading, refuses_rightly, cancels_come_first, floods_spare_the_quiet, judges_cursors,
+    answers_in_time, keeps_trading, refuses_rightly, cancels_come_first, overload_spares_the_quiet, judges_cursors,
     runs_soundly,
 )
