@@ -1,8 +1,98 @@
 # Where an ack's time goes
 
-At normal load the ack is close to the floor. In the spike it is not: most seconds have a p99 of 6 to 20 ms against a floor of about
-4.5, and a few seconds of 50 to 1,000 ms then decide the p99 of the run. [The baseline](baseline.md) has the figures. Unless a line
-says otherwise, each figure here is one run at 400,000/s, so only large differences mean anything.
+[The baseline](baseline.md) had a spike p99 of 25 to 90 ms against a floor of 3 to 5. Most seconds were near 5 ms, and a few
+stretches of 50 to 400 ms decided the figure. Unless a line says otherwise, each figure here is one run of 10 to 30 s at 400,000/s
+on a 32-vCPU EPYC, with four shards, so only large differences mean anything.
+
+## The long stretches: one core takes all the disk's interrupts
+
+We first blamed the hot shard's thread. Its profile was flat, about 1.2% of its actions needed the disk index, and every bad
+stretch had long turns in which all work took the queued path. So we believed in a second stable state, and made the work cheaper
+(below). The stretches stayed.
+
+What gave it away was West. Its replica of the hot shard had the same slow turns at other times, with no queue and no lookups. A
+profile cut into 100 ms pieces then showed 56% of the hot thread's samples in the block layer's interrupt handlers. The disk has one
+queue, and its 28,000 syncs a second all complete on one core. A thread that the scheduler put there ran at a third of its speed,
+until it was moved again.
+
+| change | p99 ms | worst 100 ms |
+| --- | --- | --- |
+| before, four runs | 8 to 68 | 115 to 252 |
+| **every process keeps off that core** | 4.7, 4.8 | 12, 13 |
+| the same, and each busy loop pinned to a core of its own | 6.0 | 12 |
+| the same, and the sync threads pinned too | 6.3 | 20 |
+
+Pinning gained nothing, needs a plan for each machine, and makes two clusters on one machine collide. `runtime/Cores` needs no
+setting: it reads which core has done most of the disk's completions. It acts from 12 cores up, a threshold that we didn't measure.
+
+## The short ones: waiting for a core
+
+Single syncs still took 4 to 6 ms while the others went on. Sampling the sync threads that had not run for 1.5 ms found 100 runnable,
+32 asleep and 27 in the disk. They had woken behind another thread and waited for its time slice to end.
+
+| runs on one venue, in this order | p99 ms | p99.9 ms |
+| --- | --- | --- |
+| as before | 4.2 | 12 |
+| **a slice of 0.1 ms for the sync threads and the generator** | 3.6 | 5.6 |
+| the same, and background threads in the idle class | 3.7 | 6.1 |
+| the same, and the short slice for polling loops too | 4.5 | 6.6 |
+| as before | 4.3 | 7.1 |
+
+Since Linux 6.12 a thread with a shorter slice may interrupt one with a longer, and asking needs no privilege. Giving it to everyone
+takes the advantage away again. The floor and the load generator get the same treatment.
+
+## Sleeping or spinning
+
+Spinning had won on the bare path, by 0.4 ms or more. With the short slice, a sleeping loop loses much less.
+
+| variant | p50 ms | p99 ms | p99.9 ms | cores, engines and gateways |
+| --- | --- | --- | --- | --- |
+| spin for 500 µs (commit `95d6106`) | 2.75 | 4.0 | 8.1 | 15.3 |
+| spin for 50 µs | 2.84 | 5.0 | 8.5 | 14.3 |
+| **sleep**, three runs | 2.89 to 2.96 | 3.9 to 4.1 | 5.6 to 6.4 | 11.9 |
+| sleep, with turns at least 100 µs apart | 3.13 | 4.0 | 8.7 | 10.7 |
+
+On a noisier machine of the same kind, timed alternately, North's figures were:
+
+| | p50 ms | p99 ms | p99.9 ms |
+| --- | --- | --- | --- |
+| spin | 4.4, 5.9, 4.4, 3.9 | 21, 19, 13, 12 | 70, 167, 48, 34 |
+| **sleep** | 4.5, 5.1, 4.8, 4.9 | 11, 13, 12, 13 | 42, 19, 22, 21 |
+
+Sleeping costs 0.15 ms at the median, and is as good or better in the tail. `spin_micros` stays, for machines with cores to spare.
+
+West's loops take turns 400 µs apart, and the primary writes to West as seldom. That frees cores, and costs West's clients about a
+millisecond.
+
+## New memory is slow
+
+The first touch of a page that this virtual machine has never used costs 1.5 to 2.7 ms for each 2 MB, against 0.1 ms for a used one.
+With huge pages it is paid all at once. It showed as turns of 5 ms on all three replicas at the same position, whenever a book grew.
+An engine's main thread now keeps 16 MB of touched pages ready (`book/PageReserve`), and those turns went away.
+
+## What an action costs
+
+One shard's three replicas in one process, files in memory, fed the hot shard's flow as fast as they take it. The thread's CPU time
+for each action, in ns:
+
+| | primary | backup |
+| --- | --- | --- |
+| before | 1,190 | 480 |
+| the same, with uncommon traps and full inlining | 1,140 | 480 |
+| the same, and the Parallel collector with huge pages | 1,060 | 420 |
+| encodings a word at a time, IDs as fields, a cheaper hash in memory | 1,180 | 490 |
+| **and disk lookups started once a turn, a summary of them, one clock read a group** | 940 | 380 |
+
+We expected most from the encodings, since the profile put a fifth of the time there. Alone they were quicker (reading an action
+30 to 25 ns, an ID to text and back 72 to 43), but the profile had charged them for cache misses. A dependent miss costs 150 ns here,
+and the last-level cache holds little of ours. The fourth line was taken under a profiler and beside other work.
+
+Half of the disk lookups went away by a rule: an order's ending in the recent log proves that its ID was sequenced, however far back
+the action lies.
+
+Of a primary's 940 ns, matching with its prefetch is about 200, encoding and indexing the events 180, ID lookups 250, and the rest
+is decoding, queueing and system calls. One design would avoid most of the lookups: sequence blindly, and let the matcher find
+repeats. We didn't build it, because a disk read would then block matching on all three replicas.
 
 ## A cold JVM can't take a spike
 
@@ -11,7 +101,7 @@ A new venue collapsed at 200,000/s, and the C2 compiler was still busy ten secon
 | tried | result |
 | --- | --- |
 | Each node trades on a throwaway venue inside its own process | Not enough. Nine JVMs each compiled every module, and the compilers were still at half a core each when the load began. |
-| Compiler directives keep C2 for the node's own role; less inlining; up to 12 s | It ends in 5 to 8.5 s. With the next line, first seconds had a p99 of 6 to 78 ms. |
+| Compiler directives keep C2 for the node's own role; less inlining; up to 12 s | It ends in 3 to 8.5 s. With the next line, first seconds had a p99 of 6 to 78 ms. |
 | No uncommon traps (`PerMethodTrapLimit=0`) | One run with traps, which also had another collector, had 688 ms in its first second. Kept. |
 
 The price is that `up` takes about 10 s, and a restarted gateway is away for as long. Machines under 16 cores skip the warm-up.
@@ -30,43 +120,13 @@ The order path makes almost no garbage, so we guessed that the collector didn't 
 Asking glibc for huge pages did little at first: 150 MB of a 3.6 GB engine had them, because the tables come in pieces of 128 to
 256 KB. With a higher mmap threshold and heap padding, and Shenandoah's heap, 1.8 of 1.9 GB did.
 
-## Sleeping, spinning and cores
+## Tried before the cause was known
 
-System calls took over half of a gateway's thread and a third of a shard's, and the three sites need nearly all 32 cores.
-
-| variant (14 s, Parallel GC) | p50 ms | usual p99 of a second, ms | host's wait, s |
-| --- | --- | --- | --- |
-| sleep | 9.7 | 14 to 32 | 84 |
-| **spin for 500 µs, yielding** | 6.0 | 8 to 13 | 57 |
-| spin without yielding | 4.9 | 7 to 13 | 13 |
-| sleep, with turns at least 100 µs apart | 4.6 | 6 to 11 | 3 |
-| spin, sync threads too, two shards | 7.1 | fell behind | 7 |
-
-The medians follow the host's wait as closely as they follow the variant, so this doesn't settle it. We kept spinning because it
-won on the bare path, and because the two runs with a noisy host favour it. The fourth line deserves a proper comparison.
-Spinning misses the CPU target by far: the engines and gateways use about 18 cores. A loop spins only above 2,000 turns a second,
-so heartbeats don't start it.
-
-West's loops take turns 400 µs apart, and the primary writes to West as seldom. That frees cores, and costs West's clients about a
-millisecond.
-
-Two changes were timed alternately, three runs each, and neither was kept:
+Each was timed alternately, three runs a side, and neither was kept. The interrupts' core drowned any effect.
 
 | change | p99 without, ms | p99 with, ms |
 | --- | --- | --- |
 | Six shards, so that the hot one has 46% of the flow and not 51% | 99, 26, 22 | 386, 107, 82 |
 | Index work and compilers at a lower priority, and four load threads for six | 72, 291, 301 | 1,012, 72, 23 |
 
-## What bounds it
-
-The hot shard's one thread. It gets 205,000 actions a second, and in its bad seconds it manages 200,000 to 240,000. Its profile is
-flat: cache misses in the ID index and the books, at about 300 ns each on these machines. Prefetching in groups of 32 and
-reading varints a word at a time are in, and were not timed on their own.
-
-Counters every 250 ms show how a bad second starts. About 1.2% of actions need the disk index, probably cancels of orders that
-filled more than a few seconds ago. Each holds up its session for a turn. After a burst, turns are long enough that every session
-is held in every turn, so all work takes the queued path. Turns then stay at 7 ms until the flow dips. No such episode came before
-the first disk lookup.
-
-Next, in order: answer those cancels from memory, with a longer memory of orders that have ended; move the index's appends and the
-event encoding to a second thread; compare spinning with spaced turns properly.
+Writing the history in pieces of 128 KB and not 512 KB left the syncs' times as they were.

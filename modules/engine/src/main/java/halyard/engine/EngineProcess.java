@@ -49,9 +49,8 @@ public final class EngineProcess {
             }
         });
         loop.setBeat(venue.tuning().beatNs(node.site()));
-        if (venue.tuning().spinNs(node.site()) == 0) {
-            loop.wakePromptly();
-        }
+        loop.wakePromptly();
+        loop.logLongTurns();
         loop.start(self -> {
             started.complete(
                     new ShardReplica(venue, node.site(), shard, self, disk, ReplicaSettings.of(venue.tuning())));

@@ -46,9 +46,7 @@ public final class Floor {
                 results.put(site, result);
                 NettyLoop loop = new NettyLoop("client-" + site, settings.spinNs(), result::completeExceptionally);
                 loops.add(loop);
-                if (settings.spinMicros() == 0) {
-                    loop.wakePromptly();
-                }
+                loop.wakePromptly();
                 loop.start(started -> new BareClient(started, layout, site, settings, schedule, result));
             }
             Map<Site, FloorReport.Latency> latencyMs = new EnumMap<>(Site.class);

@@ -91,9 +91,7 @@ final class FloorNode {
 
     private void start(String name, Function<Loop, Stage> factory) {
         NettyLoop loop = new NettyLoop(name, settings.spinNs(), FloorNode::die);
-        if (settings.spinMicros() == 0) {
-            loop.wakePromptly();
-        }
+        loop.wakePromptly();
         loop.start(started -> {
             Stage stage = factory.apply(started);
             stage.open();

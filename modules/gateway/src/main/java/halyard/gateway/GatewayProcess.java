@@ -14,9 +14,8 @@ public final class GatewayProcess {
         var failure = new CompletableFuture<Throwable>();
         try (var loop = new NettyLoop(node.name(), venue.tuning().spinNs(node.site()), failure::complete)) {
             loop.setBeat(venue.tuning().beatNs(node.site()));
-            if (venue.tuning().spinNs(node.site()) == 0) {
-                loop.wakePromptly();
-            }
+            loop.wakePromptly();
+            loop.logLongTurns();
             loop.start(started -> new Gateway(venue, node, started, GatewaySettings.DEFAULT));
             throw new IllegalStateException("the gateway failed", failure.join());
         }

@@ -29,7 +29,7 @@ class ThrottleTest {
         venue.run(20);
 
         assertThat(loud.answers).hasSize(4000);
-        assertThat(4000 - rejects(loud)).isBetween(390L, 430L);
+        assertThat(4000 - rejects(loud)).isBetween(420L, 460L);
         assertThat(quiet.answers).hasSize(200);
         assertThat(rejects(quiet)).isZero();
     }
@@ -60,7 +60,7 @@ class ThrottleTest {
         IntStream.range(0, 5000).forEach(unused -> loud.submit(cancel("id-" + ++ids, order)));
         venue.run(20);
 
-        assertThat(withinLimit).isBetween(83L, 84L);
+        assertThat(withinLimit).isBetween(51L, 52L);
         assertThat(rejects(loud) - withinLimit).isBetween(4000L, 4808L);
     }
 

@@ -52,6 +52,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private volatile boolean running = true;
     private boolean closing;
     private boolean muted;
+    private boolean logsLongTurns;
     private long beatNs;
     private long periodEndNs;
     private int busyTurns;
@@ -205,9 +206,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
         this.beatNs = beatNs;
     }
 
-    /** For a loop on the path of an ack that sleeps between its turns: it needn't wait for a core when it wakes. */
+    /** Spares a loop on the path of an ack the wait for a core when it wakes. One that polls must give way instead. */
     public void wakePromptly() {
-        execute(Scheduler::wakePromptly);
+        if (spinNs == 0) {
+            execute(Scheduler::wakePromptly);
+        }
+    }
+
+    /** Call it before {@link #start}. */
+    public void logLongTurns() {
+        logsLongTurns = true;
     }
 
     /** Drops this loop's log lines. Call it before {@link #start}. */
@@ -272,7 +280,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
                 long beganNs = nanoTime();
                 deadlineNs = finishTurn(duty);
                 long tookNs = nanoTime() - (polls ? nowNs : beganNs);
-                if (tookNs > LONG_TURN_NS && spinNs > 0) {
+                if (tookNs > LONG_TURN_NS && logsLongTurns) {
                     log("took " + TimeUnit.NANOSECONDS.toMillis(tookNs) + " ms over one turn");
                 }
                 if (beatNs > 0 && deadlineNs > nanoTime()) {

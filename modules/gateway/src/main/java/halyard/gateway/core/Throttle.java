@@ -13,7 +13,7 @@ final class Throttle {
     private static final long CANCEL_INTERVAL_NS = 1_000_000_000 / 50_000;
     private static final long CANCEL_BURST_NS = 8192 * CANCEL_INTERVAL_NS;
     private static final long BURST_NS = 1_000_000;
-    private static final int LEAST_BURST = 16;
+    private static final int LEAST_BURST = 48;
     /** An overloaded primary repeats itself every few milliseconds. */
     private static final long HOLDS_FOR_NS = 100_000_000;
 
