@@ -20,7 +20,7 @@ public record Machine(int cores, long memoryMb) {
     }
 
     int defaultShards() {
-        return 2;
+        return isSmall() ? 2 : 4;
     }
 
     Tuning tuning(int shards) {
