@@ -83,7 +83,8 @@ final class BenchCommand implements Callable<Integer> {
     public Integer call() {
         PrintWriter out = spec.commandLine().getOut();
         ClusterPlan plan = new ClusterPlan(shards, basePort, null, null);
-        BenchSize size = new BenchSize(rate, seconds, runs, sessions, hold, new Economy(false, checked.actions));
+        BenchSize size =
+                new BenchSize(rate, seconds, runs, sessions, hold, new Economy(false, checked.orElse(40_000_000)));
         Bench bench = new Bench(parent, plan, size, out::println);
         int status = ScratchOptions.conclude(bench.run(parts.isEmpty() ? List.of(BenchPart.values()) : parts), out);
         out.println(bench.lastLine());

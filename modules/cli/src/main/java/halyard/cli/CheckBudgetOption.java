@@ -1,5 +1,7 @@
 package halyard.cli;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Bounds the record of a long load. Use it as a picocli mixin. */
@@ -7,6 +9,12 @@ final class CheckBudgetOption {
     @Option(
             names = "--check-actions",
             paramLabel = "N",
-            description = "A longer load records only some instruments. Default: ${DEFAULT-VALUE}")
-    long actions = 40_000_000;
+            description =
+                    "A longer load records only some instruments. Default: all in a scenario, and 40 million in the bench.")
+    @Nullable
+    Long actions;
+
+    long orElse(long usual) {
+        return Objects.requireNonNullElse(actions, usual);
+    }
 }

@@ -109,7 +109,7 @@ final class ScenarioCommand implements Callable<Integer> {
                 idMemoryMb,
                 new ScenarioSize.Excess(capacity, oneShard),
                 new ScenarioSize.Lag(lag, unmatched));
-        Economy economy = new Economy(brisk, checked.actions);
+        Economy economy = new Economy(brisk, checked.orElse(Economy.CHECK_ALL));
         scenario.requireFits(size);
         if (limitSeconds != null && limitSeconds < 1) {
             throw new ClusterException("--limit must be at least 1");

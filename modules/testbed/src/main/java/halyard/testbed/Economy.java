@@ -7,7 +7,9 @@ package halyard.testbed;
  * @param checkedActions about the most that one load records
  */
 public record Economy(boolean brisk, long checkedActions) {
+    public static final long CHECK_ALL = 100_000_000_000L;
+
     public Economy {
-        ScenarioSize.requireWithin("--check-actions", checkedActions, 1_000, 100_000_000_000L);
+        ScenarioSize.requireWithin("--check-actions", checkedActions, 1_000, CHECK_ALL);
     }
 }

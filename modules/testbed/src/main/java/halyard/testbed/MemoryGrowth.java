@@ -14,7 +14,8 @@ final class MemoryGrowth {
     }
 
     void judge(Scorecard card, String stage) {
-        card.show(stage + ": growth of memory, MB", lateMb - earlyMb);
+        // The share alone would hide gigabytes, since the heaps are touched from the start.
+        card.atMost(stage + ": growth of memory, MB", lateMb - earlyMb, 500);
         card.atMost(stage + ": growth of memory, %", 100 * (lateMb - earlyMb) / earlyMb, 10);
     }
 

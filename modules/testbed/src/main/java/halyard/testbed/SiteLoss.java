@@ -115,7 +115,7 @@ final class SiteLoss implements Scenario.Script {
     private void judgeOtherSites(LoadReport report, String when, Outages outages) {
         double[] p99s = outages.each(outage -> Scorecard.p99(outage.whole(report)));
         trial.card.judgeUnmoved("p99 " + when + ", median, ms", Scorecard.median(p99s), Outages.before(report));
-        trial.card.show("p99 " + when + ", worst, ms", Scorecard.worst(p99s));
+        trial.card.atMost("p99 " + when + ", worst, ms", Scorecard.worst(p99s), farMs() + 10);
     }
 
     /** Every shard is at home when a kill comes. */

@@ -74,7 +74,7 @@ final class Surge implements Scenario.Script {
         Window over = report.window(CALM_NS, endNs);
         double accepted = over.perSecond(over.acksArrived());
         double least = 0.9 * overload.capacity();
-        if (over.rejected() == 0) {
+        if (over.rejected() == 0 && Scorecard.p99(over) <= 15) {
             card.note(
                     "Nothing was rejected, so this was no overload: the capacity is higher, or the generator fell short.");
         }

@@ -29,7 +29,11 @@ record Traffic(List<FlowSource> parts, @Nullable Set<Integer> recorded) {
         List<FlowSource> parts = profile.parts(Math.min(8, (rate - 1) / ROWS_A_SECOND_PER_PART + 1));
         double oneIn =
                 Math.max(expectedRows / checkedActions, rate > FASTEST_RECORDED ? 4.0 * rate / FASTEST_RECORDED : 1);
-        return new Traffic(parts, oneIn <= 1 ? null : sample(profile, (int) Math.ceil(oneIn), shards));
+        return new Traffic(
+                parts,
+                oneIn <= 1 || checkedActions == Economy.CHECK_ALL
+                        ? null
+                        : sample(profile, (int) Math.ceil(oneIn), shards));
     }
 
     /** Neighbours are on different shards, so it takes runs of them. A hot instrument alone would be a third of the flow. */
