@@ -19,6 +19,9 @@ final class Admission {
     private static final int URGENT_SHARE = 32;
     private static final int NORMAL_SHARE = 16;
 
+    private static final int QUIET_WAITING = 32;
+    private static final long MAX_ORDER_WAIT_NS = 400_000_000;
+    private static final long SHEDDING_ORDER_WAIT_NS = 12_000_000;
     private static final long MAX_AGE_NS = 1_000_000_000;
 
     private final ReplicaParts parts;
@@ -160,10 +163,7 @@ final class Admission {
         Action action = attempt.action;
         SessionQueue queue = queueOf(action.session);
         AttemptQueue into = action.kind == ActionKind.CANCEL ? queue.cancels : queue.others;
-        boolean fits = urgent
-                ? waiting < maxWaiting && into.size() < maxWaiting / 8
-                : waiting < maxWaiting * 3 / 4 && into.size() < maxWaiting / 2;
-        if (!fits) {
+        if (!hasRoomFor(into, urgent, into == queue.others)) {
             refuse(attempt, RejectCause.OVERLOAD);
             return;
         }
@@ -172,6 +172,21 @@ final class Admission {
         waiting++;
 
         schedule(queue);
+    }
+
+    /**
+     * New orders leave a quarter of the room to cancels and reduces, and each kind leaves an eighth to quiet sessions. A
+     * reduce waits behind its session's new orders, so it has room beyond theirs.
+     */
+    private boolean hasRoomFor(AttemptQueue queue, boolean urgent, boolean amongOrders) {
+        int eighth = maxWaiting / 8;
+        int ofShard = (urgent ? 8 : 6) * eighth - (isQuiet(queue) ? 0 : eighth);
+        int ofSession = (amongOrders ? 4 * eighth : 0) + (urgent ? eighth : 0);
+        return waiting < ofShard && queue.size() < ofSession;
+    }
+
+    private boolean isQuiet(AttemptQueue queue) {
+        return queue.size() < Math.min(QUIET_WAITING, maxWaiting / 16);
     }
 
     /** Gives each session in a lane one turn. Returns whether anything was sequenced. */
@@ -243,14 +258,17 @@ final class Admission {
     }
 
     private void expireHeads(AttemptQueue attempts, long nowNs) {
-        while (!attempts.isEmpty() && hasExpired(attempts.first(), nowNs)) {
+        while (!attempts.isEmpty() && nowNs - attempts.first().queuedNs > maxWaitNs(attempts)) {
             refuse(attempts.first(), RejectCause.OVERLOAD);
             dropFirst(attempts);
         }
     }
 
-    private boolean hasExpired(Attempt attempt, long nowNs) {
-        return nowNs - attempt.queuedNs > (attempt.action.kind.isUrgent() ? MAX_AGE_NS : fairRate.maxWaitNs());
+    private long maxWaitNs(AttemptQueue attempts) {
+        if (attempts.first().action.kind.isUrgent()) {
+            return MAX_AGE_NS;
+        }
+        return fairRate.isShedding() && !isQuiet(attempts) ? SHEDDING_ORDER_WAIT_NS : MAX_ORDER_WAIT_NS;
     }
 
     private void refuseAll(RejectCause cause) {

@@ -15,8 +15,7 @@ final class FairRate {
     private static final long GROWING_WAIT_NS = 40_000_000;
     private static final long STANDING_WAIT_NS = 15_000_000;
     private static final long STANDING_NS = 200_000_000;
-    private static final long USUAL_MAX_WAIT_NS = 2 * STANDING_NS;
-    private static final long SHEDDING_MAX_WAIT_NS = 12_000_000;
+
     private static final long TARGET_WAIT_NS = 2_000_000;
     /** How soon a wait that is off its target should be back there. */
     private static final double SETTLE_NS = 40_000_000;
@@ -45,11 +44,6 @@ final class FairRate {
 
     boolean isShedding() {
         return rate != UNLIMITED;
-    }
-
-    /** A new order that has waited this long is rejected. */
-    long maxWaitNs() {
-        return isShedding() ? SHEDDING_MAX_WAIT_NS : USUAL_MAX_WAIT_NS;
     }
 
     /** Takes the time that the attempt spent in buffers on its way. */

@@ -64,6 +64,21 @@ class AdmissionTest {
     }
 
     @Test
+    void floodsThatFillTheQueuesLeaveRoomForAQuietSessionAndForReduces() {
+        IntStream.range(0, 70_000).forEach(unused -> send(1));
+        link.submit(change(ActionKind.REDUCE, 1, "own-reduce"));
+        for (int i = 0; i < 150_000; i++) {
+            link.submit(change(ActionKind.CANCEL, 10 + i % 10, "flood-" + i));
+        }
+        link.submit(change(ActionKind.CANCEL, 2, "quiet-cancel"));
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == ids + 150_002);
+
+        assertThat(link.rejected).isNotEmpty();
+        assertThat(link.matched).contains("own-reduce", "quiet-cancel");
+    }
+
+    @Test
     void anOrderThatWasHeldUpForOverASecondNeverEntersTheMarket() {
         String prompt = send(1);
         link.delayNs = 900 * MS;

@@ -1,6 +1,7 @@
 package halyard.gateway.core;
 
 import halyard.orders.Action;
+import halyard.orders.RejectCause;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ final class Attempt {
     int doubtfulEpoch;
 
     boolean resubmission;
+    /** Why it was only looked up. */
+    RejectCause lookupCause = RejectCause.OVERLOAD;
 
     int bucket;
 

@@ -41,6 +41,7 @@ final class CursorCheck {
             return;
         }
         reader.doubted = true;
+        reader.seen = cursor.seen();
         if (!shard.streams.isStarted() || cursor.era() != shard.era() || !startAndSettle(reader, cursor)) {
             claims.add(new Claim(reader, cursor, clock.nowNs()));
         }

@@ -21,6 +21,9 @@ final class Reader {
     /** Its cursor has yet to pass the {@link CursorCheck}, so it is in no stream. */
     boolean doubted;
 
+    /** How far its cursor claims to have seen. Until the live stream is there too, the cursor may yet be refused. */
+    long seen;
+
     boolean live;
     boolean ended;
     /** It must leave its scan at the end of the block. */

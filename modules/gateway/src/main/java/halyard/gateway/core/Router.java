@@ -15,6 +15,7 @@ final class Router {
     // Clients are promised an explicit answer within two seconds.
     private static final long ANSWER_LIMIT_NS = 1_500_000_000;
     private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
+    private static final int QUIET_PENDING = 32;
     // Eighths of the table that each kind of attempt must leave free.
     private static final int NEW_ORDERS_LEAVE = 2;
     private static final int LOOKUPS_LEAVE = 1;
@@ -62,9 +63,10 @@ final class Router {
         attempt.arrivedNs = context.clock().busyNs();
         ReplicaLink primary = replicas.primary();
         ReplicaLink source = replicas.source();
-        if (admitted && primary != null && hasRoom(primary, urgent) && (urgent || held.isEmpty())) {
+        if (admitted && primary != null && hasRoom(primary, urgent || isQuiet(session)) && (urgent || held.isEmpty())) {
             send(attempt, primary, primary.epoch);
         } else if (resubmission && source != null && hasRoom(source, true)) {
+            attempt.lookupCause = ownCause();
             send(attempt, source, Attempt.LOOKUP);
         } else {
             holdOrReject(attempt, ownCause());
@@ -81,7 +83,7 @@ final class Router {
             attempt.epoch = attempt.doubtfulEpoch;
             attempt.doubtfulEpoch = 0;
         } else if (attempt.epoch == Attempt.LOOKUP) {
-            holdOrReject(attempt, ownCause());
+            holdOrReject(attempt, replicas.primary() == null ? ownCause() : attempt.lookupCause);
         } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
             if (attempt.epoch == from.epoch) {
                 from.refusing = true;
@@ -263,7 +265,13 @@ final class Router {
         return replicas.primary() == null ? replicas.absenceCause() : RejectCause.OVERLOAD;
     }
 
-    private boolean hasRoom(ReplicaLink link, boolean urgent) {
-        return link.requests.backlog() < (urgent ? 2L : 1L) * context.settings().replicaBacklogBytes();
+    /** Loud sessions' new orders leave half of the link's room to the rest. */
+    private boolean hasRoom(ReplicaLink link, boolean favoured) {
+        return link.requests.backlog()
+                < (favoured ? 2L : 1L) * context.settings().replicaBacklogBytes();
+    }
+
+    private boolean isQuiet(Session session) {
+        return session.pendingAttempts[shard] <= QUIET_PENDING;
     }
 }

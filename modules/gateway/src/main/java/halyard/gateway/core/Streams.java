@@ -93,7 +93,7 @@ final class Streams {
 
     /** All that the reader wants up to this position has been sent. */
     long positionOf(Reader reader) {
-        if (!isStarted() || reader.place == null || reader.doubted) {
+        if (!isStarted() || reader.place == null || reader.doubted || reader.seen > live.position()) {
             return Session.NO_POSITION;
         }
         return reader.live ? Math.max(reader.place.position(), live.position()) : reader.place.position();
