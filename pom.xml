@@ -72,12 +72,6 @@
         <classifier>linux-x86_64</classifier>
       </dependency>
       <dependency>
-        <groupId>io.netty</groupId>
-        <artifactId>netty-transport-native-io_uring</artifactId>
-        <version>4.2.21.Final</version>
-        <classifier>linux-x86_64</classifier>
-      </dependency>
-      <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>

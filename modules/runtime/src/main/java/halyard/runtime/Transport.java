@@ -10,16 +10,11 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUring;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
 
 /** The way in which Netty reaches the operating system. */
 enum Transport {
-    IO_URING,
     EPOLL,
     /** Works anywhere, but times its sleeps only to the nearest millisecond. */
     NIO;
@@ -34,24 +29,18 @@ enum Transport {
     }
 
     static Transport best() {
-        return IoUring.isAvailable() ? IO_URING : Epoll.isAvailable() ? EPOLL : NIO;
+        return Epoll.isAvailable() ? EPOLL : NIO;
     }
 
     IoHandlerFactory ioHandlers() {
-        return this == IO_URING
-                ? IoUringIoHandler.newFactory()
-                : this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     SocketChannel newSocket() {
-        return this == IO_URING
-                ? new IoUringSocketChannel()
-                : this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+        return this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
     ServerSocketChannel newServerSocket() {
-        return this == IO_URING
-                ? new IoUringServerSocketChannel()
-                : this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        return this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 }
