@@ -1,7 +1,9 @@
 package halyard.client;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,23 +14,29 @@ final class Lane {
     private static final int NARROWEST = 16;
     private static final int FIRST_WINDOW = 128;
     private static final int WIDEST = 1 << 14;
+    private static final int ACKS_TO_WIDEN_WHEN_WARY = 8;
 
-    private final PriorityQueue<Submission> queue =
+    // Most come in order. A heap of a million would cost some microseconds for each that leaves.
+    private final ArrayDeque<Submission> inOrder = new ArrayDeque<>();
+    private final PriorityQueue<Submission> outOfOrder =
             new PriorityQueue<>(Comparator.comparingLong(submission -> submission.serial));
     private int window = FIRST_WINDOW;
     private int unanswered;
+    private int acks;
+    private boolean wary;
 
     void add(Submission submission) {
-        queue.add(submission);
+        Submission last = inOrder.peekLast();
+        (last == null || last.serial < submission.serial ? inOrder : outOfOrder).add(submission);
     }
 
     @Nullable
     Submission head() {
-        return queue.peek();
+        return front().peek();
     }
 
     void removeHead() {
-        queue.remove();
+        front().remove();
     }
 
     /** Takes the right to send one, if there is any. */
@@ -38,12 +46,27 @@ final class Lane {
         return free;
     }
 
+    /** From now until the lane is empty, the window widens slowly. Doubling it would flood the shard again. */
+    void onOverload() {
+        wary = true;
+    }
+
     /** Gives back a turn, once its attempt has been answered or lost. */
     void endTurn(boolean acked) {
         unanswered--;
-        window = acked ? Math.min(WIDEST, window + 1) : Math.max(NARROWEST, window - 2);
-        if (acked && unanswered == 0 && queue.isEmpty()) {
-            window = FIRST_WINDOW;
+        if (!acked) {
+            window = Math.max(NARROWEST, window - (wary ? 1 : 2));
+        } else if (!wary || ++acks % ACKS_TO_WIDEN_WHEN_WARY == 0) {
+            window = Math.min(WIDEST, window + 1);
         }
+        if (acked && unanswered == 0 && head() == null) {
+            window = FIRST_WINDOW;
+            wary = false;
+        }
+    }
+
+    private Queue<Submission> front() {
+        Submission early = outOfOrder.peek();
+        return early != null && (inOrder.isEmpty() || early.serial < inOrder.getFirst().serial) ? outOfOrder : inOrder;
     }
 }

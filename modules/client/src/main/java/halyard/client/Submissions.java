@@ -157,6 +157,11 @@ final class Submissions {
             return;
         }
 
+        if (cause == RejectCause.OVERLOAD) {
+            // The lane's window sets the pace. A longer wait at its head would only leave the shard idle.
+            laneOf(submission.action).onOverload();
+            submission.setbacks = 0;
+        }
         enqueue(submission, loop.nanoTime() + backoffNs(submission, retryAfterNs));
     }
 
