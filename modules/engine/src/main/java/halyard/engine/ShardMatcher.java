@@ -120,20 +120,17 @@ final class ShardMatcher {
     private void matchAction(Action action) {
         fillsOut.wrap(heldFills, 0);
         state.books.apply(action, result, holdFill);
-        events.action(action, result, state.nextReportNumber(action.session));
+        history.note(action, result, events.action(action, result, state.nextReportNumber(action.session)));
         fillsIn.wrap(heldFills, 0, fillsOut.offset());
         while (fillsIn.hasMore()) {
             fill.read(fillsIn);
             long takerReport = state.nextReportNumber(action.session);
-            events.fill(fill, takerReport, state.nextReportNumber(fill.makerSession));
+            history.note(fill, events.fill(fill, takerReport, state.nextReportNumber(fill.makerSession)));
         }
     }
 
     private void onBlock(DirectBuffer block, int length) {
-        // After a restart, or while it is being copied, the history may have this block already.
-        if (state.historyOffset == history.end()) {
-            history.append(block, 0, length);
-        }
+        history.appendNoted(block, length, state.historyOffset);
         state.historyOffset += length;
         state.eventDigest = (state.eventDigest ^ EventBlock.checksum(block, 0)) * 0x9E3779B97F4A7C15L + 1;
     }

@@ -43,23 +43,28 @@ public final class EventWriter {
         endGroupIfDone();
     }
 
-    /** The result's fills must follow. */
-    public void action(Action action, Result result, long reportNumber) {
+    /** The result's fills must follow. Returns where the event starts in its block. */
+    public int action(Action action, Result result, long reportNumber) {
         makeRoom();
+        int start = out.offset();
         action.write(out);
         result.write(out);
         out.writeVarLong(reportNumber);
         fillsLeft = result.fillCount;
         endGroupIfDone();
+        return start;
     }
 
-    public void fill(Fill fill, long takerReportNumber, long makerReportNumber) {
+    /** Returns where the event starts in its block. */
+    public int fill(Fill fill, long takerReportNumber, long makerReportNumber) {
         makeRoom();
+        int start = out.offset();
         out.writeByte(--fillsLeft == 0 ? EventKind.LAST_FILL_TAG : EventKind.FILL_TAG);
         fill.write(out);
         out.writeVarLong(takerReportNumber);
         out.writeVarLong(makerReportNumber);
         endGroupIfDone();
+        return start;
     }
 
     public void flush() {

@@ -5,6 +5,7 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.Fill;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import org.agrona.DirectBuffer;
@@ -47,16 +48,22 @@ final class EntryScanner {
         count = 0;
         events.wrapBlock(buffer, block);
         for (int start = events.offset(); events.next(); start = events.offset()) {
-            long place = Place.of(blockOffset, start - block, 0);
             if (events.kind == EventKind.ACTION) {
-                scanAction(events.action, events.result, place);
-            } else if (events.kind == EventKind.FILL && events.fill.makerOpenQuantity == 0) {
-                add(events.fill.makerAccount, events.fill.makerId, place, Place.ENDING);
+                addAction(events.action, events.result, Place.of(blockOffset, start - block, 0));
+            } else if (events.kind == EventKind.FILL) {
+                addFill(events.fill, Place.of(blockOffset, start - block, 0));
             }
         }
     }
 
-    private void scanAction(Action action, Result result, long place) {
+    void addFill(Fill fill, long place) {
+        if (fill.makerOpenQuantity == 0) {
+            add(fill.makerAccount, fill.makerId, place, Place.ENDING);
+        }
+    }
+
+    void addAction(Action action, Result result, long place) {
+        resume(action.instrument);
         add(action.account, action.clientId, place, Place.ACTION);
         if (result.outcome == Outcome.RESERVED) {
             add(action.account, action.refId, place, Place.RESERVATION);

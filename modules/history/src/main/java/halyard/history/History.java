@@ -1,7 +1,10 @@
 package halyard.history;
 
 import halyard.events.EventBlock;
+import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.Fill;
+import halyard.orders.Result;
 import halyard.runtime.Disk;
 import halyard.runtime.Loop;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +55,27 @@ public final class History implements AutoCloseable {
         long blockOffset = end();
         log.append(buffer, offset, length);
         index.add(buffer, offset, blockOffset);
+    }
+
+    /** Tells of an event in the block that is being made for {@link #appendNoted}, which spares reading it again. */
+    public void note(Action action, Result result, int startInBlock) {
+        index.noted().addAction(action, result, Place.of(end(), startInBlock, 0));
+    }
+
+    public void note(Fill fill, int startInBlock) {
+        index.noted().addFill(fill, Place.of(end(), startInBlock, 0));
+    }
+
+    /**
+     * Takes a block whose events have all been noted, with no other call to the history in between. It is dropped if the
+     * history has that offset already: after a restart, or while it is being copied.
+     */
+    public void appendNoted(DirectBuffer block, int length, long offset) {
+        if (offset == end()) {
+            log.append(block, 0, length);
+            index.add(index.noted());
+        }
+        index.noted().count = 0;
     }
 
     /** Whether the disk or the index is so far behind that more blocks would break the memory cap. */

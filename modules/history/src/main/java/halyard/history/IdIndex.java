@@ -13,6 +13,7 @@ final class IdIndex {
     private final Tail tail;
     private final IdHasher hasher;
     private final EntryScanner scanner;
+    private final EntryScanner noted;
     private final PlaceReader tailReader;
     private final RecentIds recent;
     private final Runs runs;
@@ -32,6 +33,7 @@ final class IdIndex {
         tail = log.tail;
         hasher = new IdHasher(hashSeed, storage.settings.hashBits());
         scanner = new EntryScanner(hasher, null);
+        noted = new EntryScanner(hasher, null);
         tailReader = new PlaceReader(tail);
         recent = new RecentIds(storage, tail);
         runs = new Runs(storage, hasher, tail.end());
@@ -49,10 +51,25 @@ final class IdIndex {
             // The log was opened in the middle of a group. The indexer has seen its start, so leave the rest to it.
             recent.startAt(tail.end());
             probes.invalidate();
+            onAppended();
         } else {
-            recent.add(scanner);
-            probes.onAppended(scanner);
+            add(scanner);
         }
+    }
+
+    /** The entries of the block that the matcher is making. */
+    EntryScanner noted() {
+        return noted;
+    }
+
+    /** Indexes the block that was just appended to the tail, by its entries. */
+    void add(EntryScanner entries) {
+        recent.add(entries);
+        probes.onAppended(entries);
+        onAppended();
+    }
+
+    private void onAppended() {
         if (awaitsEndOfGroup) {
             awaitsEndOfGroup = false;
             groupsAwaited++;
