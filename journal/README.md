@@ -11,6 +11,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [order-book](order-book.md) | The books' structures. |
 | [gateway](gateway.md) | Slow readers, attempts in doubt, and how a FIX session will resume. |
 | [overload](overload.md) | Holding a spike, and shedding past it. |
+| [defences](defences.md) | What each scenario shows when its defence is taken out. |
 | [latency](latency.md) | Where an ack's time goes. |
 | [runtime](runtime.md) | The loop, the disk, and the least that an ack can cost. |
 | [baseline](baseline.md) | The commit and figures that later versions are timed against. |

@@ -111,6 +111,12 @@ add a round trip between sites to each report.
 - A cancel's `OrigClOrdID` may name a replace. Looking that ID up returns the stored ack, whose `refId` is the order's
   first name. The gateway may cache this, but needs no table of its own.
 
+## Thousands of sessions
+
+With 5,000 sessions and 1,000 feeds at the peak, acks took seconds. Each session with an ack costs a write of about 5 µs, so turns
+grow to 10 ms and more, which is stable by itself. But a link gave at most 96 KB a turn, and the hot shard's events come at 9.5 MB/s.
+A link to a replica may now give 1 MB.
+
 ## Limits
 
 - Catch-up from a replica reads one 256 KiB page for each round trip. That is quick from the local replica, but only

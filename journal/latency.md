@@ -64,6 +64,22 @@ Sleeping costs 0.15 ms at the median, and is as good or better in the tail. `spi
 West's loops take turns 400 µs apart, and the primary writes to West as seldom. That frees cores, and costs West's clients about a
 millisecond.
 
+## Two shards or four
+
+Every journal syncs without a break, on one disk, so each more of them slows all the others. A sync took 290 µs with eight near journals.
+Two shards (commit `7c264ff`) halve that number, but put 67% of the flow on one thread and not 51%. North's clients, in ms:
+
+| machine | shards | p50 | p99 | the bursty floor's p99 |
+| --- | --- | --- | --- | --- |
+| quiet, Zen 5 | 4 | 2.89 to 2.96 | 3.9 to 4.1 | |
+| | 2 | 2.66 | 3.9 to 4.1 (South 3.5 to 3.9) | |
+| noisier, timed alternately | **4** | 6.5, 5.2, 4.3, 4.2 | 22, 13, 10, 8.9 | 5.0 to 5.4 |
+| | 2 | 4.9, 4.2, 4.0, 4.2 | 34, 27, 14, 19 | 4.8 to 6.0 |
+
+We nearly chose two from the first machine alone. On a Zen 3 machine like the second, the hot shard's thread needed 2 to 2.7 µs an
+action, a sync took 0.6 to 1.5 ms, and the hot shard's tail was up to twice a cold one's. There the cost of an action decides. One
+journal for all of a node's shards would have the benefits of both, and has not been built.
+
 ## New memory is slow
 
 The first touch of a page that this virtual machine has never used costs 1.5 to 2.7 ms for each 2 MB, against 0.1 ms for a used one.
@@ -86,6 +102,9 @@ for each action, in ns:
 We expected most from the encodings, since the profile put a fifth of the time there. Alone they were quicker (reading an action
 30 to 25 ns, an ID to text and back 72 to 43), but the profile had charged them for cache misses. A dependent miss costs 150 ns here,
 and the last-level cache holds little of ours. The fourth line was taken under a profiler and beside other work.
+
+The matcher now also hands the index its entries, which saves decoding each event again. The profile put that at 65 ns; it was not
+timed on its own.
 
 Half of the disk lookups went away by a rule: an order's ending in the recent log proves that its ID was sequenced, however far back
 the action lies.

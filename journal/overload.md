@@ -1,4 +1,4 @@
-# Overload: three collapses, and what admission does now
+# Overload: three collapses, and two policies
 
 The first three runs below were on a 32-vCPU Xeon that other builds were also using (load average 25 to 55). That made overload
 easy to reach, and makes the rates a lower bound. Each is one run.
@@ -46,9 +46,65 @@ moves it to the bad one.
 A backlog has a second cost. Cancels overtake their orders, so the late orders find their IDs reserved, and each such hit went to the
 disk to rule out an earlier action. A reservation already proves that there was none, so the lookup now stops there.
 
+## Two policies
+
+Both were given three times one shard's capacity of 767,000/s, by `scenario surge --one-shard` and `scenario fairness`, on a quiet
+32-vCPU EPYC. Each column is one run of 5 to 10 s for each flood.
+
+- **At the primary** (`FairShare`, last in commit `a6863a9`): cap how many new orders a session or an instrument may have waiting.
+- **At the gateways** (`FairRate` and `Throttle`): the primary names a rate, and gateways reject what is past it.
+
+| | primary, as first built | primary, with short turns and an early start | **gateways**, as first built |
+| --- | --- | --- | --- |
+| accepted a second | 749,000 | 747,000 | 819,000 |
+| of those, not cancels | 118,000 | 311,000 | 422,000 |
+| p99 of the accepted, ms | 457 | 24 | 20 |
+| p99 of rejects, ms | 451 | 13 | 28 |
+| one instrument flooded: others rejected | | 4.6% | 0.19% |
+| a flood of cancels: others' p99, ms | | 28 | 6.7 |
+
+The first column's turns were so long that attempts waited 450 ms in socket buffers, where nothing can be rejected. That had a second
+cost, which the second column still pays in part: a client cancels an order whose reject hasn't come yet, and that cancel is
+sequenced. A reject from the gateway comes in 0.1 ms, in West too, so it stops nearly all of those. It also costs the primary nothing,
+so a larger flood can't bury it. [The scenarios](../docs/performance.md#overload) have the present figures.
+
+### When to start
+
+This mattered more than the controller. A flood that runs unchecked for 20 ms leaves a backlog of 48,000, and the cancels for it
+take 60 ms more. That is over 1% of a 10 s run, so it sets the p99.
+
+| start when | result |
+| --- | --- |
+| the wait has been over 4 ms for 200 ms | The first column. |
+| the wait is over 15 ms and the backlog grew for 6 ms | On a noisy machine, stalls passed for overload: 0.01 to 0.24% of a plain spike was rejected. |
+| **arrivals are twice the service for 8 ms, and aren't getting fresher** | A backlog of 21,000. No reject in four such spikes on the noisy machine. |
+
+After a stall the sockets deliver as fast as in a flood. What differs is the attempts' age, which falls with each read.
+
+The rate first started at the whole capacity and halved its way down, which took 10 ms more. It now starts at half an even share. That
+rejects too much from middling sessions for a moment, so the smallest burst went from 16 orders to 48.
+
+### The controller
+
+| tried | result |
+| --- | --- |
+| Steer by the backlog's length, with no lower bound | A backlog of cancels drove the rate to nothing, and throughput dipped for 100 ms afterwards. |
+| Steer by the longest wait, correcting within 20 ms, rising up to 41% a step | The rate swung between 5,000 and 25,000 every 30 ms. |
+| Rise 7% a step, and aim at 1 ms | 704,000 accepted, and no better tail. |
+| **Correct within 40 ms, rise 12% a step, never under half an even share** | 765,000 accepted, with swings of 4,000 to 13,000. |
+
+### What the audit found
+
+At 3 million a second on a starved machine, quiet sessions lost more of their orders than the flood did, and some cancels. The
+queues' caps were shared, and turns were longer than the age at which orders expire. Quiet sessions now have room of their own at
+the gateway and the primary, and only loud ones' orders expire early.
+
+Retries also drained slowly after a flood. A window that doubles floods the shard again, so after `OVERLOAD` it grows by an eighth.
+With that and a cheaper queue, 9 million rows sent in 3 s had 1.2 million rejected at first and not 2.6. The last 2 million still
+took 6 s.
+
 ## What is still wrong
 
-- A shard that is near its capacity still recovers slowly from a stall, because its clients' retries add to the load. See
-  [latency](latency.md).
-- The cancel lane has only a cap on its queue, and no rate for each session. Cancels alone can fill a shard.
-- Only this one policy has been built. A plain limit on queue length, and rejecting at the gateway, have not been compared with it.
+- That drain runs at 350,000 a second, with few rejects. Our guess: each late order finds its ID reserved by its cancel, on disk.
+- A millisecond at ten times 2.3 million a second is 23,000 rows. Three of those a second hold 3% of all rows, so they set the tails.
+- The primary keeps a small queue object for every session that has ever had to wait.

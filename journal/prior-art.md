@@ -35,7 +35,7 @@ The lessons are our own. Files are named as in [the architecture](../docs/archit
 | Binance | A timeout is reported as "status unknown". | Ack, reject and unknown are three answers, and `gateway/core/Router` rejects only when it is certain. |
 | SoupBinTCP, MoldUDP64, Coinbase's feed | A logon names the next wanted number, and heartbeats carry the latest. | Cursors and numbered heartbeats, for private reports too (`gateway/core/Streams`). |
 | CME; Hyperliquid | CME budgets cancels separately. Hyperliquid puts them first, and ranks a modify as the order that it places. | `engine/Admission` has a lane and a reserve for cancels, and a replace is a new order. |
-| Eurex T7 | A long queueing delay makes a product take only deletions. | `engine/FairShare` sheds by waiting time, for each instrument and session. |
+| Eurex T7 | A long queueing delay makes a product take only deletions. | `engine/FairRate` sheds by waiting time, for each instrument and session. |
 | Nasdaq's SIP, 2013 | A storm of reconnects went far past the tested rate. | `client/Lane` paces retries. We still had to [learn this ourselves](overload.md). |
 | ASX, 2016 | Parts of the system stayed attached to the failed database. | `gateway/core/Replicas` leaves a silent primary even if its sockets stay open. |
 | Deutsche Börse, 2020 | One software fault stopped trading twice. | Replicas share their bugs, so matching and every port are [fuzzed](fuzzing.md). |

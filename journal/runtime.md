@@ -11,7 +11,7 @@ needs one thread that owns its sockets, timers and completions, with no garbage 
 ## The loop
 
 `NettyLoop` drives Netty's `ManualIoEventLoop` itself, so the turn (input, duty, one write per link) is ours, and the
-pipeline is still there for TLS. No other transport has been compared with epoll yet; NIO is only the fallback.
+pipeline is still there for TLS. NIO is only the fallback.
 
 - Frames are read where they lie. Only one that straddles two reads is copied, into a buffer that grows with what has
   arrived, so a header alone can't make us reserve memory.
@@ -25,6 +25,18 @@ pipeline is still there for TLS. No other transport has been compared with epoll
 Echoing 64-byte frames between two loops, at load average 67, gave 5.6 million a second with 2,000 in flight and 5,000
 idle links open. The server's thread allocated 24 bytes in those 2 s (the probe's own answer), and used 0.03% of a core
 once idle. The first loop of a JVM starts in 0.25 s, and later ones in 1 to 3 ms.
+
+### epoll or io_uring
+
+Netty's io_uring transport needed only a few lines (commit `b14fd17`). One spike of 20 s each, on a quiet 32-vCPU EPYC:
+
+| | p50 ms | p99 ms | p99.9 ms | cores, engines and gateways |
+| --- | --- | --- | --- | --- |
+| **epoll** | 3.02 | 4.4 | 6.3 | 11.6 |
+| io_uring | 2.83 | 6.5 | 11.9 | 8.9 |
+
+The tail decides, so epoll stays. But io_uring is untuned here: it may read only one buffer from a link in a turn, which would
+explain slow bursts. It is the most promising way to the CPU target.
 
 ## Sleeping is dear here
 

@@ -28,9 +28,7 @@ public record Machine(int cores, long memoryMb) {
         long idShareMb = memoryMb / 4 / (Site.COUNT * (long) shards);
         return new Tuning(
                 isSmall() ? 400 : usual.takeoverTimeoutMs(),
-                // A shard's two near replicas, four gateways, four relay lanes and a load generator all need cores to
-                // spin.
-                cores >= 2 * shards + 20 ? usual.spinMicros() : 0,
+                usual.spinMicros(),
                 (int) Math.max(16, Math.min(usual.idMemoryMb(), idShareMb)),
                 isSmall() ? 8 : usual.journalSegmentMb(),
                 cores < 16 ? 0 : usual.warmUpSeconds());
