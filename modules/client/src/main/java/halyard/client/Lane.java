@@ -14,7 +14,6 @@ final class Lane {
     private static final int NARROWEST = 16;
     private static final int FIRST_WINDOW = 128;
     private static final int WIDEST = 1 << 14;
-    private static final int ACKS_TO_WIDEN_WHEN_WARY = 8;
 
     // Most come in order. A heap of a million would cost some microseconds for each that leaves.
     private final ArrayDeque<Submission> inOrder = new ArrayDeque<>();
@@ -22,8 +21,6 @@ final class Lane {
             new PriorityQueue<>(Comparator.comparingLong(submission -> submission.serial));
     private int window = FIRST_WINDOW;
     private int unanswered;
-    private int acks;
-    private boolean wary;
 
     void add(Submission submission) {
         Submission last = inOrder.peekLast();
@@ -46,22 +43,12 @@ final class Lane {
         return free;
     }
 
-    /** From now until the lane is empty, the window widens slowly. Doubling it would flood the shard again. */
-    void onOverload() {
-        wary = true;
-    }
-
     /** Gives back a turn, once its attempt has been answered or lost. */
     void endTurn(boolean acked) {
         unanswered--;
-        if (!acked) {
-            window = Math.max(NARROWEST, window - (wary ? 1 : 2));
-        } else if (!wary || ++acks % ACKS_TO_WIDEN_WHEN_WARY == 0) {
-            window = Math.min(WIDEST, window + 1);
-        }
+        window = acked ? Math.min(WIDEST, window + 1) : Math.max(NARROWEST, window - 2);
         if (acked && unanswered == 0 && head() == null) {
             window = FIRST_WINDOW;
-            wary = false;
         }
     }
 

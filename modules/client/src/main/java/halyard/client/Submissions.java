@@ -159,7 +159,6 @@ final class Submissions {
 
         if (cause == RejectCause.OVERLOAD) {
             // The lane's window sets the pace. A longer wait at its head would only leave the shard idle.
-            laneOf(submission.action).onOverload();
             submission.setbacks = 0;
         }
         enqueue(submission, loop.nanoTime() + backoffNs(submission, retryAfterNs));
