@@ -29,6 +29,11 @@
     <module>modules/load</module>
     <module>modules/relay</module>
     <module>modules/floor</module>
+    <module>modules/adapter</module>
+    <module>modules/web</module>
+    <module>modules/fix</module>
+    <module>modules/monitor</module>
+    <module>modules/inspect</module>
     <module>modules/testbed</module>
     <module>modules/simulator</module>
     <module>modules/fuzz</module>

@@ -13,6 +13,26 @@
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>
+      <artifactId>halyard-web</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-fix</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-monitor</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-inspect</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
       <artifactId>halyard-engine</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,8 +1,11 @@
 package halyard.cli;
 
+import halyard.adapter.Host;
 import halyard.engine.EngineProcess;
 import halyard.gateway.GatewayProcess;
 import halyard.relay.RelayProcess;
+import halyard.runtime.Address;
+import halyard.runtime.NettyLoop;
 import halyard.testbed.ClusterPaths;
 import halyard.testbed.Machine;
 import halyard.testbed.NodeJvm;
@@ -11,8 +14,9 @@ import halyard.testbed.OwnerWatch;
 import halyard.testbed.SiteLink;
 import halyard.venue.EngineNode;
 import halyard.venue.GatewayNode;
+import halyard.venue.Service;
 import halyard.venue.Venue;
-import halyard.venue.VenueFile;
+import halyard.venue.VenueWatch;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -68,25 +72,47 @@ final class NodeCommand implements Runnable {
     }
 
     private Map<String, Runner> runnersByName() {
-        Venue venue = VenueFile.read(venueFile);
+        var watch = new VenueWatch(venueFile);
+        Venue venue = watch.current();
         ClusterPaths paths = ClusterPaths.beside(venueFile);
         Map<String, Runner> runners = new LinkedHashMap<>();
         Path folder = data == null ? paths.data(name) : data;
         for (EngineNode engine : venue.engines()) {
             runners.put(engine.name(), new Runner(NodeKind.ENGINE, () -> {
                 WarmUp.startBeside(venue, NodeKind.ENGINE); // A shard is short of a replica until this node serves.
+                // A shard needs this replica more than anyone needs its metrics.
+                startServices(
+                        new Host(name, engine.site(), watch, failure -> log("has stopped a service: " + failure)),
+                        engine.services());
                 EngineProcess.run(venue, engine, folder);
             }));
         }
         for (GatewayNode gateway : venue.gateways()) {
             runners.put(gateway.name(), new Runner(NodeKind.GATEWAY, () -> {
                 WarmUp.run(venue, NodeKind.GATEWAY);
-                GatewayProcess.run(venue, gateway);
+                var host = new Host(name, gateway.site(), watch, this::halt);
+                startServices(host, gateway.services());
+                GatewayProcess.run(watch, gateway, host.metersOf("binary"));
             }));
         }
         for (SiteLink link : paths.readLinks()) {
             runners.put(link.name(), new Runner(NodeKind.LINK, () -> RelayProcess.run(venue, link.relaySettings())));
         }
         return runners;
+    }
+
+    private void startServices(Host host, Map<Service, Address> services) {
+        host.venue().start(this::log);
+        host.start(services);
+    }
+
+    private void log(String line) {
+        System.out.println(NettyLoop.logLine(name, line));
+    }
+
+    private void halt(Throwable failure) {
+        log("has failed: " + failure);
+        failure.printStackTrace(System.err);
+        Runtime.getRuntime().halt(1);
     }
 }

@@ -2,6 +2,7 @@ package halyard.gateway;
 
 import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Meters;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.venue.GatewayNode;
@@ -13,8 +14,17 @@ public final class Gateway implements Duty {
     private final BinaryServer binary;
 
     public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings) {
-        core = new GatewayCore(venue, node.site(), loop, settings);
+        this(venue, node, loop, settings, new Meters());
+    }
+
+    public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings, Meters meters) {
+        core = new GatewayCore(venue, node.site(), loop, settings, meters);
         binary = new BinaryServer(venue, node, loop, settings, core);
+    }
+
+    /** See {@link GatewayCore#update}. */
+    public void update(Venue venue) {
+        core.update(venue);
     }
 
     @Override

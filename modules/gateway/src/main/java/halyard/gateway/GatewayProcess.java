@@ -1,8 +1,10 @@
 package halyard.gateway;
 
+import halyard.gateway.core.Meters;
 import halyard.runtime.NettyLoop;
 import halyard.venue.GatewayNode;
 import halyard.venue.Venue;
+import halyard.venue.VenueWatch;
 import java.util.concurrent.CompletableFuture;
 
 /** The life of a node of kind {@code gateway}. */
@@ -10,13 +12,18 @@ public final class GatewayProcess {
     private GatewayProcess() {}
 
     /** Serves clients. It ends only by throwing. */
-    public static void run(Venue venue, GatewayNode node) {
+    public static void run(VenueWatch watch, GatewayNode node, Meters meters) {
+        Venue venue = watch.current();
         var failure = new CompletableFuture<Throwable>();
         try (var loop = new NettyLoop(node.name(), venue.tuning().spinNs(node.site()), failure::complete)) {
             loop.setBeat(venue.tuning().beatNs(node.site()));
             loop.wakePromptly();
             loop.logLongTurns();
-            loop.start(started -> new Gateway(venue, node, started, GatewaySettings.DEFAULT));
+            loop.start(started -> {
+                var gateway = new Gateway(venue, node, started, GatewaySettings.DEFAULT, meters);
+                watch.listen(changed -> loop.execute(() -> gateway.update(changed)));
+                return gateway;
+            });
             throw new IllegalStateException("the gateway failed", failure.join());
         }
     }

@@ -194,8 +194,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void log(String line) {
         if (!muted) {
-            System.out.println(LOG_TIME.format(Instant.now()) + " " + name + " " + line);
+            System.out.println(logLine(name, line));
         }
+    }
+
+    public static String logLine(String source, String line) {
+        return LOG_TIME.format(Instant.now()) + " " + source + " " + line;
     }
 
     /**

@@ -62,6 +62,11 @@ public final class Sockets {
         }
     }
 
+    /** Like {@link #listen}, for those who are not nodes of the venue: firms, browsers and collectors of metrics. */
+    public void listenForClients(Address address, Consumer<SocketChannel> setUp) {
+        listen(address, setUp);
+    }
+
     /** Starts to connect. {@code setUp} fills the pipeline first. Neither callback runs inside this call. */
     public void dial(Address address, Consumer<SocketChannel> setUp, Runnable onFailure) {
         if (NetUtil.isValidIpV4Address(address.host())) {

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Map;
 import java.util.Properties;
 
 /** The folder that holds a local cluster's configuration, keys, data and logs. */
@@ -91,7 +90,12 @@ public final class ClusterFolder {
         }
         paths.locked(() -> {
             if (!paths.holdsCluster()) {
-                writeKeys(paths.keysFile(), made.keysByFirm());
+                writeSecret(
+                        paths.keysFile(),
+                        made.keysByFirm().entrySet().stream()
+                                .map(key -> key.getKey() + "=" + key.getValue())
+                                .toList());
+                writeSecret(paths.operatorKeyFile(), List.of(made.operatorKey()));
                 Json.write(paths.linksFile(), links);
                 // Last, because it is what makes the folder a cluster.
                 VenueFile.write(made.venue(), paths.venueFile());
@@ -99,17 +103,13 @@ public final class ClusterFolder {
         });
     }
 
-    private static void writeKeys(Path file, Map<String, String> keysByFirm) {
+    private static void writeSecret(Path file, List<String> lines) {
         if (Files.exists(file)) {
             throw new ClusterException(file + " is there without its venue file; restore that, or use another --dir");
         }
         try {
             Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            Files.write(
-                    file,
-                    keysByFirm.entrySet().stream()
-                            .map(key -> key.getKey() + "=" + key.getValue())
-                            .toList());
+            Files.write(file, lines);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -44,6 +44,10 @@ public record ClusterPaths(Path root) {
         return root.resolve("venue.toml");
     }
 
+    Path operatorKeyFile() {
+        return root.resolve("operator.key");
+    }
+
     Path keysFile() {
         return root.resolve("keys.properties");
     }

@@ -16,7 +16,10 @@ public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, Netw
             @Nullable Long pid,
             boolean paused,
             String address,
-            @Nullable String dataDir) {}
+            @Nullable String dataDir,
+            @Nullable String http,
+            @Nullable String fix,
+            @Nullable String monitor) {}
 
     public List<String> lines() {
         List<String> lines = new ArrayList<>();

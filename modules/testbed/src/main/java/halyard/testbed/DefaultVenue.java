@@ -6,6 +6,7 @@ import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
 import halyard.venue.Instrument;
+import halyard.venue.Step;
 import halyard.venue.Venue;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -20,8 +21,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** A new venue for one machine, with its firms' secret keys. */
-record DefaultVenue(Venue venue, Map<String, String> keysByFirm) {
+record DefaultVenue(Venue venue, Map<String, String> keysByFirm, String operatorKey) {
     private static final int INSTRUMENTS = 2_400;
+    private static final Step CENT = Step.parse("0.01");
     private static final int FIRMS = 8;
     private static final int ACCOUNTS_PER_FIRM = 1_800_000 / FIRMS;
 
@@ -30,9 +32,7 @@ record DefaultVenue(Venue venue, Map<String, String> keysByFirm) {
         Map<String, String> keys = new LinkedHashMap<>();
         List<Firm> firms = new ArrayList<>();
         for (int id = 1; id <= FIRMS; id++) {
-            byte[] secret = new byte[24];
-            random.nextBytes(secret);
-            String key = HexFormat.of().formatHex(secret);
+            String key = newKey(random);
             int lastAccount = id * ACCOUNTS_PER_FIRM;
             Firm firm = new Firm(
                     id, "firm-" + id, lastAccount - ACCOUNTS_PER_FIRM + 1, lastAccount, List.of(Firm.digestOf(key)));
@@ -40,8 +40,9 @@ record DefaultVenue(Venue venue, Map<String, String> keysByFirm) {
             keys.put(firm.name(), key);
         }
         List<Instrument> instruments = IntStream.rangeClosed(1, INSTRUMENTS)
-                .mapToObj(id -> new Instrument(id, String.format(Locale.ROOT, "I%04d", id)))
+                .mapToObj(id -> new Instrument(id, String.format(Locale.ROOT, "I%04d", id), CENT, Step.ONE))
                 .toList();
+        String operatorKey = newKey(random);
         Venue venue = new Venue(
                 random.nextLong(),
                 ports.shards(),
@@ -50,14 +51,22 @@ record DefaultVenue(Venue venue, Map<String, String> keysByFirm) {
                 instruments,
                 firms,
                 routes(ports),
-                machine.tuning(ports.shards()));
-        return new DefaultVenue(venue, keys);
+                machine.tuning(ports.shards()),
+                List.of(Firm.digestOf(operatorKey)));
+        return new DefaultVenue(venue, keys, operatorKey);
+    }
+
+    private static String newKey(SecureRandom random) {
+        byte[] secret = new byte[24];
+        random.nextBytes(secret);
+        return HexFormat.of().formatHex(secret);
     }
 
     private static List<EngineNode> engines(Ports ports) {
         List<Integer> shards = IntStream.range(0, ports.shards()).boxed().toList();
         return Arrays.stream(Site.values())
-                .map(site -> new EngineNode(site + "-engine", site, ports.replica(site, site, 0), shards))
+                .map(site -> new EngineNode(
+                        site + "-engine", site, ports.replica(site, site, 0), shards, ports.engineServices(site)))
                 .toList();
     }
 
@@ -65,7 +74,11 @@ record DefaultVenue(Venue venue, Map<String, String> keysByFirm) {
         List<GatewayNode> gateways = new ArrayList<>();
         for (Site site : Site.values()) {
             for (int index = 0; index < Ports.GATEWAYS_PER_SITE; index++) {
-                gateways.add(new GatewayNode(site + "-gateway-" + (index + 1), site, ports.gateway(site, index)));
+                gateways.add(new GatewayNode(
+                        site + "-gateway-" + (index + 1),
+                        site,
+                        ports.gateway(site, index),
+                        ports.gatewayServices(site, index)));
             }
         }
         return gateways;

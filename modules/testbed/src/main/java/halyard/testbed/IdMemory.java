@@ -26,7 +26,8 @@ final class IdMemory {
                         venue.instruments(),
                         venue.firms(),
                         venue.routes(),
-                        capped),
+                        capped,
+                        venue.operatorKeyDigests()),
                 cluster.folder().paths().venueFile());
         return capMb;
     }

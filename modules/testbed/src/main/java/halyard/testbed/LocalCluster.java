@@ -3,6 +3,7 @@ package halyard.testbed;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.testbed.ClusterStatus.NodeState;
+import halyard.venue.Service;
 import halyard.venue.Venue;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -268,7 +269,10 @@ public final class LocalCluster {
                 processes.running(node.name()).map(ProcessId::pid).orElse(null),
                 isPaused(node),
                 node.addresses().get(0).toString(),
-                node.kind() == NodeKind.ENGINE ? paths.data(node.name()).toString() : null);
+                node.kind() == NodeKind.ENGINE ? paths.data(node.name()).toString() : null,
+                node.locate(Service.HTTP),
+                node.locate(Service.FIX),
+                node.locate(Service.MONITOR));
     }
 
     private List<String> runningNamesOf(String siteOrNode) {

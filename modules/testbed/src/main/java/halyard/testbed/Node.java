@@ -4,31 +4,43 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.EngineNode;
 import halyard.venue.GatewayNode;
+import halyard.venue.Service;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One process of a local cluster, with the addresses that it listens on. A link is in no site. */
-public record Node(String name, NodeKind kind, @Nullable Site site, List<Address> addresses) {
+public record Node(
+        String name, NodeKind kind, @Nullable Site site, List<Address> addresses, Map<Service, Address> services) {
     static List<Node> all(Venue venue, List<SiteLink> links) {
         List<Node> nodes = new ArrayList<>();
         for (EngineNode engine : venue.engines()) {
             List<Address> addresses =
                     engine.shards().stream().map(engine::addressOf).toList();
-            nodes.add(new Node(engine.name(), NodeKind.ENGINE, engine.site(), addresses));
+            nodes.add(new Node(engine.name(), NodeKind.ENGINE, engine.site(), addresses, engine.services()));
         }
         for (GatewayNode gateway : venue.gateways()) {
-            nodes.add(new Node(gateway.name(), NodeKind.GATEWAY, gateway.site(), List.of(gateway.address())));
+            nodes.add(new Node(
+                    gateway.name(), NodeKind.GATEWAY, gateway.site(), List.of(gateway.address()), gateway.services()));
         }
         for (SiteLink link : links) {
-            nodes.add(new Node(link.name(), NodeKind.LINK, null, link.addresses(venue)));
+            nodes.add(new Node(link.name(), NodeKind.LINK, null, link.addresses(venue), Map.of()));
         }
         return nodes;
     }
 
+    @Nullable
+    String locate(Service service) {
+        Address address = services.get(service);
+        return address == null ? null : (service == Service.FIX ? "" : "http://") + address;
+    }
+
     void requireFreePorts(String remedy) {
-        for (Address address : addresses) {
+        for (Address address :
+                Stream.concat(addresses.stream(), services.values().stream()).toList()) {
             if (!Ports.isFree(address)) {
                 throw new ClusterException(name + " needs " + address + ", which is in use; " + remedy);
             }

@@ -2,11 +2,14 @@ package halyard.testbed;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.venue.Service;
 import halyard.venue.VenueFile;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -17,7 +20,9 @@ record Ports(int base, int shards) {
 
     private static final String HOST = "127.0.0.1";
     private static final int FIRST_CONTROL = Site.COUNT * GATEWAYS_PER_SITE;
-    private static final int FIRST_REPLICA = 10;
+    private static final int FIRST_SERVICE = 10;
+    private static final int FIRST_ENGINE_MONITOR = 30;
+    private static final int FIRST_REPLICA = 40;
     private static final int BLOCK = 100;
     private static final int FIRST_PICKED = 24_000;
     /** From here up the kernel gives ports to outgoing connections, which could take a dead node's. */
@@ -66,6 +71,19 @@ record Ports(int base, int shards) {
 
     Address gateway(Site site, int index) {
         return at(site.ordinal() * GATEWAYS_PER_SITE + index);
+    }
+
+    Map<Service, Address> gatewayServices(Site site, int index) {
+        Map<Service, Address> services = new EnumMap<>(Service.class);
+        for (Service service : Service.values()) {
+            int first = FIRST_SERVICE + service.ordinal() * Site.COUNT * GATEWAYS_PER_SITE;
+            services.put(service, at(first + site.ordinal() * GATEWAYS_PER_SITE + index));
+        }
+        return services;
+    }
+
+    Map<Service, Address> engineServices(Site site) {
+        return Map.of(Service.MONITOR, at(FIRST_ENGINE_MONITOR + site.ordinal()));
     }
 
     Address control(Site first, Site second) {

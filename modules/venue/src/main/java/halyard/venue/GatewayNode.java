@@ -2,6 +2,11 @@ package halyard.venue;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import java.util.Map;
 
-/** A process that clients connect to. */
-public record GatewayNode(String name, Site site, Address address) {}
+/** A process that clients connect to. It speaks the binary protocol at {@code address}. */
+public record GatewayNode(String name, Site site, Address address, Map<Service, Address> services) {
+    public GatewayNode(String name, Site site, Address address) {
+        this(name, site, address, Map.of());
+    }
+}

@@ -19,7 +19,25 @@ public record Venue(
         List<Instrument> instruments,
         List<Firm> firms,
         Map<Site, Map<Address, Address>> routes,
-        Tuning tuning) {
+        Tuning tuning,
+        List<String> operatorKeyDigests) {
+
+    public Venue(
+            long id,
+            int shardCount,
+            List<EngineNode> engines,
+            List<GatewayNode> gateways,
+            List<Instrument> instruments,
+            List<Firm> firms,
+            Map<Site, Map<Address, Address>> routes,
+            Tuning tuning) {
+        this(id, shardCount, engines, gateways, instruments, firms, routes, tuning, List.of());
+    }
+
+    /** Whether the key opens the console's private pages. */
+    public boolean isOperatorKey(String key) {
+        return operatorKeyDigests.contains(Firm.digestOf(key));
+    }
 
     /** Where a shard's primary belongs while all is well. */
     public Site homeOf(int shard) {

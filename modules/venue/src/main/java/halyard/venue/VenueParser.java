@@ -34,25 +34,45 @@ final class VenueParser {
 
     VenueParser(JsonNode document) {
         root = new Table("", document)
-                .allowing("id", "shards", "tuning", "engine", "gateway", "instrument", "firm", "routes");
+                .allowing(
+                        "id",
+                        "shards",
+                        "operator_key_digests",
+                        "tuning",
+                        "engine",
+                        "gateway",
+                        "instrument",
+                        "firm",
+                        "routes");
         shardCount = root.integer("shards", 1, VenueFile.MAX_SHARDS);
     }
 
     Venue parse() {
         long id = HexFormat.fromHexDigitsToLong(root.text("id", matching(ID, "16 hexadecimal digits")));
-        return new Venue(id, shardCount, engines(), gateways(), instruments(), firms(), routes(), tuning());
+        return new Venue(
+                id,
+                shardCount,
+                engines(),
+                gateways(),
+                instruments(),
+                firms(),
+                routes(),
+                tuning(),
+                root.keys().contains("operator_key_digests") ? digests(root, "operator_key_digests") : List.of());
     }
 
     private List<EngineNode> engines() {
         List<EngineNode> engines = new ArrayList<>();
         String[][] holders = new String[Site.COUNT][shardCount];
         for (Table table : root.tables("engine")) {
-            table.allowing("name", "site", "address", "shards");
+            table.allowing("name", "site", "address", "shards", "monitor");
+            String name = nodeName(table);
             EngineNode engine = new EngineNode(
-                    nodeName(table),
+                    name,
                     table.text("site", Site::named),
                     table.text("address", VenueParser::address),
-                    table.integers("shards", 0, shardCount - 1));
+                    table.integers("shards", 0, shardCount - 1),
+                    services(table, name));
             if (engine.shards().isEmpty()) {
                 throw table.problem("shards", "is empty");
             }
@@ -80,13 +100,29 @@ final class VenueParser {
     private List<GatewayNode> gateways() {
         List<GatewayNode> gateways = new ArrayList<>();
         for (Table table : root.tables("gateway")) {
-            table.allowing("name", "site", "address");
+            table.allowing("name", "site", "address", "http", "fix", "monitor");
+            String name = nodeName(table);
             GatewayNode gateway = new GatewayNode(
-                    nodeName(table), table.text("site", Site::named), table.text("address", VenueParser::address));
+                    name,
+                    table.text("site", Site::named),
+                    table.text("address", VenueParser::address),
+                    services(table, name));
             claim(table, gateway.address(), gateway.name());
             gateways.add(gateway);
         }
         return List.copyOf(gateways);
+    }
+
+    private Map<Service, Address> services(Table table, String node) {
+        Map<Service, Address> services = new EnumMap<>(Service.class);
+        for (Service service : Service.values()) {
+            if (table.keys().contains(service.toString())) {
+                Address address = table.text(service.toString(), VenueParser::address);
+                claim(table, address, node);
+                services.put(service, address);
+            }
+        }
+        return Collections.unmodifiableMap(services);
     }
 
     private String nodeName(Table table) {
@@ -111,7 +147,9 @@ final class VenueParser {
         Map<Integer, Instrument> byId = new TreeMap<>();
         Set<String> symbols = new HashSet<>();
         for (Table table : root.tables("instrument")) {
-            table.allowing("id", "symbol", "count");
+            table.allowing("id", "symbol", "count", "tick", "lot");
+            Step tick = step(table, "tick");
+            Step lot = step(table, "lot");
             int first = table.integer("id", 1, Action.MAX_INSTRUMENT);
             int count = table.integerOr(1, "count", 1, Action.MAX_INSTRUMENT - first + 1);
             String symbol = table.text("symbol", matching(SYMBOL, "1 to 32 printable ASCII characters, no spaces"));
@@ -119,7 +157,7 @@ final class VenueParser {
                 if (symbol == null) {
                     throw table.problem("symbol", "must end in a number when 'count' is above 1");
                 }
-                if (byId.put(id, new Instrument(id, symbol)) != null) {
+                if (byId.put(id, new Instrument(id, symbol, tick, lot)) != null) {
                     throw table.problem("another instrument already has the id " + id);
                 }
                 if (!symbols.add(symbol.toUpperCase(Locale.ROOT))) {
@@ -129,6 +167,10 @@ final class VenueParser {
             }
         }
         return List.copyOf(byId.values());
+    }
+
+    private static Step step(Table table, String key) {
+        return table.keys().contains(key) ? table.text(key, Step::parse) : Step.ONE;
     }
 
     private List<Firm> firms() {
@@ -157,13 +199,18 @@ final class VenueParser {
     private static Firm firm(Table table) {
         table.allowing("id", "name", "first_account", "last_account", "key_digests");
         int firstAccount = table.integer("first_account", 1, Integer.MAX_VALUE);
-        Function<String, String> digest = matching(DIGEST, "a key's SHA-256 in 64 hexadecimal digits, not the key");
+
         return new Firm(
                 table.integer("id", 1, SessionKey.MAX_FIRM),
                 name(table),
                 firstAccount,
                 table.integer("last_account", firstAccount, Integer.MAX_VALUE),
-                table.texts("key_digests", digest.andThen(text -> text.toLowerCase(Locale.ROOT))));
+                digests(table, "key_digests"));
+    }
+
+    private static List<String> digests(Table table, String key) {
+        Function<String, String> digest = matching(DIGEST, "a key's SHA-256 in 64 hexadecimal digits, not the key");
+        return table.texts(key, digest.andThen(text -> text.toLowerCase(Locale.ROOT)));
     }
 
     private Map<Site, Map<Address, Address>> routes() {

@@ -20,6 +20,7 @@ final class VenueText {
         VenueText out = new VenueText();
         out.text.append("# A Halyard venue. Never change 'id' or 'shards': the nodes' data belongs to them.\n");
         out.put("id", HexFormat.of().toHexDigits(venue.id())).put("shards", venue.shardCount());
+        out.put("operator_key_digests", venue.operatorKeyDigests());
         out.table("[tuning]")
                 .put("takeover_timeout_ms", venue.tuning().takeoverTimeoutMs())
                 .put("spin_micros", venue.tuning().spinMicros())
@@ -27,11 +28,11 @@ final class VenueText {
                 .put("journal_segment_mb", venue.tuning().journalSegmentMb())
                 .put("warm_up_seconds", venue.tuning().warmUpSeconds());
         for (EngineNode engine : venue.engines()) {
-            out.node("[[engine]]", engine.name(), engine.site(), engine.address())
+            out.node("[[engine]]", engine.name(), engine.site(), engine.address(), engine.services())
                     .put("shards", engine.shards());
         }
         for (GatewayNode gateway : venue.gateways()) {
-            out.node("[[gateway]]", gateway.name(), gateway.site(), gateway.address());
+            out.node("[[gateway]]", gateway.name(), gateway.site(), gateway.address(), gateway.services());
         }
         out.instruments(venue.instruments());
         for (Firm firm : venue.firms()) {
@@ -46,8 +47,10 @@ final class VenueText {
         return out.text.toString();
     }
 
-    private VenueText node(String header, String name, Site site, Address address) {
-        return table(header).put("name", name).put("site", site).put("address", address);
+    private VenueText node(String header, String name, Site site, Address address, Map<Service, Address> services) {
+        table(header).put("name", name).put("site", site).put("address", address);
+        new TreeMap<>(services).forEach((service, at) -> put(service.toString(), at));
+        return this;
     }
 
     private void instruments(List<Instrument> instruments) {
@@ -57,7 +60,11 @@ final class VenueText {
                 continue;
             }
             Instrument first = instruments.get(start);
-            table("[[instrument]]").put("id", first.id()).put("symbol", first.symbol());
+            table("[[instrument]]")
+                    .put("id", first.id())
+                    .put("symbol", first.symbol())
+                    .put("tick", first.tick())
+                    .put("lot", first.lot());
             if (end - start > 1) {
                 put("count", end - start);
             }
@@ -66,7 +73,10 @@ final class VenueText {
     }
 
     private static boolean follows(Instrument next, Instrument previous) {
-        return next.id() == previous.id() + 1 && next.symbol().equals(Symbols.after(previous.symbol()));
+        return next.id() == previous.id() + 1
+                && next.symbol().equals(Symbols.after(previous.symbol()))
+                && next.tick().equals(previous.tick())
+                && next.lot().equals(previous.lot());
     }
 
     private void routes(Site from, Map<Address, Address> detours) {

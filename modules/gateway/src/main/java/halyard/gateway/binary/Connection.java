@@ -6,6 +6,7 @@ import halyard.gateway.core.Client;
 import halyard.gateway.core.Cursor;
 import halyard.gateway.core.EndCause;
 import halyard.gateway.core.FeedUpdate;
+import halyard.gateway.core.Login;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
@@ -16,7 +17,6 @@ import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
-import halyard.venue.Firm;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -165,15 +165,16 @@ final class Connection implements LinkHandler, Client {
             case TOO_SLOW -> CloseCode.TOO_SLOW;
             case SUPERSEDED -> CloseCode.SUPERSEDED;
             case BAD_CURSOR -> CloseCode.BAD_CURSOR;
+            case REVOKED -> CloseCode.BAD_KEY;
             case OUTDATED -> CloseCode.UNAVAILABLE;
         };
         close(code, reason);
     }
 
     private void logOn(RequestReader.Logon logon) {
-        Firm firm = server.core.authenticate(logon.key());
+        Login login = server.core.authenticate(logon.key());
         String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
-        if (firm == null) {
+        if (login == null) {
             close(CloseCode.BAD_KEY, "no firm has this key");
         } else if (cursorProblem != null) {
             close(CloseCode.BAD_CURSOR, cursorProblem);
@@ -181,8 +182,8 @@ final class Connection implements LinkHandler, Client {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else {
             server.forgetStranger(this);
-            server.sessions.accept(link, firm);
-            session = server.core.open(firm, logon.session(), logon.cursors(), this);
+            server.sessions.accept(link, login.firm());
+            session = server.core.open(login, logon.session(), logon.cursors(), this);
             sendHeartbeat();
         }
     }

@@ -21,6 +21,10 @@ final class Attempt {
 
     long request;
     long arrivedNs;
+
+    /** On the loop's own clock, for the meters. */
+    long receivedNs;
+
     int epoch;
     /** The last earlier epoch that this cancel went to, while the stream may still show it there. Otherwise 0. */
     int doubtfulEpoch;

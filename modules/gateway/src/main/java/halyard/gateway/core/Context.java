@@ -6,4 +6,4 @@ import halyard.runtime.Loop;
 import halyard.venue.Venue;
 
 /** What every part of the core needs. */
-record Context(Venue venue, Site site, Loop loop, GatewaySettings settings, AwakeClock clock) {}
+record Context(Venue venue, Site site, Loop loop, GatewaySettings settings, AwakeClock clock, Meters meters) {}

@@ -7,5 +7,7 @@ public enum EndCause {
     /** A cursor is not in the shard's history. */
     BAD_CURSOR,
     /** This gateway's view of a shard was of an earlier era. */
-    OUTDATED
+    OUTDATED,
+    /** The venue file no longer has its key, or gives its firm other accounts. */
+    REVOKED
 }

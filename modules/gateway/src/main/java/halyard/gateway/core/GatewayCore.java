@@ -6,13 +6,10 @@ import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
-import halyard.venue.Firm;
 import halyard.venue.Venue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +23,7 @@ public final class GatewayCore implements Duty {
     final Context context;
     final Shard[] shards;
 
-    private final Map<String, Firm> firmsByKeyDigest = new HashMap<>();
+    private Logins logins;
     private final IntHashSet listed = new IntHashSet();
     private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
     private final ArrayDeque<Session> byNextTick = new ArrayDeque<>();
@@ -35,17 +32,43 @@ public final class GatewayCore implements Duty {
     private long totalBacklog;
 
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
+        this(venue, site, loop, settings, new Meters());
+    }
+
+    public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings, Meters meters) {
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
-        context = new Context(venue, site, loop, settings, clock);
-        venue.firms().forEach(firm -> firm.keyDigests().forEach(digest -> firmsByKeyDigest.put(digest, firm)));
+        context = new Context(venue, site, loop, settings, clock, meters);
+        logins = new Logins(venue);
         venue.instruments().forEach(instrument -> listed.add(instrument.id()));
         shards = new Shard[venue.shardCount()];
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update));
     }
 
     /** The firm that a key logs on as, if any. */
-    public @Nullable Firm authenticate(String key) {
-        return firmsByKeyDigest.get(Firm.digestOf(key));
+    public @Nullable Login authenticate(String key) {
+        return logins.find(key);
+    }
+
+    /** Takes the firms and keys of a changed venue file, and ends the sessions that it no longer allows. */
+    public void update(Venue venue) {
+        logins = new Logins(venue);
+        for (Session session : byNextTick) {
+            if (session.isOpen() && !logins.allows(session.login)) {
+                session.end(EndCause.REVOKED, "the session's key was revoked, or its firm's accounts have changed");
+            }
+        }
+    }
+
+    /** Whether no session is open. */
+    public boolean isIdle() {
+        return sessionCount == 0;
+    }
+
+    /** Drops the links to the replicas. The core must be idle, and is not used again. */
+    public void close() {
+        for (Shard shard : shards) {
+            shard.replicas.close();
+        }
     }
 
     public boolean isFull() {
@@ -58,17 +81,18 @@ public final class GatewayCore implements Duty {
      * @param number the session's name within the firm, or 0 for one without actions and reports
      * @param cursors must have passed {@link Cursor#problem}
      */
-    public Session open(Firm firm, int number, List<Cursor> cursors, Client client) {
-        int key = SessionKey.of(firm.id(), number);
+    public Session open(Login login, int number, List<Cursor> cursors, Client client) {
+        int key = SessionKey.of(login.firm().id(), number);
         Session earlier = named.get(key);
         if (earlier != null) {
             earlier.end(EndCause.SUPERSEDED, "the session has logged on again");
         }
-        var session = new Session(this, firm, key, cursors, client);
+        var session = new Session(this, login, key, cursors, client);
         if (number != 0) {
             named.put(key, session);
         }
         sessionCount++;
+        context.meters().addSessions(1);
         scheduleTick(session);
         return session;
     }
@@ -120,6 +144,7 @@ public final class GatewayCore implements Duty {
     void onClosed(Session session) {
         named.remove(session.key);
         sessionCount--;
+        context.meters().addSessions(-1);
     }
 
     /** Clients log on again, so that one check of cursors serves them and those who were away alike. */

@@ -61,10 +61,11 @@ final class Router {
         attempt.resubmission = resubmission;
         attempt.doubtfulEpoch = 0;
         attempt.arrivedNs = context.clock().busyNs();
+        attempt.receivedNs = context.loop().nanoTime();
         ReplicaLink primary = replicas.primary();
         ReplicaLink source = replicas.source();
         if (admitted && primary != null && hasRoom(primary, urgent || isQuiet(session)) && (urgent || held.isEmpty())) {
-            send(attempt, primary, primary.epoch);
+            send(attempt, primary, primary.epoch, attempt.receivedNs);
         } else if (resubmission && source != null && hasRoom(source, true)) {
             attempt.lookupCause = ownCause();
             send(attempt, source, Attempt.LOOKUP);
@@ -106,7 +107,7 @@ final class Router {
         Attempt attempt = table.find(number);
         if (attempt != null) {
             group.sendTo(attempt.owner());
-            table.remove(attempt);
+            forgetAcked(attempt);
         }
     }
 
@@ -132,7 +133,7 @@ final class Router {
             if (attempt.epoch == AWAITING_REPORT
                     && attempt.isFor(action)
                     && attempt.owner().isOpen()) {
-                table.remove(attempt);
+                forgetAcked(attempt);
                 return;
             }
         }
@@ -181,6 +182,7 @@ final class Router {
                 reject(attempt, ownCause());
             } else {
                 if (attempt.owner().isOpen()) {
+                    context.meters().onUnknown();
                     attempt.owner().client.onUnknown(attempt.request);
                 }
                 table.remove(attempt);
@@ -228,7 +230,7 @@ final class Router {
     /** A report that is not yet sent may slip out of the gateway's memory, so the attempt keeps its time limit. */
     private void leaveToReport(Attempt attempt, boolean sent) {
         if (sent) {
-            table.remove(attempt);
+            forgetAcked(attempt);
         } else {
             table.renumber(attempt);
             attempt.epoch = AWAITING_REPORT;
@@ -236,10 +238,19 @@ final class Router {
         }
     }
 
+    private void forgetAcked(Attempt attempt) {
+        context.meters().onAck(context.loop().nanoTime() - attempt.receivedNs);
+        table.remove(attempt);
+    }
+
     private void send(Attempt attempt, ReplicaLink to, int epoch) {
+        send(attempt, to, epoch, context.loop().nanoTime());
+    }
+
+    private void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
         table.renumber(attempt);
         attempt.epoch = epoch;
-        to.requests.submit(attempt, context.loop().nanoTime());
+        to.requests.submit(attempt, nowNs);
     }
 
     /** A cancel names its order, so it may be late or early. A held reduce could swap places with a replace. */

@@ -22,6 +22,7 @@ public final class Session {
     private static final String NOT_LISTED = "there is no such instrument";
 
     final Client client;
+    final Login login;
     final int key;
     /** By shard. */
     final int[] pendingAttempts;
@@ -43,10 +44,11 @@ public final class Session {
     private long hadRoomNs;
     private int countedBacklog;
 
-    Session(GatewayCore core, Firm firm, int key, List<Cursor> cursors, Client client) {
+    Session(GatewayCore core, Login login, int key, List<Cursor> cursors, Client client) {
         this.core = core;
         this.settings = core.context.settings();
-        this.firm = firm;
+        this.login = login;
+        this.firm = login.firm();
         this.key = key;
         this.client = client;
         hadRoomNs = core.awakeNs();
@@ -200,6 +202,7 @@ public final class Session {
             case DISK_FULL -> 1000;
         };
         if (open) {
+            core.context.meters().onReject(cause);
             client.onReject(request, cause, retryAfterMs, trySite);
         }
     }

@@ -1,0 +1,43 @@
+package halyard.adapter;
+
+import halyard.gateway.core.Meters;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.NettyLoop;
+import halyard.venue.Service;
+import halyard.venue.VenueWatch;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+
+/**
+ * What an adapter knows of the node that it runs in. Safe from any thread.
+ *
+ * @param meters of each interface of a gateway, by its name: {@code binary}, {@code http} or {@code fix}
+ * @param onFailure hears the exception that stopped an adapter's loop
+ */
+public record Host(
+        String name, Site site, VenueWatch venue, Map<String, Meters> meters, Consumer<Throwable> onFailure) {
+    public Host(String name, Site site, VenueWatch venue, Consumer<Throwable> onFailure) {
+        this(name, site, venue, new ConcurrentSkipListMap<>(), onFailure);
+    }
+
+    public void start(Map<Service, Address> services) {
+        for (Adapter adapter : ServiceLoader.load(Adapter.class)) {
+            Address address = services.get(adapter.service());
+            if (address != null) {
+                adapter.start(this, address);
+            }
+        }
+    }
+
+    /** Not yet started. */
+    public NettyLoop newLoop(Service service) {
+        return new NettyLoop(name + "-" + service, 0, onFailure);
+    }
+
+    public Meters metersOf(String interfaceName) {
+        return meters.computeIfAbsent(interfaceName, absent -> new Meters());
+    }
+}

@@ -1,0 +1,97 @@
+package halyard.adapter;
+
+import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import halyard.gateway.core.Logins;
+import halyard.gateway.core.Meters;
+import halyard.runtime.Duty;
+import halyard.runtime.NettyLoop;
+import halyard.venue.Service;
+import halyard.venue.Venue;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An adapter's own gateway core, on its own loop, so that parsing text never delays a binary client. Each core costs the
+ * replicas a stream of events, so it exists only while it is used. Use it only on the loop's thread.
+ */
+public final class OnDemandCore implements Duty {
+    private static final long CONNECT_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long IDLE_LIMIT_NS = TimeUnit.MINUTES.toNanos(1);
+
+    private final Host host;
+    private final NettyLoop loop;
+    private final Meters meters;
+    private final Queue<Consumer<GatewayCore>> waiting = new ArrayDeque<>();
+    private Logins logins;
+    private @Nullable GatewayCore core;
+    private boolean connected;
+    private long builtNs;
+    private long usedNs;
+
+    public OnDemandCore(Host host, Service service, NettyLoop loop) {
+        this.host = host;
+        this.loop = loop;
+        meters = host.metersOf(service.toString());
+        logins = new Logins(host.venue().current());
+        host.venue().listen(changed -> loop.execute(() -> update(changed)));
+    }
+
+    /** Checks a key without building the core, so that strangers cost the replicas nothing. */
+    public @Nullable Login authenticate(String key) {
+        return logins.find(key);
+    }
+
+    /**
+     * Gives the core to a user: at once, or when a new one has found the primaries, which may take half a second. The
+     * user may keep it for as long as it has a session open. The caller bounds how many wait.
+     */
+    public void use(Consumer<GatewayCore> user) {
+        usedNs = loop.nanoTime();
+        if (core == null) {
+            core = new GatewayCore(host.venue().current(), host.site(), loop, GatewaySettings.DEFAULT, meters);
+            builtNs = usedNs;
+            connected = false;
+        }
+        if (connected && waiting.isEmpty()) {
+            user.accept(core);
+        } else {
+            waiting.add(user);
+        }
+    }
+
+    @Override
+    public long work(long nowNs) {
+        GatewayCore live = core;
+        if (live == null) {
+            return nowNs + IDLE_LIMIT_NS;
+        }
+        long dueNs = live.work(nowNs);
+        connected = connected
+                || nowNs - builtNs > CONNECT_LIMIT_NS
+                || IntStream.range(0, host.venue().current().shardCount()).allMatch(live::canReach);
+        while (connected && !waiting.isEmpty()) {
+            waiting.remove().accept(live);
+            dueNs = nowNs;
+        }
+        if (!live.isIdle() || !waiting.isEmpty()) {
+            usedNs = nowNs;
+        } else if (nowNs - usedNs > IDLE_LIMIT_NS) {
+            live.close();
+            core = null;
+        }
+        return dueNs;
+    }
+
+    private void update(Venue venue) {
+        logins = new Logins(venue);
+        if (core != null) {
+            core.update(venue);
+        }
+    }
+}

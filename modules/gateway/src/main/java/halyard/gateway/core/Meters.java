@@ -1,0 +1,90 @@
+package halyard.gateway.core;
+
+import halyard.orders.RejectCause;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** What one core has answered since the process began. Only the core's thread writes; any thread may read. */
+public final class Meters {
+    /** The upper bounds of the latency buckets. One more bucket holds what is past the last. */
+    public static final List<Long> LATENCY_BOUNDS_MICROS = List.of(
+            500L,
+            1_000L,
+            2_000L,
+            2_500L,
+            3_000L,
+            3_500L,
+            4_000L,
+            5_000L,
+            6_000L,
+            8_000L,
+            10_000L,
+            15_000L,
+            25_000L,
+            50_000L,
+            70_000L,
+            75_000L,
+            80_000L,
+            100_000L,
+            150_000L,
+            250_000L,
+            500_000L,
+            1_000_000L);
+
+    private static final long[] BOUNDS_NS =
+            LATENCY_BOUNDS_MICROS.stream().mapToLong(micros -> micros * 1000).toArray();
+    private static final int LATENCY_SUM = 0;
+    private static final int UNKNOWNS = 1;
+    private static final int SESSIONS = 2;
+    private static final int REJECTS = 3;
+    private static final int ACKS = REJECTS + RejectCause.values().length;
+
+    private final AtomicLongArray cells = new AtomicLongArray(ACKS + BOUNDS_NS.length + 1);
+
+    /** The acks whose time in the gateway fell in this bucket alone. */
+    public long acks(int bucket) {
+        return cells.get(ACKS + bucket);
+    }
+
+    public long latencySumMicros() {
+        return cells.get(LATENCY_SUM);
+    }
+
+    public long rejects(RejectCause cause) {
+        return cells.get(REJECTS + cause.ordinal());
+    }
+
+    public long unknowns() {
+        return cells.get(UNKNOWNS);
+    }
+
+    /** Open now. */
+    public long sessions() {
+        return cells.get(SESSIONS);
+    }
+
+    void onAck(long latencyNs) {
+        int bucket = 0;
+        while (bucket < BOUNDS_NS.length && latencyNs > BOUNDS_NS[bucket]) {
+            bucket++;
+        }
+        add(ACKS + bucket, 1);
+        add(LATENCY_SUM, latencyNs / 1000);
+    }
+
+    void onReject(RejectCause cause) {
+        add(REJECTS + cause.ordinal(), 1);
+    }
+
+    void onUnknown() {
+        add(UNKNOWNS, 1);
+    }
+
+    void addSessions(int change) {
+        add(SESSIONS, change);
+    }
+
+    private void add(int cell, long amount) {
+        cells.setOpaque(cell, cells.getPlain(cell) + amount);
+    }
+}
