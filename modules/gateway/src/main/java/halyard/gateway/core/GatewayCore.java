@@ -11,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
@@ -24,7 +23,7 @@ public final class GatewayCore implements Duty {
     final Shard[] shards;
 
     private Logins logins;
-    private final IntHashSet listed = new IntHashSet();
+    private final Instruments instruments;
     private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
     private final ArrayDeque<Session> byNextTick = new ArrayDeque<>();
     private final FeedUpdate update = new FeedUpdate();
@@ -39,7 +38,7 @@ public final class GatewayCore implements Duty {
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
         context = new Context(venue, site, loop, settings, clock, meters);
         logins = new Logins(venue);
-        venue.instruments().forEach(instrument -> listed.add(instrument.id()));
+        instruments = new Instruments(venue.instruments());
         shards = new Shard[venue.shardCount()];
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update));
     }
@@ -57,6 +56,11 @@ public final class GatewayCore implements Duty {
                 session.end(EndCause.REVOKED, "the session's key was revoked, or its firm's accounts have changed");
             }
         }
+    }
+
+    /** What is listed now. Look an instrument up for each request, since more may be listed at any time. */
+    public Instruments instruments() {
+        return instruments;
     }
 
     /** Whether no session is open. */
@@ -126,7 +130,7 @@ public final class GatewayCore implements Duty {
     }
 
     boolean isListed(int instrument) {
-        return listed.contains(instrument);
+        return instruments.byId(instrument) != null;
     }
 
     Shard shardOf(int instrument) {
