@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>halyard</groupId>
-      <artifactId>halyard-shard-protocol</artifactId>
+      <artifactId>halyard-monitor</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

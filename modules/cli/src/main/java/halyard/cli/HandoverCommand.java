@@ -1,8 +1,8 @@
 package halyard.cli;
 
+import halyard.monitor.ShardState;
 import halyard.orders.Site;
 import halyard.testbed.ShardOperator;
-import halyard.testbed.ShardState;
 import halyard.venue.Venue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

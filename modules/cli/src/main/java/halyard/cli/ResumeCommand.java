@@ -1,9 +1,9 @@
 package halyard.cli;
 
+import halyard.monitor.ShardState;
 import halyard.orders.Site;
 import halyard.testbed.ClusterException;
 import halyard.testbed.ShardOperator;
-import halyard.testbed.ShardState;
 import java.io.PrintWriter;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

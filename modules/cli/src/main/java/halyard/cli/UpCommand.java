@@ -39,6 +39,7 @@ final class UpCommand implements Runnable {
         PrintWriter out = spec.commandLine().getOut();
         out.println("Nodes started: " + started.size() + ". Shards serving: "
                 + cluster.venue().shardCount() + ". Folder: " + cluster.folder().path());
+        out.println(cluster.folder().describeConsole());
         cluster.faults().describe().forEach(fault -> out.println("Still in force: " + fault + "."));
     }
 }

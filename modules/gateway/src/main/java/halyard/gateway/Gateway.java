@@ -10,14 +10,21 @@ import halyard.venue.Venue;
 
 /** One gateway: the core, and the protocols that clients speak to it. */
 public final class Gateway implements Duty {
+    private static final long REACH_PERIOD_NS = 100_000_000;
+
     private final GatewayCore core;
     private final BinaryServer binary;
+    private final Meters meters;
+    private final int shardCount;
+    private long nextReachNs;
 
     public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings) {
         this(venue, node, loop, settings, new Meters());
     }
 
     public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings, Meters meters) {
+        this.meters = meters;
+        shardCount = venue.shardCount();
         core = new GatewayCore(venue, node.site(), loop, settings, meters);
         binary = new BinaryServer(venue, node, loop, settings, core);
     }
@@ -31,6 +38,18 @@ public final class Gateway implements Duty {
     public long work(long nowNs) {
         long dueNs = core.work(nowNs);
         binary.closeLateStrangers();
+        if (nowNs >= nextReachNs) {
+            nextReachNs = nowNs + REACH_PERIOD_NS;
+            meters.setShardsInReach(shardsInReach(), nowNs);
+        }
         return dueNs;
+    }
+
+    private int shardsInReach() {
+        int count = 0;
+        for (int shard = 0; shard < shardCount; shard++) {
+            count += core.canReach(shard) ? 1 : 0;
+        }
+        return count;
     }
 }

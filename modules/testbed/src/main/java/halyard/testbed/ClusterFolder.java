@@ -1,6 +1,8 @@
 package halyard.testbed;
 
+import halyard.orders.Site;
 import halyard.venue.Firm;
+import halyard.venue.Service;
 import halyard.venue.Venue;
 import halyard.venue.VenueFile;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 
@@ -51,6 +54,16 @@ public final class ClusterFolder {
 
     public Venue venue() {
         return venue;
+    }
+
+    /** Where a browser finds the console, and the key that it asks for. It names South, which the demo never kills. */
+    public String describeConsole() {
+        return venue.gateways().stream()
+                .filter(gateway -> gateway.services().containsKey(Service.MONITOR))
+                .min(Comparator.comparing(gateway -> gateway.site() != Site.SOUTH))
+                .map(gateway -> "Console: http://" + gateway.services().get(Service.MONITOR)
+                        + "/ (the operator's key is in " + paths.operatorKeyFile() + ")")
+                .orElse("There is no console: no gateway in the venue file has a 'monitor' address.");
     }
 
     /** The secret that logs on as this firm. */

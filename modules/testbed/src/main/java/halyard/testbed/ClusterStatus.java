@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.monitor.ReplicaState;
+import halyard.monitor.ShardState;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;

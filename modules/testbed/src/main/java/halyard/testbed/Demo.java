@@ -46,6 +46,7 @@ public final class Demo {
                 scratch.path()));
         narrator.accept("Starting North, South and West...");
         scratch.cluster().up(LocalCluster.DEFAULT_PATIENCE);
+        narrator.accept(scratch.cluster().folder().describeConsole());
         narrator.accept("Every shard serves. Starting the clients...");
         CheckedLoad.Findings findings = load.run(this::loseNorth, this::show);
         DemoReport report = new DemoReport(findings, size.spikeStartNs(), killedNs, restartedNs, rejoinedNs);

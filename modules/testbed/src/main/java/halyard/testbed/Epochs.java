@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.monitor.ShardState;
 import java.util.List;
 
 /** Notices takeovers, from the shards' epochs. */

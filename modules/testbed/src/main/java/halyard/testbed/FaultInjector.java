@@ -1,7 +1,8 @@
 package halyard.testbed;
 
+import halyard.monitor.ReplicaState.Standing;
+import halyard.monitor.ShardState;
 import halyard.orders.Site;
-import halyard.testbed.ReplicaState.Standing;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

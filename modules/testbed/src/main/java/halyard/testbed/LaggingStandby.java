@@ -2,6 +2,8 @@ package halyard.testbed;
 
 import halyard.flow.Profile;
 import halyard.load.LoadReport;
+import halyard.monitor.ReplicaState;
+import halyard.monitor.ShardState;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.monitor.ShardState;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.testbed.ClusterStatus.NodeState;
@@ -147,7 +148,7 @@ public final class LocalCluster {
                 .flatMap(node -> node.addresses().stream())
                 .collect(Collectors.toSet());
         List<CompletableFuture<ShardState>> answers = IntStream.range(0, venue().shardCount())
-                .mapToObj(shard -> ShardState.probe(venue(), shard, paused))
+                .mapToObj(shard -> ReplicaLink.probe(venue(), shard, paused))
                 .toList();
         return answers.stream().map(CompletableFuture::join).toList();
     }

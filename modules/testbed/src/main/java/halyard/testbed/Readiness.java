@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.monitor.ReplicaState;
+import halyard.monitor.ShardState;
 import halyard.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;

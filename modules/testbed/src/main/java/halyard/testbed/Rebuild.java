@@ -3,6 +3,8 @@ package halyard.testbed;
 import halyard.flow.Profile;
 import halyard.load.LoadReport;
 import halyard.load.Window;
+import halyard.monitor.ReplicaState;
+import halyard.monitor.ShardState;
 import halyard.orders.Site;
 import java.time.Duration;
 import java.util.ArrayList;

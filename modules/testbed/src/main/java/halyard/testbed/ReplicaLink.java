@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.monitor.ReplicaState;
+import halyard.monitor.ShardState;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.shardprotocol.sbe.Bool;
@@ -11,7 +13,6 @@ import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
-import halyard.testbed.ReplicaState.Standing;
 import halyard.venue.Venue;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -22,6 +23,10 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -41,6 +46,19 @@ final class ReplicaLink implements AutoCloseable {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     private ReplicaLink() {}
+
+    /** Asks the replicas all at once, directly and not through the links, but not those known to be paused. */
+    static CompletableFuture<ShardState> probe(Venue venue, int shard, Set<Address> paused) {
+        List<CompletableFuture<ReplicaState>> answers = Arrays.stream(Site.values())
+                .map(site -> paused.contains(venue.replicaAddress(shard, site))
+                        ? CompletableFuture.completedFuture(ReplicaState.unreachable(site, "paused"))
+                        : CompletableFuture.supplyAsync(
+                                () -> probe(venue, shard, site), task -> new Thread(task, "probe").start()))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> ShardState.of(
+                        shard, answers.stream().map(CompletableFuture::join).toList()));
+    }
 
     static ReplicaState probe(Venue venue, int shard, Site site) {
         try (ReplicaLink link = new ReplicaLink()) {
@@ -100,17 +118,7 @@ final class ReplicaLink implements AutoCloseable {
                 .shardCount(venue.shardCount())
                 .shard(shard)
                 .encodedLength());
-        DirectBuffer frame = receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT);
-        ReplicaStatusDecoder status =
-                new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
-        return new ReplicaState(
-                site,
-                Standing.valueOf(status.phase().name()),
-                status.epoch(),
-                status.position(),
-                status.lagBytes(),
-                status.openOrders(),
-                status.note());
+        return ReplicaState.decode(site, receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT));
     }
 
     private void send(int bodyLength) throws IOException {

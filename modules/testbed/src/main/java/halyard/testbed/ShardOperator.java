@@ -1,7 +1,9 @@
 package halyard.testbed;
 
+import halyard.monitor.ReplicaState;
+import halyard.monitor.ReplicaState.Standing;
+import halyard.monitor.ShardState;
 import halyard.orders.Site;
-import halyard.testbed.ReplicaState.Standing;
 import halyard.venue.Venue;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +76,7 @@ public final class ShardOperator {
     }
 
     private ShardState state() {
-        return ShardState.probe(venue, shard, Set.of()).join();
+        return ReplicaLink.probe(venue, shard, Set.of()).join();
     }
 
     private ShardState await(Predicate<ShardState> goal, String failure) {

@@ -10,6 +10,7 @@ import halyard.load.Audience;
 import halyard.load.LoadReport;
 import halyard.load.LoadSettings;
 import halyard.load.Progress;
+import halyard.monitor.ShardState;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import java.io.IOException;

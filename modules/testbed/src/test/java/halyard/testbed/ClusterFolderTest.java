@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
+import halyard.venue.Step;
 import halyard.venue.Venue;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,7 +26,9 @@ class ClusterFolderTest {
         ClusterFolder folder = ClusterFolder.openOrCreate(path, shards(4));
         Venue venue = folder.venue();
 
-        assertThat(venue.instruments()).hasSize(2400).endsWith(new Instrument(2400, "I2400"));
+        assertThat(venue.instruments())
+                .hasSize(2400)
+                .endsWith(new Instrument(2400, "I2400", Step.parse("0.01"), Step.ONE));
         assertThat(venue.firms().stream()
                         .mapToInt(firm -> firm.lastAccount() - firm.firstAccount() + 1)
                         .sum())

@@ -33,10 +33,13 @@ public final class Meters {
 
     private static final long[] BOUNDS_NS =
             LATENCY_BOUNDS_MICROS.stream().mapToLong(micros -> micros * 1000).toArray();
+    private static final long REACH_HOLDS_NS = 2_000_000_000;
     private static final int LATENCY_SUM = 0;
     private static final int UNKNOWNS = 1;
     private static final int SESSIONS = 2;
-    private static final int REJECTS = 3;
+    private static final int SHARDS_IN_REACH = 3;
+    private static final int REACH_SEEN_NS = 4;
+    private static final int REJECTS = 5;
     private static final int ACKS = REJECTS + RejectCause.values().length;
 
     private final AtomicLongArray cells = new AtomicLongArray(ACKS + BOUNDS_NS.length + 1);
@@ -61,6 +64,16 @@ public final class Meters {
     /** Open now. */
     public long sessions() {
         return cells.get(SESSIONS);
+    }
+
+    /** How many shards' primaries the core can send to. None, if its thread has stopped saying. */
+    public long shardsInReach(long nowNs) {
+        return nowNs - cells.get(REACH_SEEN_NS) > REACH_HOLDS_NS ? 0 : cells.get(SHARDS_IN_REACH);
+    }
+
+    public void setShardsInReach(int count, long nowNs) {
+        cells.setOpaque(SHARDS_IN_REACH, count);
+        cells.setOpaque(REACH_SEEN_NS, nowNs);
     }
 
     void onAck(long latencyNs) {

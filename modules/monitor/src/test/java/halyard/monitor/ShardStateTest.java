@@ -1,9 +1,9 @@
-package halyard.testbed;
+package halyard.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.monitor.ReplicaState.Standing;
 import halyard.orders.Site;
-import halyard.testbed.ReplicaState.Standing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,10 @@
-package halyard.testbed;
+package halyard.monitor;
 
 import halyard.orders.Site;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import java.util.Locale;
+import org.agrona.DirectBuffer;
 
 /** What one replica said of itself. The note says what it is waiting for, if anything. */
 public record ReplicaState(
@@ -21,11 +24,24 @@ public record ReplicaState(
         }
     }
 
-    static ReplicaState unreachable(Site site, String why) {
+    /** Reads a ReplicaStatus frame. */
+    public static ReplicaState decode(Site site, DirectBuffer frame) {
+        var status = new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
+        return new ReplicaState(
+                site,
+                Standing.valueOf(status.phase().name()),
+                status.epoch(),
+                status.position(),
+                status.lagBytes(),
+                status.openOrders(),
+                status.note());
+    }
+
+    public static ReplicaState unreachable(Site site, String why) {
         return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, why);
     }
 
-    boolean serves() {
+    public boolean serves() {
         return phase == Standing.PRIMARY || phase == Standing.BACKUP;
     }
 
