@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.replication.sbe" id="3" version="1" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.replication.sbe" id="3" version="2" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -68,6 +68,7 @@
     <field name="markPosition" id="31" type="int64" description="Its latest mark, for comparing states."/>
     <field name="markDigest" id="32" type="int64"/>
     <field name="diskLow" id="33" type="Bool" sinceVersion="1" description="Its disk is nearly full."/>
+    <field name="proposedAfterEpoch" id="34" type="int32" sinceVersion="2" description="In a proposal to this peer, the epoch of the last batch before the start record. Otherwise 0."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

@@ -8,4 +8,9 @@ package halyard.journal;
  */
 public record Anchor(long offset, int checksum, int epoch) {
     public static final Anchor ORIGIN = new Anchor(0, 0, 0);
+
+    /** Of two journals' ends, the later epoch wins a takeover, and then the longer journal. */
+    public boolean beats(int otherEpoch, long otherOffset) {
+        return epoch == otherEpoch ? offset > otherOffset : epoch > otherEpoch;
+    }
 }

@@ -4,6 +4,7 @@ import halyard.runtime.Disk;
 import halyard.runtime.Loop;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's log of inputs: a run of {@link Batch}es, addressed by byte offset. Replicas that agree on a batch have
@@ -27,6 +28,8 @@ public final class Journal {
     private boolean holdsActions;
     private long rewrites;
     private long nextWitnessNs;
+    private @Nullable Anchor heldFrom;
+    private boolean heldActionsBefore;
 
     /** Opens the journal from a checkpoint on, keeping the batches that are intact and chained to it. */
     public Journal(Loop loop, Disk disk, JournalSettings settings, ReplicaIdentity identity, Anchor checkpoint) {
@@ -120,6 +123,33 @@ public final class Journal {
         append(batch, 0);
     }
 
+    /** Keeps what is appended from now on off the disk, until it is released or withdrawn. */
+    public void hold() {
+        heldFrom = tip();
+        heldActionsBefore = holdsActions;
+    }
+
+    public void release() {
+        heldFrom = null;
+    }
+
+    /** Forgets what is held, if anything is. */
+    public void withdraw() {
+        if (heldFrom != null) {
+            rewrites++;
+            end = heldFrom.offset();
+            lastChecksum = heldFrom.checksum();
+            lastEpoch = heldFrom.epoch();
+            holdsActions = heldActionsBefore;
+            heldFrom = null;
+        }
+    }
+
+    /** Where the journal ends, leaving out what is held. */
+    public Anchor tip() {
+        return heldFrom == null ? new Anchor(end, lastChecksum, lastEpoch) : heldFrom;
+    }
+
     public boolean isIntact(DirectBuffer buffer, int batch, int limit, long offset) {
         return checker.isIntact(buffer, batch, limit, offset);
     }
@@ -171,7 +201,7 @@ public final class Journal {
     /** Starts to sync what is waiting, unless a write is under way. */
     public void sync() {
         if (!commit.isBusy()) {
-            commit.start(end);
+            commit.start(heldFrom == null ? end : heldFrom.offset());
         }
     }
 

@@ -1,25 +1,30 @@
 package halyard.replication;
 
 import halyard.journal.Anchor;
+import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusEncoder;
+import halyard.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /** This replica's promise to a candidate. It is shown only once the promise and all that it describes are on disk. */
 final class Ballot {
     private final Standing self;
     private final Timeouts timeouts;
+    private final Loop loop;
     private @Nullable Peer candidate;
     private long campaign;
     private int epoch;
     private boolean cast;
     private boolean recovering;
     private long rewrites;
+    private long lastProposal;
     private Anchor end = Anchor.ORIGIN;
 
-    Ballot(Standing self, Timeouts timeouts) {
+    Ballot(Standing self, Timeouts timeouts, Loop loop) {
+        this.loop = loop;
         this.self = self;
         this.timeouts = timeouts;
     }
@@ -38,7 +43,27 @@ final class Ballot {
         cast = false;
         self.promise(epoch);
         self.leaderHeardNs = nowNs;
+        loop.log("promises epoch " + epoch + " to " + peer.site);
         return true;
+    }
+
+    /**
+     * Follows a proposer in place of voting for it. Only its first status counts, because the batches come right behind
+     * that. The promise reaches the disk before they do.
+     */
+    void considerProposal(Peer peer, long nowNs) {
+        int afterEpoch = peer.said.proposedAfterEpoch();
+        if (afterEpoch == 0 || peer.said.campaign() == lastProposal) {
+            return;
+        }
+        lastProposal = peer.said.campaign();
+        if (consider(peer, nowNs)
+                && self.isSound()
+                && !self.journal.tip().beats(afterEpoch, peer.said.startRecordEnd() - Batch.HEADER_LENGTH)) {
+            candidate = null;
+            self.epoch = epoch;
+            peer.electedCampaign = campaign;
+        }
     }
 
     void work() {
@@ -49,7 +74,7 @@ final class Ballot {
             cast = true;
             recovering = self.recovering;
             rewrites = journal.rewrites();
-            end = new Anchor(journal.end(), journal.lastChecksum(), journal.lastEpoch());
+            end = journal.tip();
         }
     }
 

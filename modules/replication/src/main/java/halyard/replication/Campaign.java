@@ -12,7 +12,13 @@ import halyard.runtime.Loop;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A takeover, from the candidate's side: poll, promise, ask, fetch the better journal, write the start record. */
+/**
+ * A takeover, from the candidate's side: poll, promise, ask, fetch the better journal, write the start record.
+ *
+ * <p>When only West can vote, a <i>proposal</i> saves a round trip. The candidate leads at once, but keeps the new
+ * entries off its own disk and shows them only to West. West takes them only if it promises and its own journal is no
+ * better, which is the election, counted there.
+ */
 final class Campaign {
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -30,6 +36,9 @@ final class Campaign {
     private Anchor target = Anchor.ORIGIN;
     private long lastReceived;
     private boolean asked;
+
+    /** The last journal that it proposed to go on from. One that failed is not proposed again. */
+    private Anchor proposed = Anchor.ORIGIN;
 
     Campaign(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Loop loop, Site home) {
         this.self = self;
@@ -60,7 +69,24 @@ final class Campaign {
         if (self.role == Role.CANDIDATE) {
             countVotes(nowNs);
         }
-        return self.role == Role.FETCHING && fetch(nowNs);
+        return self.role == Role.PRIMARY || (self.role == Role.FETCHING && fetch(nowNs));
+    }
+
+    /** Ends a proposal that has been answered. */
+    void settleProposal(Peer voter, long nowNs) {
+        if (voter.follows(self.epoch) && voter.said.synced() >= self.startRecordEnd) {
+            journal.release();
+            self.proposedTo = null;
+            logElection();
+        } else if (hasVoted(peers[0]) || hasVoted(peers[1])) {
+            // Gateways have sent attempts in this epoch, and only a later one tells them that those are dead.
+            loop.log("withdraws its proposal of epoch " + self.epoch + ": a voter may have a better journal");
+            stand(null, nowNs);
+        }
+    }
+
+    private void logElection() {
+        loop.log("leads epoch " + self.epoch + " from byte " + self.startRecordEnd);
     }
 
     private void poll(long nowNs) {
@@ -73,6 +99,10 @@ final class Campaign {
         if (predecessor == null && (nowNs < notBeforeNs || nowNs - agreedSinceNs < turnDelayNs(nowNs))) {
             return;
         }
+        stand(predecessor, nowNs);
+    }
+
+    private void stand(@Nullable Peer predecessor, long nowNs) {
         int epoch = nextOwnEpoch();
         self.promise(epoch);
         intake.want(Stream.NONE, null);
@@ -175,6 +205,10 @@ final class Campaign {
         if (!asked && journal.isDurable()) {
             asked = true;
             giveUpNs = nowNs + timeouts.patienceNs();
+            if (mayPropose(peers[0], peers[1], nowNs)) {
+                propose(peers[1]);
+                return;
+            }
         }
         int voters = 0;
         int sound = 0;
@@ -198,20 +232,42 @@ final class Campaign {
         }
     }
 
+    private boolean mayPropose(Peer near, Peer far, long nowNs) {
+        return far.site == Site.WEST
+                && !near.heardWithin(nowNs, timeouts.takeoverNs())
+                && self.isSound()
+                && far.isSound()
+                && self.waived == Standing.NO_SITE
+                && far.said.journalEnd() <= journal.end()
+                && far.said.knownFinal() >= journal.start()
+                && !journal.tip().equals(proposed);
+    }
+
+    private void propose(Peer voter) {
+        proposed = journal.tip();
+        journal.hold();
+        appendStartRecord();
+        self.proposedTo = voter;
+        self.role = Role.PRIMARY;
+        loop.log("proposes epoch " + self.epoch + " to " + voter.site);
+    }
+
+    private void appendStartRecord() {
+        var record = new UnsafeBuffer(new byte[Batch.HEADER_LENGTH]);
+        journal.stampAndAppend(record, Batch.HEADER_LENGTH, self.epoch, loop.wallMicros());
+        self.startRecordEnd = journal.end();
+    }
+
     private boolean hasVoted(Peer peer) {
         return peer.said.promised() == self.epoch && peer.said.voteCampaign() == self.campaign;
     }
 
-    /** The later epoch of the last entry wins, and then the longer journal. */
     private void chooseJournal() {
         source = null;
-        target = new Anchor(journal.end(), journal.lastChecksum(), journal.lastEpoch());
+        target = journal.tip();
         for (Peer peer : peers) {
             var offered = new Anchor(peer.said.voteEnd(), peer.said.voteChecksum(), peer.said.voteEpoch());
-            boolean better = offered.epoch() == target.epoch()
-                    ? offered.offset() > target.offset()
-                    : offered.epoch() > target.epoch();
-            if (hasVoted(peer) && better) {
+            if (hasVoted(peer) && offered.beats(target.epoch(), target.offset())) {
                 source = peer;
                 target = offered;
             }
@@ -225,14 +281,13 @@ final class Campaign {
     private boolean fetch(long nowNs) {
         if (self.startRecordEnd == 0 && hasReachedTarget()) {
             intake.want(Stream.NONE, null);
-            var record = new UnsafeBuffer(new byte[Batch.HEADER_LENGTH]);
-            journal.stampAndAppend(record, Batch.HEADER_LENGTH, self.epoch, loop.wallMicros());
-            self.startRecordEnd = journal.end();
+            appendStartRecord();
             journal.state().setIncomplete(false);
         }
         // A recovering winner is sound only once the journal that won is on its disk.
         if (self.startRecordEnd > 0 && (self.isSound() || journal.isDurable())) {
             self.role = Role.PRIMARY;
+            logElection();
             return true;
         }
         if (intake.received() != lastReceived) {

@@ -17,6 +17,7 @@ final class Inbox implements PeerLinks.Listener {
     /** The jobs that hear of it. {@code diverge} stops the replica, with the reason. */
     record Readers(
             Intake intake,
+            Ballot ballot,
             Backing backing,
             Leadership leadership,
             StateMarks marks,
@@ -50,6 +51,7 @@ final class Inbox implements PeerLinks.Listener {
             if (isOfThisIncarnation(incomingStatus)) {
                 peer.remember(frame, body, nowNs);
                 onStatus(peer, nowNs);
+                readers.ballot.considerProposal(peer, nowNs);
                 readers.backing.work(nowNs); // Batches may be right behind.
             }
         } else if (template == EntriesDecoder.TEMPLATE_ID && Intake.isWellFormed(frame)) {

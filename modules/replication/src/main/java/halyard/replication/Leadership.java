@@ -43,7 +43,8 @@ final class Leadership {
         hadRoomNs = nowNs;
         homeWellSinceNs = NEVER;
         for (Peer peer : peers) {
-            peer.answeredNs = peer.said.promised() == self.epoch ? nowNs : -Timeouts.FOREVER_NS;
+            peer.answeredNs =
+                    peer.said.promised() == self.epoch || peer == self.proposedTo ? nowNs : -Timeouts.FOREVER_NS;
         }
     }
 

@@ -61,8 +61,10 @@ final class Outbox {
                 continue;
             }
             StatusSender status = statuses[peer.site.ordinal()];
-            Role shown = self.role == Role.CANDIDATE && !campaign.hasAsked() ? Role.BACKUP : self.role;
-            StatusEncoder fields = status.begin(nowNs, shown)
+
+            StatusEncoder fields = status.begin(nowNs, shownRole())
+                    .proposedAfterEpoch(
+                            peer == self.proposedTo ? self.journal.tip().epoch() : 0)
                     .relaxed(StatusSender.flag(spared))
                     .wanted(intake.wantedFrom(peer))
                     .rewinds(intake.rewinds());
@@ -77,13 +79,20 @@ final class Outbox {
         return deadline;
     }
 
+    private Role shownRole() {
+        if (self.proposedTo != null) {
+            return Role.CANDIDATE;
+        }
+        return self.role == Role.CANDIDATE && !campaign.hasAsked() ? Role.BACKUP : self.role;
+    }
+
     private long ship(Peer peer, Link link, long nowNs) {
         Shipper shipper = shippers[peer.site.ordinal()];
         Stream stream;
         int epoch = 0;
         long limit;
         // Whatever a peer last asked for, it wants this once it has the status that goes just ahead.
-        if (peer.heard && self.role == Role.PRIMARY) {
+        if (peer.heard && self.role == Role.PRIMARY && (self.proposedTo == null || self.proposedTo == peer)) {
             stream = Stream.LEAD;
             epoch = self.epoch;
             limit = self.journal.end();

@@ -25,6 +25,9 @@ final class Peer {
     /** When it last confirmed the epoch that this replica leads. */
     long answeredNs;
 
+    /** Its last proposal that this replica took. */
+    long electedCampaign;
+
     private final UnsafeBuffer saidBytes = new UnsafeBuffer(new byte[StatusDecoder.BLOCK_LENGTH]);
 
     Peer(Site site) {
@@ -58,7 +61,8 @@ final class Peer {
     }
 
     boolean leads(int epoch) {
-        return said.role() == Role.PRIMARY && said.epoch() == epoch;
+        boolean elected = said.proposedAfterEpoch() != 0 && said.campaign() == electedCampaign;
+        return (said.role() == Role.PRIMARY || elected) && said.epoch() == epoch;
     }
 
     boolean follows(int epoch) {

@@ -48,12 +48,12 @@ public final class Replication {
         self = new Standing(site, loop.random().nextLong() | 1, journal);
         peers = new Peer[] {new Peer(site.nearest()), new Peer(site == Site.WEST ? Site.NORTH : Site.WEST)};
         intake = new Intake(self);
-        ballot = new Ballot(self, timeouts);
+        ballot = new Ballot(self, timeouts, loop);
         campaign = new Campaign(self, peers, intake, timeouts, loop, venue.homeOf(shard));
         backing = new Backing(self, peers, intake, timeouts, loop);
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
         outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
-        var readers = new Inbox.Readers(intake, backing, leadership, marks, outbox, this::diverge);
+        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, this::diverge);
         links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, loop, readers));
         lastTurnNs = loop.nanoTime();
     }
@@ -216,18 +216,19 @@ public final class Replication {
             return;
         }
         links.work(nowNs);
+        if (self.proposedTo != null) {
+            campaign.settleProposal(self.proposedTo, nowNs);
+        }
         if (isPrimary()) {
             lead(nowNs);
         }
         for (Peer peer : peers) {
-            if (ballot.consider(peer, nowNs)) {
-                loop.log("promises epoch " + ballot.epoch() + " to " + peer.site);
-            }
+            ballot.consider(peer, nowNs);
         }
         ballot.work();
         backing.work(nowNs);
         if (!isPrimary() && campaign.work(nowNs)) {
-            loop.log("leads epoch " + self.epoch + " from byte " + self.startRecordEnd);
+
             self.finishRecovery();
             leadership.begin(nowNs);
         }

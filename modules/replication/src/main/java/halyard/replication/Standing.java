@@ -4,6 +4,7 @@ import halyard.journal.Journal;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
+import org.jspecify.annotations.Nullable;
 
 /** This replica's place in the protocol. It lives in memory only; what must last is in the journal's state file. */
 final class Standing {
@@ -24,6 +25,11 @@ final class Standing {
     boolean diskLow;
     long startRecordEnd;
     long campaign;
+
+    /** While it leads only on trial: the peer whose copy of the start record will elect it. See {@link Campaign}. */
+    @Nullable
+    Peer proposedTo;
+
     /** When it last heard the owner of its promised epoch lead or campaign. */
     long leaderHeardNs = -Timeouts.FOREVER_NS;
 
@@ -55,6 +61,8 @@ final class Standing {
     }
 
     void standDown() {
+        journal.withdraw();
+        proposedTo = null;
         role = Role.BACKUP;
         leaderHeardNs = -Timeouts.FOREVER_NS;
     }

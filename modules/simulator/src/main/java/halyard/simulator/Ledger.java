@@ -178,7 +178,8 @@ final class Ledger {
         }
 
         private Node findTip() {
-            long key = key(journal.end(), journal.lastChecksum());
+            // What a proposer holds back is part of no journal until a peer has taken it.
+            long key = key(journal.tip().offset(), journal.tip().checksum());
             for (long offset = journal.knownFinal(); !nodes.containsKey(key); ) {
                 int batch = reader.find(offset);
                 add(reader.buffer(), batch, offset);

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 public enum Milestone {
     TAKEOVER("epochs begun", "leads epoch"),
     FAILED_CAMPAIGN("campaigns given up", "gives up epoch"),
+    PROPOSAL("epochs proposed to West", "proposes epoch"),
+    WITHDRAWN_PROPOSAL("proposals withdrawn", "withdraws its proposal"),
     VOTE_FETCH("better journals fetched from a voter", "fetches the better journal"),
     JOURNAL_CUT("journal tails cut", null),
     HANDOVER("handovers", "hands epoch"),

@@ -60,6 +60,7 @@ final class TakeoverTest extends Scenario {
 
     @Test
     void anInheritedEntryIsNotFinalBeforeTheStartRecord() {
+        leaveWestAheadOfSouth();
         List<Action> stranded = strandOrdersInNorth(90);
         long position = north.replica().position();
         runUntilLogged(south, "leads epoch 4");
@@ -67,7 +68,7 @@ final class TakeoverTest extends Scenario {
         north.loop().setSendWindow(1024);
         join(north, west);
 
-        runUntilLogged(north, "leads epoch");
+        runUntilLogged(north, "proposes epoch");
         long startRecordEnd = journal(north).end();
         long shared = journal(west).end();
         runUntil("part of the tail on West's disk", SECOND, () -> journal(west).synced() > shared);
@@ -96,10 +97,10 @@ final class TakeoverTest extends Scenario {
     void aVoterSyncsAllThatItTookBeforeItsPromiseCounts() {
         slowSyncs(west, 200 * MS);
         trade(north, 3);
-        world.runFor(40 * MS);
+        leaveWestAheadOfSouth();
         venue.losePower(Site.NORTH);
 
-        runUntilLogged(south, "leads epoch");
+        runUntilLogged(south, "fetches the better journal");
 
         assertThat(journal(west).isDurable()).isTrue();
     }
@@ -267,5 +268,17 @@ final class TakeoverTest extends Scenario {
                 .allMatch(SimulatedClient.Answer::repeat)
                 .usingRecursiveFieldByFieldElementComparatorIgnoringFields("timeNs", "repeat")
                 .isEqualTo(first);
+    }
+
+    /** Cuts North off with an order that only West has, and isn't final. South then asks for a vote, and proposes nothing. */
+    private void leaveWestAheadOfSouth() {
+        slowSyncs(north, 50 * MS);
+        block(north, south);
+        send(north, 1);
+        world.runFor(40 * MS);
+        isolate(north);
+        slowSyncs(north, MS);
+        world.runFor(15 * MS);
+        assertThat(journal(west).end()).isGreaterThan(journal(south).end());
     }
 }

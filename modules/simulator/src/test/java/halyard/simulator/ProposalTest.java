@@ -1,0 +1,77 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Action;
+import halyard.orders.Site;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The takeover in one round trip to West. */
+final class ProposalTest extends Scenario {
+    @Test
+    void northsSilentLossCostsTheTimeoutAndOneTripToWest() {
+        world.after(50 * MS, () -> venue.losePower(Site.NORTH));
+
+        assertThat(longestPauseWhileTrading(south, 600 * MS)).isBetween(120 * MS, 200 * MS);
+    }
+
+    @Test
+    void aProposerWritesNothingUntilWestHasSyncedTheStartRecord() {
+        slowSyncs(west, 100 * MS);
+        venue.losePower(Site.NORTH);
+        long end = journal(south).end();
+        runUntilLogged(south, "proposes epoch");
+        List<Action> sent = send(south, 3);
+
+        assertNoAckFor(sent, 130 * MS);
+        assertThat(journal(south).end()).isGreaterThan(end);
+        assertThat(journal(south).synced()).isEqualTo(end);
+
+        runUntilLogged(south, "leads epoch");
+        assertThat(journal(west).synced()).isGreaterThan(end);
+        assertThat(journal(west).state().promised()).isEqualTo(4);
+    }
+
+    @Test
+    void westRefusesAProposalThatLacksWhatItHasSinceAcked() {
+        List<Action> stranded = strandOrdersInNorth(3);
+        world.runFor(80 * MS);
+        network.unblock(Site.NORTH.ordinal(), Site.WEST.ordinal());
+        world.runFor(MS);
+        north.kill();
+
+        runUntilLogged(south, "proposes epoch 4");
+        Action early = send(south, 1).get(0);
+        runUntilLogged(south, "withdraws its proposal");
+
+        assertThat(ack(south, stranded.get(0)).epoch()).isEqualTo(3);
+        assertThat(ack(south, early).epoch()).isEqualTo(7);
+    }
+
+    @Test
+    void aProposalThatWestNeverSeesLeavesNoTraceAndIsNotRepeated() {
+        venue.losePower(Site.NORTH);
+        long end = journal(south).end();
+        runUntilLogged(south, "asks for epoch");
+        block(south, west);
+        runUntilLogged(south, "proposes epoch");
+        send(south, 3);
+
+        world.runFor(3 * SECOND);
+
+        assertThat(journal(south).end()).isEqualTo(end);
+        assertThat(timesLogged("proposes epoch")).isEqualTo(1);
+    }
+
+    @Test
+    void aPrimaryThatWakesDuringAProposalCostsLittleMoreTime() {
+        world.after(50 * MS, north.loop()::pause);
+        world.after(180 * MS, north.loop()::resume);
+
+        assertThat(longestPauseWhileTrading(south, 600 * MS)).isLessThan(200 * MS);
+        assertThat(timesLogged("withdraws its proposal")).isEqualTo(1);
+    }
+}
