@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A stretch of the journal, read from its files. */
 final class DiskWindow {
-    private final Segments segments;
+    private final SegmentFiles segments;
     private final ByteBuffer bytes;
     private final UnsafeBuffer view;
     private @Nullable DiskFile first;
@@ -17,7 +17,7 @@ final class DiskWindow {
     private long start;
     private int length;
 
-    DiskWindow(Disk disk, Segments segments, JournalSettings settings) {
+    DiskWindow(Disk disk, SegmentFiles segments, JournalSettings settings) {
         this.segments = segments;
         bytes = disk.allocateAligned(settings.maxTransfer());
         view = new UnsafeBuffer(bytes);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The journal's files. Each is written in full before use, or is an old one renamed, so that a sync on the ack path
  * never has to change the file system's own records.
  */
-final class Segments {
+final class Segments implements SegmentFiles {
     private static final String PREFIX = "segment-";
     private static final String UNFINISHED = "unfinished-segment";
     private static final int SPARES = 2;
@@ -50,19 +50,14 @@ final class Segments {
         }
     }
 
-    /** The file that holds an offset, or null if it is not ready or is gone. */
-    @Nullable
-    DiskFile fileFor(long offset) {
+    @Override
+    public @Nullable DiskFile fileFor(long offset) {
         return files.get(offset / size);
     }
 
-    long positionOf(long offset) {
-        return offset % size;
-    }
-
-    /** The bytes from an offset to the end of its file. */
-    long roomAfter(long offset) {
-        return size - offset % size;
+    @Override
+    public int size() {
+        return size;
     }
 
     /** Makes sure that an offset has a file. Blocks. */
@@ -158,7 +153,7 @@ final class Segments {
         lowest = Math.min(lowest, index);
     }
 
-    private static String nameOf(long index) {
+    static String nameOf(long index) {
         return PREFIX + String.format(Locale.ROOT, "%012d", index);
     }
 }

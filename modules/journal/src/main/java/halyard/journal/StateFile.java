@@ -5,6 +5,7 @@ import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The few facts that a replica keeps beside its journal. The file has two slots, written in turn, so a torn write
@@ -14,7 +15,7 @@ public final class StateFile {
     /** The version of everything in a replica's folder that has no version of its own. */
     public static final int FORMAT_VERSION = 1;
 
-    private static final String NAME = "state";
+    static final String NAME = "state";
     private static final long MAGIC = 0x44524159_4C414801L;
     private static final int CHECKSUM_AT = 124;
 
@@ -102,7 +103,7 @@ public final class StateFile {
         slot.clear().putLong(MAGIC).putInt(FORMAT_VERSION).putLong(identity.venueId());
         slot.putInt(identity.shardCount()).putInt(identity.shard()).putInt(identity.site());
         slot.putLong(++writes).putInt(segmentSize).putInt(promised).putInt(incarnation);
-        slot.putInt(incomplete ? 1 : 0).putLong(syncedAtLeast).putInt(CHECKSUM_AT, checksum());
+        slot.putInt(incomplete ? 1 : 0).putLong(syncedAtLeast).putInt(CHECKSUM_AT, checksum(slot));
         dirty = false;
         writing = true;
         return true;
@@ -117,16 +118,37 @@ public final class StateFile {
         writing = false;
     }
 
-    private void load() {
-        if (slot.clear().getInt(CHECKSUM_AT) != checksum() || slot.getLong() != MAGIC) {
-            return;
+    /** Whose folder this is, or null if no slot is intact. */
+    static @Nullable ReplicaIdentity ownerOf(Disk disk) {
+        ByteBuffer slot = disk.allocateAligned(Disk.BLOCK_SIZE).order(ByteOrder.LITTLE_ENDIAN);
+        ReplicaIdentity owner = null;
+        try (DiskFile file = disk.open(NAME)) {
+            for (int i = 0; i < 2 && owner == null; i++) {
+                if (file.read((long) i * Disk.BLOCK_SIZE, slot.clear()) == Disk.BLOCK_SIZE) {
+                    owner = readOwner(slot);
+                }
+            }
+        }
+        return owner;
+    }
+
+    private static @Nullable ReplicaIdentity readOwner(ByteBuffer slot) {
+        if (slot.clear().getInt(CHECKSUM_AT) != checksum(slot) || slot.getLong() != MAGIC) {
+            return null;
         }
         int version = slot.getInt();
         if (version != FORMAT_VERSION) {
             throw new IllegalStateException(
                     "the data folder has format " + version + ", and this release reads format " + FORMAT_VERSION);
         }
-        var owner = new ReplicaIdentity(slot.getLong(), slot.getInt(), slot.getInt(), slot.getInt());
+        return new ReplicaIdentity(slot.getLong(), slot.getInt(), slot.getInt(), slot.getInt());
+    }
+
+    private void load() {
+        ReplicaIdentity owner = readOwner(slot);
+        if (owner == null) {
+            return;
+        }
         if (!owner.equals(identity)) {
             throw new IllegalStateException("the data folder belongs to " + owner + ", not to " + identity);
         }
@@ -142,7 +164,7 @@ public final class StateFile {
         }
     }
 
-    private int checksum() {
+    private static int checksum(ByteBuffer slot) {
         var crc = new CRC32C();
         crc.update(slot.slice(0, CHECKSUM_AT));
         return (int) crc.getValue();
