@@ -1,8 +1,6 @@
 package halyard.check;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -25,14 +23,19 @@ public final class Checker {
      * @throws BadRecordException if it is cut short, damaged or no record
      */
     public static CheckResult check(Path record, CheckSettings settings) throws IOException {
-        if (Files.isDirectory(record)) {
-            throw new BadRecordException(record + " is a folder, not a record");
-        }
-        try (FileChannel file = FileChannel.open(record)) {
+        return check(List.of(record), settings);
+    }
+
+    /** Checks, as one, the records that the clients of one venue made on several machines. */
+    public static CheckResult check(List<Path> records, CheckSettings settings) throws IOException {
+        try (var merged = new MergedRecords()) {
+            for (Path record : records) {
+                merged.add(record);
+            }
             return check(
-                    new RecordFile(record, file),
+                    merged,
                     settings,
-                    Objects.requireNonNull(record.toAbsolutePath().getParent()));
+                    Objects.requireNonNull(records.get(0).toAbsolutePath().getParent()));
         }
     }
 

@@ -6,6 +6,7 @@ import halyard.check.Checker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,11 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "check", description = "Checks a record of what clients and subscribers saw against each promise.")
 final class CheckCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "R", description = "A record from 'halyard load --record'.")
-    Path record = Path.of("");
+    @Parameters(
+            paramLabel = "R",
+            arity = "1..*",
+            description = "A record from 'halyard load --record', or one from each client machine of a run.")
+    List<Path> records = List.of();
 
     @Option(
             names = "--answer-limit-ms",
@@ -38,7 +42,7 @@ final class CheckCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         CheckResult result = Checker.check(
-                record,
+                records,
                 CheckSettings.standard()
                         .withAnswerLimit(Duration.ofMillis(answerLimitMs))
                         .withWholeHistory(wholeHistory));

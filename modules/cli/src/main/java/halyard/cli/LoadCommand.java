@@ -3,25 +3,29 @@ package halyard.cli;
 import halyard.flow.FlowFile;
 import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
+import halyard.flow.InstrumentSample;
 import halyard.flow.Profile;
-import halyard.load.Latency;
+import halyard.load.FirmKeys;
 import halyard.load.LoadReport;
 import halyard.load.LoadRun;
 import halyard.load.LoadSettings;
+import halyard.load.Part;
 import halyard.load.Progress;
-import halyard.testbed.ClusterFolder;
+import halyard.load.Summary;
+import halyard.venue.Venue;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,6 +36,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "load",
         description = "Sends open-loop load to a cluster and reports what its clients saw.",
+        subcommands = LoadMergeCommand.class,
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class LoadCommand implements Callable<Integer> {
@@ -41,48 +46,30 @@ final class LoadCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
+    @ArgGroup
+    VenueOption where = new VenueOption();
+
+    @Option(
+            names = "--keys",
+            paramLabel = "F",
+            description = "The firms' keys, as FIRM=KEY lines. Default: keys.properties beside the venue file")
+    @Nullable
+    Path keys;
+
     @Mixin
-    FolderOption folder;
+    LoadFlowOptions flow;
 
-    @Option(names = "--flow", paramLabel = "FILE", description = "An order-flow file, or - for standard input.")
-    @Nullable
-    Path flow;
-
-    @Option(names = "--profile", paramLabel = "NAME", description = "A generated flow: normal, spike, surge or fill.")
-    @Nullable
-    String profile;
-
-    @Option(names = "--rate", paramLabel = "N", description = "The profile's peak, in actions a second.")
-    @Nullable
-    Integer rate;
-
-    @Option(names = "--seconds", paramLabel = "S", description = "The length of the profile's peak.")
-    @Nullable
-    Double seconds;
-
-    @Option(names = "--rows", paramLabel = "N", description = "The same as a number of rows.")
-    @Nullable
-    Long rows;
-
-    @Option(
-            names = "--seed",
-            paramLabel = "N",
-            description = "The profile's seed. Default: a fresh one, since a used seed repeats its IDs.")
-    @Nullable
-    Long seed;
-
-    @Option(
-            names = "--uuid-share",
-            paramLabel = "X",
-            description = "The share of the profile's accounts that use random UUIDs as IDs.")
-    @Nullable
-    Double uuidShare;
+    @Mixin
+    LoadPartOptions machine;
 
     @Option(names = "--speed", paramLabel = "X", description = "Scales the flow's pace: 2 is twice as fast.")
     double speed = 1;
 
     @Option(names = "--no-retry", description = "Doesn't send rejected and unknown actions again.")
     boolean noRetry;
+
+    @Option(names = "--drop-rejected", description = "As --no-retry, and leaves out later rows about a rejected order.")
+    boolean dropRejected;
 
     @Option(
             names = "--one-at-a-time",
@@ -97,7 +84,18 @@ final class LoadCommand implements Callable<Integer> {
     @Nullable
     Path record;
 
-    @Option(names = "--sessions", paramLabel = "N", description = "The sessions of each firm in each site. Default: 2")
+    @Option(names = "--sample", paramLabel = "N", description = "Records only one instrument in N, from every shard.")
+    @Nullable
+    Integer sample;
+
+    @Option(names = "--no-whole-feed", description = "With --sample, runs no whole-venue subscriber.")
+    boolean noWholeFeed;
+
+    @Option(
+            names = "--sessions",
+            paramLabel = "N",
+            description =
+                    "The sessions of each firm in each site. Default: one for each of its gateways, and at least 2")
     @Nullable
     Integer sessions;
 
@@ -124,22 +122,47 @@ final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         checkOptions();
-        ClusterFolder cluster = folder.open();
-        LoadSettings settings = settings(cluster);
-        FlowSource source = open(FlowScope.of(cluster.venue()));
+        Part part = machine.part();
+        Instant start = machine.start();
+        Venue venue = where.read();
+        FlowScope scope = FlowScope.of(venue);
+        LoadSettings settings = settings(venue).part(part).startAt(start);
+        List<FlowSource> sources;
+        List<Integer> hot = List.of();
+        String name = "a file";
+        if (flow.file != null) {
+            sources = part.of(FlowFile.open(flow.file, scope, this::onMalformedRow));
+        } else {
+            Profile profile = flow.profile(scope, start);
+            name = format(
+                    "%s: %,d rows in %.1f s, seed %d",
+                    flow.profile, profile.rows(), profile.seconds() / speed, profile.seed());
+            if (!quiet) {
+                tell(name);
+            }
+            sources = part.of(profile);
+            hot = profile.hotInstruments();
+        }
+        if (sample != null) {
+            settings.recordOnly(InstrumentSample.of(scope, sample, venue.shardCount(), hot));
+        }
         if (reportFile != null) {
             // Better to learn now than after the run that it can't be written.
             Files.writeString(reportFile, "");
         }
-        var run = new LoadRun(settings, source);
+        return run(new LoadRun(settings, sources), name);
+    }
+
+    private int run(LoadRun run, String flowName) throws IOException {
         var done = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndWait(run, done)));
         try {
             LoadReport report = run.run(this::show);
             if (reportFile != null) {
-                Files.writeString(reportFile, report.toJson());
+                Files.writeString(reportFile, run.toJson(report, flowName));
             }
-            summarize(report, spec.commandLine().getOut());
+            Summary.of(report).lines().forEach(spec.commandLine().getOut()::println);
+            spec.commandLine().getOut().flush();
             report.problems().forEach(this::warn);
             return report.problems().isEmpty() ? 0 : 1;
         } finally {
@@ -148,19 +171,18 @@ final class LoadCommand implements Callable<Integer> {
     }
 
     private void checkOptions() {
-        if ((flow == null) == (profile == null)) {
-            throw new ParameterException(spec.commandLine(), "give either --flow or --profile");
+        flow.check(spec.commandLine());
+        if (sample != null && (sample < 1 || record == null)) {
+            throw new ParameterException(spec.commandLine(), "--sample takes a number from 1, and needs --record");
         }
-        if (seconds != null && rows != null) {
-            throw new ParameterException(spec.commandLine(), "give --seconds or --rows, not both");
+        if (noWholeFeed && sample == null) {
+            throw new ParameterException(spec.commandLine(), "--no-whole-feed needs --sample");
         }
-        if (flow != null && (rate != null || seconds != null || rows != null || seed != null || uuidShare != null)) {
-            throw new ParameterException(
-                    spec.commandLine(),
-                    "--rate, --seconds, --rows, --seed and --uuid-share shape a --profile; a --flow takes --speed");
+        if (oneAtATime && machine.part != null) {
+            throw new ParameterException(spec.commandLine(), "give --one-at-a-time or --part, not both");
         }
         var files = new HashSet<Path>();
-        for (Path file : Arrays.asList(flow, reportFile, record)) {
+        for (Path file : Arrays.asList(flow.file, reportFile, record)) {
             if (file != null && !files.add(file.toAbsolutePath().normalize())) {
                 throw new ParameterException(
                         spec.commandLine(), "the flow, the report and the record must be different files");
@@ -168,15 +190,22 @@ final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    private LoadSettings settings(ClusterFolder cluster) {
-        var settings = new LoadSettings(cluster.venue(), cluster::keyOf)
-                .clusterFolder(cluster.path())
+    private LoadSettings settings(Venue venue) throws IOException {
+        Path beside = where.file == null
+                ? where.folder.resolve(FirmKeys.FILE_NAME)
+                : where.file.resolveSibling(FirmKeys.FILE_NAME);
+        var settings = new LoadSettings(venue, FirmKeys.read(keys == null ? beside : keys, venue))
+                .wholeFeeds(!noWholeFeed)
                 .speed(speed)
-                .retry(!noRetry)
+                .retry(!noRetry && !dropRejected)
+                .forgetRejected(dropRejected)
                 .oneAtATime(oneAtATime)
                 .warmUp(!noWarmUp)
                 .record(record)
                 .warnings(this::warn);
+        if (where.file == null) {
+            settings.clusterFolder(where.folder);
+        }
         if (sessions != null) {
             settings.sessionsPerSite(sessions);
         }
@@ -184,28 +213,6 @@ final class LoadCommand implements Callable<Integer> {
             settings.threads(threads);
         }
         return patience == null ? settings : settings.patience(Duration.ofMillis(Math.round(patience * 1000)));
-    }
-
-    private FlowSource open(FlowScope scope) {
-        if (flow != null) {
-            return FlowFile.open(flow, scope, this::onMalformedRow);
-        }
-        Profile shape = Profile.named(Objects.requireNonNull(profile), seed == null ? Profile.freshSeed() : seed)
-                .withScope(scope);
-        shape = rate == null ? shape : shape.withRate(rate);
-        shape = seconds == null ? shape : shape.withSeconds(seconds);
-        shape = rows == null ? shape : shape.withRows(rows);
-        shape = uuidShare == null ? shape : shape.withUuidShare(uuidShare);
-        if (!quiet) {
-            print(
-                    spec.commandLine().getErr(),
-                    "%s: %,d rows in %.1f s, seed %d",
-                    profile,
-                    shape.rows(),
-                    shape.seconds() / speed,
-                    shape.seed());
-        }
-        return shape.source();
     }
 
     private void onMalformedRow(long line, String cause) {
@@ -217,56 +224,29 @@ final class LoadCommand implements Callable<Integer> {
     private void show(Progress progress) {
         if (!quiet && progress.elapsedNs() >= nextProgressNs) {
             nextProgressNs = (progress.elapsedNs() / SECOND_NS + 1) * SECOND_NS;
-            print(
-                    spec.commandLine().getErr(),
+            tell(format(
                     "%4d s  offered %,d  acked %,d  rejected %,d  waiting %,d  p99 now %.1f ms",
                     progress.elapsedNs() / SECOND_NS,
                     progress.offered(),
                     progress.acked(),
                     progress.rejected(),
                     progress.outstanding(),
-                    progress.recent().p99());
-        }
-    }
-
-    private static void summarize(LoadReport report, PrintWriter out) {
-        print(
-                out,
-                "offered %,d  acked %,d  rejected %,d  unresolved %,d  in %.1f s; longest ack gap %.1f ms",
-                report.offered(),
-                report.acked(),
-                report.rejected(),
-                report.unresolved(),
-                report.elapsedNs() / 1e9,
-                report.longestAckGapMs());
-        print(out, "%-10s %12s %9s %9s %9s %9s", "ms", "rows", "p50", "p99", "p99.9", "max");
-        report.latency().forEach((site, latency) -> print(out, site.toString(), latency));
-        print(out, "cancels", report.cancelLatency());
-        print(out, "send lag", report.sendLag());
-    }
-
-    private static void print(PrintWriter out, String name, Latency latency) {
-        if (latency.count() > 0) {
-            print(
-                    out,
-                    "%-10s %,12d %9.2f %9.2f %9.2f %9.2f",
-                    name,
-                    latency.count(),
-                    latency.p50(),
-                    latency.p99(),
-                    latency.p999(),
-                    latency.max());
+                    progress.recent().p99()));
         }
     }
 
     @SuppressWarnings("AnnotateFormatMethod")
-    private static void print(PrintWriter out, String format, @Nullable Object... values) {
-        out.println(String.format(Locale.ROOT, format, values));
-        out.flush();
+    private static String format(String format, @Nullable Object... values) {
+        return String.format(Locale.ROOT, format, values);
+    }
+
+    private void tell(String line) {
+        spec.commandLine().getErr().println(line);
+        spec.commandLine().getErr().flush();
     }
 
     private void warn(String line) {
-        print(spec.commandLine().getErr(), "halyard: %s", line);
+        tell("halyard: " + line);
     }
 
     /** An interrupted run still settles what it sent, and writes its report and record. */

@@ -15,12 +15,17 @@ import java.util.stream.IntStream;
  *
  * @param restsOnly whether every row is an order that rests far from the mid, rather than trading flow
  * @param uuidShare the share of accounts whose client IDs are random UUIDs; the others count up
+ * @param hotShare the share of a trading flow's new orders that go to the hot instrument
  */
-public record Profile(boolean restsOnly, List<Phase> phases, long seed, double uuidShare, FlowScope scope) {
+public record Profile(
+        boolean restsOnly, List<Phase> phases, long seed, double uuidShare, double hotShare, FlowScope scope) {
     public static final int NORMAL_RATE = 40_000;
     public static final int SPIKE_RATE = 400_000;
     public static final double DEFAULT_UUID_SHARE = 0.25;
+    public static final double DEFAULT_HOT_SHARE = 0.35;
 
+    private static final int ROWS_A_SECOND_PER_THREAD = 800_000;
+    private static final int MAX_THREADS = 8;
     private static final int FILL_RATE = 200_000;
     private static final long DEFAULT_FILL_ORDERS = 1_000_000;
 
@@ -31,6 +36,9 @@ public record Profile(boolean restsOnly, List<Phase> phases, long seed, double u
         }
         if (!(uuidShare >= 0 && uuidShare <= 1)) {
             throw new IllegalArgumentException("the UUID share is 0 to 1, not " + uuidShare);
+        }
+        if (!(hotShare >= 0 && hotShare <= 1)) {
+            throw new IllegalArgumentException("the hot share is 0 to 1, not " + hotShare);
         }
     }
 
@@ -49,12 +57,18 @@ public record Profile(boolean restsOnly, List<Phase> phases, long seed, double u
 
     /** Trading flow in any phases. */
     public static Profile of(long seed, Phase... phases) {
-        return new Profile(false, List.of(phases), seed, DEFAULT_UUID_SHARE, FlowScope.DEFAULT);
+        return new Profile(false, List.of(phases), seed, DEFAULT_UUID_SHARE, DEFAULT_HOT_SHARE, FlowScope.DEFAULT);
     }
 
     /** Rests that many orders far from the mid, a quarter of them in one book. */
     public static Profile fill(long seed, long orders) {
-        return new Profile(true, List.of(new Phase(FILL_RATE, orders)), seed, DEFAULT_UUID_SHARE, FlowScope.DEFAULT);
+        return new Profile(
+                true,
+                List.of(new Phase(FILL_RATE, orders)),
+                seed,
+                DEFAULT_UUID_SHARE,
+                DEFAULT_HOT_SHARE,
+                FlowScope.DEFAULT);
     }
 
     /** A random seed that is short, because every counter ID starts with it. */
@@ -89,11 +103,15 @@ public record Profile(boolean restsOnly, List<Phase> phases, long seed, double u
     }
 
     public Profile withUuidShare(double share) {
-        return new Profile(restsOnly, phases, seed, share, scope);
+        return new Profile(restsOnly, phases, seed, share, hotShare, scope);
+    }
+
+    public Profile withHotShare(double share) {
+        return new Profile(restsOnly, phases, seed, uuidShare, share, scope);
     }
 
     public Profile withScope(FlowScope other) {
-        return new Profile(restsOnly, phases, seed, uuidShare, other);
+        return new Profile(restsOnly, phases, seed, uuidShare, hotShare, other);
     }
 
     public long rows() {
@@ -123,6 +141,22 @@ public record Profile(boolean restsOnly, List<Phase> phases, long seed, double u
                         .toList();
     }
 
+    /**
+     * One machine's share of the flow, as enough sources to make it in time. It costs only that share to make, except
+     * for a fill, of which each machine makes all and keeps some accounts.
+     *
+     * @param machine from 0
+     */
+    public List<FlowSource> partsOf(int machine, int machines) {
+        if (restsOnly) {
+            return List.of(FilteredFlow.ofAccounts(source(), machine, machines));
+        }
+        int each = Math.min(MAX_THREADS, (peak().rate() / machines - 1) / ROWS_A_SECOND_PER_THREAD + 1);
+        return IntStream.range(0, each)
+                .<FlowSource>mapToObj(part -> new TradingFlow(this, machine * each + part, machines * each))
+                .toList();
+    }
+
     /** The IDs of the instrument that is hot first, and of the one that is hot from the middle of the peak on. */
     public List<Integer> hotInstruments() {
         var random = new SplittableRandom(~seed);
@@ -134,8 +168,10 @@ public record Profile(boolean restsOnly, List<Phase> phases, long seed, double u
                 scope.instruments().get(second).id());
     }
 
-    Profile withSeed(long other) {
-        return new Profile(restsOnly, phases, other, uuidShare, scope);
+    /** A part's own seed is drawn, so that runs with neighbouring seeds share no IDs. */
+    Profile ofPart(int part) {
+        long other = part == 0 ? seed : new SplittableRandom(seed ^ (long) part << Integer.SIZE).nextLong(1L << 36);
+        return new Profile(restsOnly, phases, other, uuidShare, hotShare, scope);
     }
 
     /** The number of rows before the middle of the peak phase, where the hot instrument changes. */
@@ -147,6 +183,6 @@ public record Profile(boolean restsOnly, List<Phase> phases, long seed, double u
     }
 
     private Profile withEachPhase(UnaryOperator<Phase> change) {
-        return new Profile(restsOnly, phases.stream().map(change).toList(), seed, uuidShare, scope);
+        return new Profile(restsOnly, phases.stream().map(change).toList(), seed, uuidShare, hotShare, scope);
     }
 }

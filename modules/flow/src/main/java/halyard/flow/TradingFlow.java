@@ -12,8 +12,6 @@ import java.util.SplittableRandom;
  * can rest is cancelled in the end, filled or not, so books stay bounded whatever the venue matched.
  */
 final class TradingFlow implements FlowSource {
-    private static final double HOT_SHARE = 0.35;
-
     // Shares of the new orders.
     private static final double IOC_BELOW = 0.042;
     private static final double FOK_BELOW = 0.047;
@@ -50,10 +48,10 @@ final class TradingFlow implements FlowSource {
     TradingFlow(Profile profile, int part, int parts) {
         this.parts = parts;
         othersRows = part;
-        Profile own = profile.withSeed(profile.seed() + part);
+        Profile own = profile.ofPart(part);
         pacer = new Pacer(profile.phases(), new SplittableRandom(profile.seed()).split());
         random = new SplittableRandom(own.seed());
-        market = new Market(profile, HOT_SHARE, random.split().split());
+        market = new Market(profile, profile.hotShare(), random.split().split());
         traders = new Traders(own, random.split());
         int rate = lifetimeRate(profile.peak().rate());
         liveOrders = new LiveOrders(rate + SPARE_ORDERS, rate * LONGEST_WAIT_SECONDS);
@@ -134,7 +132,7 @@ final class TradingFlow implements FlowSource {
     }
 
     private int lifetimeRate(int rate) {
-        return Math.min(rate, MAX_LIFETIME_RATE) / parts;
+        return Math.max(1, Math.min(rate, MAX_LIFETIME_RATE) / parts);
     }
 
     private long drawPassivePrice(FlowRow row) {

@@ -1,16 +1,19 @@
 package halyard.load;
 
+import java.util.Arrays;
+
 /** Finds the longest time that any shard had rows waiting and acked no newly sequenced one. */
 final class AckGaps {
     private final long[] waiting;
     private final long[] sinceNs;
     private final long[] positions;
-    private long longestNs;
+    private final long[] longestNs;
 
     AckGaps(int shardCount) {
         waiting = new long[shardCount];
         sinceNs = new long[shardCount];
         positions = new long[shardCount];
+        longestNs = new long[shardCount];
     }
 
     void onOffered(int shard, long nowNs) {
@@ -31,7 +34,7 @@ final class AckGaps {
         long gapNs = 0;
         if (--waiting[shard] == 0 || progress) {
             gapNs = nowNs - sinceNs[shard];
-            longestNs = Math.max(longestNs, gapNs);
+            longestNs[shard] = Math.max(longestNs[shard], gapNs);
             sinceNs[shard] = Math.max(sinceNs[shard], nowNs);
             positions[shard] = Math.max(positions[shard], position);
         }
@@ -40,13 +43,19 @@ final class AckGaps {
 
     /** Gaps that are still open count up to now. */
     long longestNs(long nowNs) {
-        return Math.max(longestNs, longestOpenNs(nowNs));
+        return Arrays.stream(longestByShardNs(nowNs)).max().orElse(0);
+    }
+
+    long[] longestByShardNs(long nowNs) {
+        long[] longest = new long[waiting.length];
+        Arrays.setAll(longest, shard -> Math.max(longestNs[shard], openNs(shard, nowNs)));
+        return longest;
     }
 
     long longestOpenNs(long nowNs) {
         long longest = 0;
         for (int shard = 0; shard < waiting.length; shard++) {
-            longest = Math.max(longest, waiting[shard] > 0 ? nowNs - sinceNs[shard] : 0);
+            longest = Math.max(longest, openNs(shard, nowNs));
         }
         return longest;
     }
@@ -54,5 +63,9 @@ final class AckGaps {
     /** The highest position that each shard has acked. */
     long[] positions() {
         return positions.clone();
+    }
+
+    private long openNs(int shard, long nowNs) {
+        return waiting[shard] > 0 ? nowNs - sinceNs[shard] : 0;
     }
 }

@@ -43,7 +43,7 @@ public final class Audience implements AutoCloseable {
             threads.add(new ClientThread("audience-" + threads.size(), troubles, null));
         }
         // A session's number picks its gateway within the site.
-        int firstSession = SessionNumbers.claim(settings.sessionFile, count);
+        int firstSession = SessionNumbers.claim(settings, count);
         for (int i = 0; i < count; i++) {
             Site site = Site.at(i % Site.COUNT);
             ClientThread thread = threads.get(i / Site.COUNT % threads.size());

@@ -1,5 +1,6 @@
 package halyard.load;
 
+import halyard.flow.FilteredFlow;
 import halyard.flow.FlowFile;
 import halyard.flow.FlowRow;
 import halyard.flow.FlowSource;
@@ -55,7 +56,7 @@ final class Feeder implements Runnable {
 
     /** Rows that the file's reader skipped, or whose account belongs to no firm. */
     long malformed() {
-        return unowned.get() + (source instanceof FlowFile file ? file.malformedRows() : 0);
+        return unowned.get() + (FilteredFlow.origin(source) instanceof FlowFile file ? file.malformedRows() : 0);
     }
 
     /** Why the flow could not be read to its end. */

@@ -38,7 +38,7 @@ final class Fleet implements AutoCloseable {
     /** Starts to log on, with a sending thread for each queue of samples. */
     void connect(Seats seats, Feeders feeders, RingBuffer[] samples, Supplier<Pace> pace) {
         openRecord();
-        int firstSession = SessionNumbers.claim(settings.sessionFile, seats.perFirm());
+        int firstSession = SessionNumbers.claim(settings, seats.perFirm());
         int reserve = (int) Math.min(feeders.queued(), MAX_RESERVED_ROWS) / seats.count();
         for (int i = 0; i < samples.length; i++) {
             ClientThread thread = newThread("load-" + i);
@@ -58,8 +58,9 @@ final class Fleet implements AutoCloseable {
             }
         }
         if (record != null) {
-            SUBSCRIBER_SITES.forEach(
-                    site -> subscribe(site, samples.length == 1 ? threads.get(0) : newThread("feed-" + site)));
+            SUBSCRIBER_SITES.stream()
+                    .filter(settings.part::subscribesIn)
+                    .forEach(site -> subscribe(site, samples.length == 1 ? threads.get(0) : newThread("feed-" + site)));
         }
     }
 
@@ -127,7 +128,9 @@ final class Fleet implements AutoCloseable {
 
     private void subscribe(Site site, ClientThread thread) {
         Set<Integer> recorded = settings.recordedInstruments;
-        subscribe(site, thread, Subscription.WHOLE_VENUE, recorded == null);
+        if (recorded == null || settings.wholeFeeds) {
+            subscribe(site, thread, Subscription.WHOLE_VENUE, recorded == null);
+        }
         if (recorded != null && !recorded.isEmpty()) {
             subscribe(site, thread, new Subscription(List.copyOf(recorded), true, Cursors.NONE), true);
         }

@@ -1,6 +1,8 @@
 package halyard.load;
 
 import halyard.flow.FlowSource;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -82,7 +84,8 @@ public final class LoadRun {
                 // What was set up moves to the old generation now, and not in a pause under load.
                 System.gc();
             }
-            startNs = fleet.nanoTime() + HEAD_START_NS;
+            long aheadNs = awaitStart();
+            startNs = fleet.nanoTime() + aheadNs;
             started = true;
             startThread("load-tally", this::tallyUntilOver);
             fleet.startSending(startNs);
@@ -119,6 +122,17 @@ public final class LoadRun {
         return tally.window(fromNs, toNs);
     }
 
+    /**
+     * This run's report as JSON. With a start time it also has what {@link ReportMerge} needs.
+     *
+     * @param flow names the flow, the same on every machine
+     */
+    public String toJson(LoadReport report, String flow) {
+        return settings.startAt == null
+                ? report.toJson()
+                : ReportJson.ofPart(report, tally, settings.part, flow + " from " + settings.startAt);
+    }
+
     private void awaitSessions() {
         if (!await(
                 () -> fleet.all(client -> client.core().gateway() != null),
@@ -131,6 +145,26 @@ public final class LoadRun {
         if (settings.record != null && !await(() -> fleet.hasReached(start), settings.patienceNs)) {
             settings.warnings.accept("starting without every shard's snapshot");
         }
+    }
+
+    /** Returns how far ahead the start is. A late start would count as the venue's latency, so it is refused. */
+    private long awaitStart() {
+        Instant startAt = settings.startAt;
+        if (startAt == null) {
+            return HEAD_START_NS;
+        }
+        Duration left = Duration.between(Instant.now(), startAt);
+        if (left.isNegative()) {
+            throw new LoadException(
+                    "this machine was ready " + left.negated().toMillis()
+                            + " ms after the start time; give a later one",
+                    null);
+        }
+        await(() -> stopRequested, left.toNanos() - HEAD_START_NS);
+        if (stopRequested) {
+            throw new LoadException("stopped before the start time", null);
+        }
+        return Duration.between(Instant.now(), startAt).toNanos();
     }
 
     private LoadReport.Ending follow(Consumer<Progress> onProgress) {

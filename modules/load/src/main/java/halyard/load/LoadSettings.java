@@ -8,6 +8,8 @@ import halyard.venue.Firm;
 import halyard.venue.Venue;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +31,9 @@ public final class LoadSettings {
     boolean oneSessionPerFirm;
     boolean warmUp = true;
     int threads = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 5));
-    int sessionsPerSite = 2;
+    boolean wholeFeeds = true;
+    Part part = Part.WHOLE;
+    int sessionsPerSite;
     long patienceNs = TimeUnit.SECONDS.toNanos(20);
 
     @Nullable
@@ -44,12 +48,22 @@ public final class LoadSettings {
     @Nullable
     Duration silence;
 
+    @Nullable
+    Instant startAt;
+
     Consumer<String> warnings = line -> {};
 
     /** Takes a venue, and the key that logs on as each of its firms. */
     public LoadSettings(Venue venue, Function<Firm, String> keys) {
         this.venue = venue;
         this.keys = keys;
+        // Consecutive sessions start at different gateways.
+        long mostGateways = Arrays.stream(Site.values())
+                .mapToLong(site -> venue.gateways().stream()
+                        .filter(node -> node.site() == site)
+                        .count())
+                .reduce(0, Math::max);
+        sessionsPerSite = (int) Math.max(2, Math.min(MAX_SESSIONS_PER_SITE, mostGateways));
     }
 
     /** Scales the flow's pace: 2 is twice as fast. */
@@ -130,6 +144,24 @@ public final class LoadSettings {
      */
     public LoadSettings recordOnly(@Nullable Set<Integer> instruments) {
         this.recordedInstruments = instruments;
+        return this;
+    }
+
+    /** Whether the whole-venue subscribers read beside a record of only some instruments. */
+    public LoadSettings wholeFeeds(boolean wholeFeeds) {
+        this.wholeFeeds = wholeFeeds;
+        return this;
+    }
+
+    /** Makes this one machine of several, with sessions that no other part has. The run must get that part's rows. */
+    public LoadSettings part(Part part) {
+        this.part = part;
+        return this;
+    }
+
+    /** The flow's time 0, by this machine's clock. The default is as soon as the run is ready. */
+    public LoadSettings startAt(@Nullable Instant startAt) {
+        this.startAt = startAt;
         return this;
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
 final class Seats {
     private final List<Firm> firms;
     private final int[] firstAccounts;
+    private final int firstSite;
     private final int sites;
     private final int perSite;
     private final int firstWitness;
@@ -26,7 +27,9 @@ final class Seats {
                 .toList();
         firstAccounts = firms.stream().mapToInt(Firm::firstAccount).toArray();
         boolean single = settings.oneAtATime || settings.oneSessionPerFirm;
-        sites = single ? 1 : Site.COUNT;
+        Site only = settings.part.site();
+        firstSite = only == null ? 0 : only.ordinal();
+        sites = single || only != null ? 1 : Site.COUNT;
         perSite = single ? 1 : settings.sessionsPerSite;
         firstWitness = firms.size() * sites * perSite;
         recordsAll = settings.recordedInstruments == null;
@@ -49,12 +52,12 @@ final class Seats {
 
     /** A site's seats are consecutive, so dealing them out gives every thread a share of the busy sites. */
     Site siteOf(int seat) {
-        return Site.at(groupOf(seat) / firms.size());
+        return Site.at(firstSite + groupOf(seat) / firms.size());
     }
 
     /** Among the seats of its firm, from 0. */
     int numberOf(int seat) {
-        int site = siteOf(seat).ordinal();
+        int site = siteOf(seat).ordinal() - firstSite;
         return seat < firstWitness ? site * perSite + seat % perSite : sites * perSite + site;
     }
 

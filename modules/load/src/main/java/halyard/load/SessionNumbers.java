@@ -1,13 +1,13 @@
 package halyard.load;
 
 import halyard.orders.SessionKey;
+import halyard.orders.Site;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Gives each run session numbers of its own, so that it gets no other run's reports. */
 final class SessionNumbers {
@@ -18,11 +18,28 @@ final class SessionNumbers {
 
     private SessionNumbers() {}
 
-    /** Returns the first of {@code count} numbers. The file holds the next free one, and starts over at the end. */
-    static synchronized int claim(@Nullable Path file, int count) {
-        if (file == null) {
-            return ThreadLocalRandom.current().nextInt(FIRST, END - count);
+    static int claim(LoadSettings settings, int count) {
+        return settings.sessionFile != null && settings.part.equals(Part.WHOLE)
+                ? claim(settings.sessionFile, count)
+                : draw(settings.part, count);
+    }
+
+    /** Returns the first of {@code count} numbers, drawn from a range that no other part of the run has. */
+    static int draw(Part part, int count) {
+        Site site = part.site();
+        int ofSite = (END - FIRST) / (site == null ? 1 : Site.COUNT);
+        int ofPart = ofSite / part.count();
+        if (count > ofPart) {
+            throw new LoadException(
+                    "each firm would need " + count + " session numbers here, and part " + part + " has " + ofPart,
+                    null);
         }
+        int first = FIRST + (site == null ? 0 : site.ordinal() * ofSite) + (part.number() - 1) * ofPart;
+        return first + ThreadLocalRandom.current().nextInt(ofPart - count + 1);
+    }
+
+    /** Returns the first of {@code count} numbers. The file holds the next free one, and starts over at the end. */
+    static synchronized int claim(Path file, int count) {
         try (var channel =
                 FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             channel.lock();

@@ -3,6 +3,7 @@ package halyard.load;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import java.util.EnumMap;
+import org.HdrHistogram.AbstractHistogram;
 import org.HdrHistogram.Histogram;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.ControlledMessageHandler;
@@ -113,6 +114,24 @@ final class Tally {
                 health,
                 timeline::window,
                 timeline.slices());
+    }
+
+    synchronized long[] longestAckGapsNs(long nowNs) {
+        return gaps.longestByShardNs(nowNs);
+    }
+
+    /** The histogram behind a figure of the finished run. The kinds are those of a {@link Timeline} slice. */
+    synchronized AbstractHistogram histogramOf(int kind) {
+        return switch (kind) {
+            case Timeline.CANCELS -> cancelLatency;
+            case Timeline.REJECTS -> rejectLatency;
+            case Timeline.SEND_LAG -> sendLag;
+            default -> latencyBySite[kind];
+        };
+    }
+
+    synchronized AbstractHistogram histogramOf(int kind, Window slice) {
+        return timeline.at(slice.fromNs()).latencyOf(kind);
     }
 
     private ControlledMessageHandler.Action onSample(int typeId, MutableDirectBuffer in, int offset, int length) {

@@ -10,6 +10,7 @@ import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
 import halyard.flow.Phase;
 import halyard.flow.Profile;
+import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;
@@ -19,15 +20,19 @@ import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -261,6 +266,88 @@ class LoadRunTest {
         assertThat(SessionNumbers.claim(file, 6000))
                 .as("starts over at the end")
                 .isEqualTo(first);
+    }
+
+    @Test
+    void machinesSendOneFlowBetweenThemAndTheirReportsMerge(@TempDir Path folder) throws IOException {
+        Profile profile =
+                Profile.of(1, Phase.of(8_000, 0.5)).withScope(new FlowScope(FlowScope.DEFAULT.instruments(), 1, 2000));
+        Instant start = Instant.now().plusSeconds(3);
+        var pool = Executors.newCachedThreadPool();
+        var runs = new ArrayList<CompletableFuture<LoadReport>>();
+        var files = new ArrayList<Path>();
+        for (Site site : Site.values()) {
+            for (Part part : List.of(new Part(site, 1, 2), new Part(site, 2, 2))) {
+                var own =
+                        new LoadSettings(settings.venue, Firm::name).threads(1).warmUp(false);
+                var run = new LoadRun(
+                        own.silence(Duration.ofSeconds(20)).part(part).startAt(start), part.of(profile));
+                Path file = folder.resolve("report-" + files.size());
+                files.add(file);
+                runs.add(CompletableFuture.supplyAsync(() -> runInto(file, run), pool));
+            }
+        }
+        List<LoadReport> reports = runs.stream().map(CompletableFuture::join).toList();
+        pool.shutdown();
+
+        assertThat(Instant.now()).isAfter(start);
+        var merge = new ReportMerge(files);
+        assertThat(merge.problems()).isEmpty();
+        JsonNode json = new ObjectMapper().readTree(merge.toJson());
+        assertThat(json.get("acked").asLong()).isEqualTo(4_000);
+        assertThat(json.get("timeline").findValues("offered").stream()
+                        .mapToLong(JsonNode::asLong)
+                        .sum())
+                .isEqualTo(4_000);
+        List<Latency> north = reports.subList(0, 2).stream()
+                .map(report -> report.latency().get(Site.NORTH))
+                .toList();
+        assertThat(json.at("/latency_ms/north/count").asLong())
+                .isEqualTo(north.get(0).count() + north.get(1).count());
+        assertThat(json.at("/latency_ms/north/max").asDouble())
+                .isEqualTo(Math.max(north.get(0).max(), north.get(1).max()));
+        assertThat(merge.summary(0, 200).offered())
+                .isPositive()
+                .isEqualTo(4_000 - merge.summary(200, 9_000).offered());
+
+        assertThat(new ReportMerge(files.subList(1, 6)).problems())
+                .containsExactly("the report of part north 1/2 is missing");
+        assertThatThrownBy(() -> new ReportMerge(List.of(files.get(0), files.get(0))))
+                .hasMessageContaining("overlaps");
+        Files.writeString(files.get(1), Files.readString(files.get(1)).replace("the flow", "another"));
+        assertThatThrownBy(() -> new ReportMerge(files)).hasMessageContaining("another run");
+        Files.writeString(files.get(1), "{");
+        assertThatThrownBy(() -> new ReportMerge(files)).hasMessageContaining("cut short");
+    }
+
+    @Test
+    void aMachineThatIsLateForTheStartSendsNothing() {
+        var run = new LoadRun(settings.startAt(Instant.now()), profile(10, 1));
+
+        assertThatThrownBy(() -> run.run(progress -> {})).hasMessageContaining("after the start time");
+    }
+
+    @Test
+    void partsNeverShareASession() {
+        int all = (SessionKey.MAX_NUMBER + 1 - 1024) / Site.COUNT / 4;
+        int next = 1024;
+        for (Site site : Site.values()) {
+            for (int number = 1; number <= 4; number++, next += all) {
+                assertThat(SessionNumbers.draw(new Part(site, number, 4), all)).isEqualTo(next);
+            }
+        }
+        assertThatThrownBy(() -> SessionNumbers.draw(new Part(Site.WEST, 1, 4), all + 1))
+                .isInstanceOf(LoadException.class);
+    }
+
+    private static LoadReport runInto(Path file, LoadRun run) {
+        LoadReport report = run.run(progress -> {});
+        try {
+            Files.writeString(file, run.toJson(report, "the flow"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return report;
     }
 
     private static FlowSource profile(int rate, double seconds) {
