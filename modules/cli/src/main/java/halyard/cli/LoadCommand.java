@@ -12,6 +12,7 @@ import halyard.load.LoadSettings;
 import halyard.load.Part;
 import halyard.load.Progress;
 import halyard.load.Summary;
+import halyard.load.dialect.Dialect;
 import halyard.venue.Venue;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,6 +65,12 @@ final class LoadCommand implements Callable<Integer> {
 
     @Option(names = "--speed", paramLabel = "X", description = "Scales the flow's pace: 2 is twice as fast.")
     double speed = 1;
+
+    @Option(
+            names = "--via",
+            paramLabel = "NAME",
+            description = "The interface: binary (the default), websocket, http or fix.")
+    String via = "binary";
 
     @Option(names = "--no-retry", description = "Doesn't send rejected and unknown actions again.")
     boolean noRetry;
@@ -199,6 +206,7 @@ final class LoadCommand implements Callable<Integer> {
                 .speed(speed)
                 .retry(!noRetry && !dropRejected)
                 .forgetRejected(dropRejected)
+                .via(via.equalsIgnoreCase("binary") ? null : Dialect.named(via))
                 .oneAtATime(oneAtATime)
                 .warmUp(!noWarmUp)
                 .record(record)

@@ -1,18 +1,19 @@
 package halyard.cli;
 
+import halyard.testbed.ClusterFolder;
 import halyard.testbed.ClusterStatus;
 import halyard.testbed.Json;
 import halyard.testbed.LocalCluster;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "status", description = "Shows a local cluster's nodes, shards and faults.")
+@Command(name = "status", description = "Shows a venue's shards, and a local cluster's nodes and faults.")
 final class StatusCommand implements Runnable {
-    @Mixin
-    FolderOption folder = new FolderOption();
+    @ArgGroup
+    VenueOption where = new VenueOption();
 
     @Option(names = "--json", description = "Prints JSON in place of tables.")
     boolean json;
@@ -22,7 +23,9 @@ final class StatusCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterStatus status = new LocalCluster(folder.open()).status();
+        ClusterStatus status = where.file == null
+                ? new LocalCluster(new ClusterFolder(where.folder)).status()
+                : ClusterStatus.ofShards(where.read());
         spec.commandLine().getOut().println(json ? Json.text(status) : String.join("\n", status.lines()));
     }
 }

@@ -40,7 +40,7 @@ public final class Audience implements AutoCloseable {
     public void subscribe(int wholeFeeds, int filteredFeeds) {
         int count = wholeFeeds + filteredFeeds;
         while (threads.size() <= wholeFeeds / WHOLE_FEEDS_PER_THREAD) {
-            threads.add(new ClientThread("audience-" + threads.size(), troubles, null));
+            threads.add(new ClientThread("audience-" + threads.size(), settings, troubles, null));
         }
         // A session's number picks its gateway within the site.
         int firstSession = SessionNumbers.claim(settings, count);

@@ -7,6 +7,7 @@ import halyard.client.ClientSettings;
 import halyard.client.FeedListener;
 import halyard.client.GatewayAddress;
 import halyard.client.Subscription;
+import halyard.load.dialect.DialectLoop;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
@@ -28,6 +29,7 @@ final class ClientThread implements AutoCloseable {
     private static final long NEXT_VISITS_NS = 1_000_000;
 
     private final NettyLoop loop;
+    private final Loop dialling;
     private final Troubles troubles;
     private final List<Client> clients = new ArrayList<>();
     private @Nullable Recorder recorder;
@@ -46,13 +48,13 @@ final class ClientThread implements AutoCloseable {
         }
     }
 
-    ClientThread(String name, Troubles troubles, @Nullable RecordWriter record) {
+    ClientThread(String name, LoadSettings settings, Troubles troubles, @Nullable RecordWriter record) {
         this.troubles = troubles;
         loop = new NettyLoop(name, 0, troubles::onCrash);
-
+        dialling = settings.dialect == null ? loop : new DialectLoop(loop, settings.venue, settings.dialect);
         loop.wakePromptly();
         loop.start(started -> {
-            recorder = record == null ? null : record.recorderFor(started);
+            recorder = record == null ? null : record.recorderFor(dialling);
             return this::work;
         });
     }
@@ -63,7 +65,7 @@ final class ClientThread implements AutoCloseable {
 
     /** What one new client should use as its loop. Only on this thread. */
     Loop clientLoop(boolean recorded) {
-        return recorder == null || !recorded ? loop : recorder.clientLoop();
+        return recorder == null || !recorded ? dialling : recorder.clientLoop();
     }
 
     /** Only on this thread. */

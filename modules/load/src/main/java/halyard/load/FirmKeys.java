@@ -15,7 +15,7 @@ public final class FirmKeys {
 
     private FirmKeys() {}
 
-    /** @throws LoadException if one of the venue's firms has no key */
+    /** Refuses a file that lacks the key of one of the venue's firms. */
     public static Function<Firm, String> read(Path file, Venue venue) throws IOException {
         var keys = new Properties();
         keys.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));

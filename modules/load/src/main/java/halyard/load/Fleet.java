@@ -88,8 +88,9 @@ final class Fleet implements AutoCloseable {
 
     /** Whether every stream has come as far as these positions, one for each shard. */
     boolean hasReached(long[] positions) {
-        return all(client ->
-                IntStream.range(0, positions.length).allMatch(shard -> client.position(shard) >= positions[shard]));
+        boolean reportsTell = settings.dialect == null || settings.dialect.hasStreams();
+        return all(client -> (!client.subscriber() && !reportsTell)
+                || IntStream.range(0, positions.length).allMatch(shard -> client.position(shard) >= positions[shard]));
     }
 
     long heldBack() {
@@ -121,7 +122,7 @@ final class Fleet implements AutoCloseable {
     }
 
     private ClientThread newThread(String name) {
-        var thread = new ClientThread(name, troubles, record);
+        var thread = new ClientThread(name, settings, troubles, record);
         threads.add(thread);
         return thread;
     }

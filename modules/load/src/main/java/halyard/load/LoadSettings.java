@@ -3,6 +3,7 @@ package halyard.load;
 import halyard.client.ClientSettings;
 import halyard.client.GatewayAddress;
 import halyard.client.Retries;
+import halyard.load.dialect.Dialect;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import halyard.venue.Venue;
@@ -51,6 +52,9 @@ public final class LoadSettings {
     @Nullable
     Instant startAt;
 
+    @Nullable
+    Dialect dialect;
+
     Consumer<String> warnings = line -> {};
 
     /** Takes a venue, and the key that logs on as each of its firms. */
@@ -70,6 +74,12 @@ public final class LoadSettings {
     public LoadSettings speed(double speed) {
         require(speed > 0 && Double.isFinite(speed), "the speed must be a number above zero");
         this.speed = speed;
+        return this;
+    }
+
+    /** Sends the flow over another interface, or over the binary protocol if null. */
+    public LoadSettings via(@Nullable Dialect dialect) {
+        this.dialect = dialect;
         return this;
     }
 
@@ -186,6 +196,7 @@ public final class LoadSettings {
 
     List<GatewayAddress> gateways() {
         return venue.gateways().stream()
+                .filter(node -> dialect == null || node.services().containsKey(dialect.service()))
                 .map(node -> new GatewayAddress(node.site(), node.address()))
                 .toList();
     }

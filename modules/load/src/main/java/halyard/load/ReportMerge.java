@@ -21,7 +21,7 @@ import java.util.TreeMap;
 public final class ReportMerge {
     private final Map<Part, JsonNode> reports = new LinkedHashMap<>();
 
-    /** @throws LoadException unless the files are the reports of different parts of one run */
+    /** Refuses files that are not the reports of different parts of one run. */
     public ReportMerge(List<Path> files) throws IOException {
         for (Path file : files) {
             add(file, read(file));

@@ -3,9 +3,13 @@ package halyard.testbed;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.Site;
+import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster at one moment. As JSON, it is the output of {@code halyard status --json}. */
@@ -23,17 +27,30 @@ public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, Netw
             @Nullable String fix,
             @Nullable String monitor) {}
 
+    /** Of a venue on other machines, where only the replicas can be asked. */
+    public static ClusterStatus ofShards(Venue venue) {
+        List<CompletableFuture<ShardState>> answers = IntStream.range(0, venue.shardCount())
+                .mapToObj(shard -> ReplicaLink.probe(venue, shard, Set.of()))
+                .toList();
+        return new ClusterStatus(
+                List.of(), answers.stream().map(CompletableFuture::join).toList(), NetworkFaults.NONE);
+    }
+
     public List<String> lines() {
         List<String> lines = new ArrayList<>();
         String nodeRow = "%-18s %-8s %-6s %-8s %-8s %s";
-        lines.add(Text.format(nodeRow, "node", "kind", "site", "state", "pid", "address"));
+        if (!nodes.isEmpty()) {
+            lines.add(Text.format(nodeRow, "node", "kind", "site", "state", "pid", "address"));
+        }
         for (NodeState node : nodes) {
             String state = node.pid == null ? "stopped" : node.paused ? "paused" : "running";
             lines.add(Text.format(
                     nodeRow, node.name, node.kind, orDash(node.site), state, orDash(node.pid), node.address));
         }
         String replicaRow = "%-6s %-6s %-12s %6s %12s %10s %12s  %s";
-        lines.add("");
+        if (!nodes.isEmpty()) {
+            lines.add("");
+        }
         lines.add(Text.format(
                 replicaRow, "shard", "site", "phase", "epoch", "position", "lag bytes", "open orders", "note"));
         for (ShardState shard : shards) {
