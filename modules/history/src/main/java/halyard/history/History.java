@@ -95,6 +95,12 @@ public final class History implements AutoCloseable {
         log.writer.sync(then);
     }
 
+    /** Writes what is waiting without the usual delay. Returns whether all is durable. */
+    public boolean flush() {
+        log.writer.hurry(end());
+        return log.writer.durableEnd() == end();
+    }
+
     /**
      * Says that this ID will soon be looked up. IDs that are announced together share their cache misses, which makes
      * each lookup several times cheaper. Any disk read that is needed starts by the next lookup or {@link #work}.

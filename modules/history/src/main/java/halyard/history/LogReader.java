@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class LogReader implements BlockSource {
     private static final int OPEN_FILES = 16;
 
-    private final Storage storage;
+    private final Folder folder;
     private final Segments segments;
     private final int readAhead;
     private final @Nullable DiskFile[] files = new DiskFile[OPEN_FILES];
@@ -20,8 +20,8 @@ final class LogReader implements BlockSource {
     private long windowStart;
     private int windowLength;
 
-    LogReader(Storage storage, Segments segments, int readAhead) {
-        this.storage = storage;
+    LogReader(Folder folder, Segments segments, int readAhead) {
+        this.folder = folder;
         this.segments = segments;
         this.readAhead = readAhead;
     }
@@ -76,7 +76,7 @@ final class LogReader implements BlockSource {
     private void close(int slot) {
         DiskFile file = files[slot];
         if (file != null) {
-            storage.close(file);
+            folder.close(file);
             files[slot] = null;
         }
     }
@@ -95,7 +95,7 @@ final class LogReader implements BlockSource {
 
     private IoBuffer window() {
         if (window == null) {
-            window = storage.allocate(readAhead);
+            window = folder.allocate(readAhead);
         }
         return window;
     }

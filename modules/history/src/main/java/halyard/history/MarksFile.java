@@ -3,11 +3,13 @@ package halyard.history;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of the counter marks on disk, made now and then. After a restart they catch up from the log. */
 final class MarksFile {
-    private static final String NAME = "counters";
+    static final String NAME = "counters";
     private static final String UNFINISHED = NAME + RunWriter.UNFINISHED;
     /** The log grows by this many times the file's size between two copies. */
     private static final int LOG_BYTES_PER_BYTE = 16;
@@ -39,7 +41,7 @@ final class MarksFile {
                 && header[1] == pageBytes
                 && header[2] == marks.pages.length()
                 && header[3] <= logEnd
-                && readPages(file, header[4])) {
+                && readPages(file, header, () -> storage.allocate(pageBytes), marks.pages::set)) {
             savedEnd = header[3];
             marks.cover(0, savedEnd);
         } else {
@@ -63,28 +65,35 @@ final class MarksFile {
         return marks.end() - savedEnd > bytes * LOG_BYTES_PER_BYTE ? new Save() : null;
     }
 
+    /** Whether every page that an intact header announces is intact too. */
+    static boolean isIntact(Folder folder, DiskFile file, long[] header) {
+        IoBuffer page = folder.allocate((int) header[1]);
+        return readPages(file, header, () -> page, (number, unused) -> {});
+    }
+
     /** Pages that load before a bad one do no harm: they hold true bounds, which catching up only confirms. */
-    private boolean readPages(DiskFile file, long count) {
+    private static boolean readPages(
+            DiskFile file, long[] header, Supplier<IoBuffer> memory, BiConsumer<Integer, IoBuffer> onPage) {
         ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        for (int i = 0; i < count; i++) {
-            IoBuffer page = storage.allocate(pageBytes);
-            int length = file.read(positionOf(i), prefix.clear());
-            length += file.read(positionOf(i) + PREFIX_BYTES, page.range(0, pageBytes));
+        for (int i = 0; i < header[4]; i++) {
+            IoBuffer page = memory.get();
+            int length = file.read(positionOf(i, page), prefix.clear());
+            length += file.read(positionOf(i, page) + PREFIX_BYTES, page.range(0, page.capacity()));
             int number = prefix.getInt(0);
-            if (length != PREFIX_BYTES + pageBytes || prefix.getInt(Integer.BYTES) != checksum(page, number)) {
+            if (length != PREFIX_BYTES + page.capacity() || prefix.getInt(Integer.BYTES) != checksum(page, number)) {
                 return false;
             }
-            marks.pages.set(number, page);
+            onPage.accept(number, page);
         }
         return true;
     }
 
-    private long positionOf(int index) {
-        return FileHeader.LENGTH + (long) index * (PREFIX_BYTES + pageBytes);
+    private static long positionOf(int index, IoBuffer page) {
+        return FileHeader.LENGTH + (long) index * (PREFIX_BYTES + page.capacity());
     }
 
-    private int checksum(IoBuffer page, int number) {
-        return page.checksum(0, pageBytes) ^ (number + 1) * 0x9E3779B1;
+    private static int checksum(IoBuffer page, int number) {
+        return page.checksum(0, page.capacity()) ^ (number + 1) * 0x9E3779B1;
     }
 
     private final class Save implements Job {
@@ -104,12 +113,12 @@ final class MarksFile {
                 IoBuffer page = marks.pages.get(number);
                 if (page != null) {
                     file.write(
-                            positionOf(written),
+                            positionOf(written, page),
                             prefix.clear()
                                     .putInt(number)
                                     .putInt(checksum(page, number))
                                     .flip());
-                    file.write(positionOf(written++) + PREFIX_BYTES, page.range(0, pageBytes));
+                    file.write(positionOf(written++, page) + PREFIX_BYTES, page.range(0, pageBytes));
                     bytes += pageBytes;
                 }
             }

@@ -53,16 +53,22 @@ final class Run {
     static @Nullable Run open(Storage storage, IdHasher hasher, String name) {
         DiskFile file = storage.open(name);
         long[] header = FileHeader.read(file, name);
-        int pageBytes = storage.settings.pageBytes();
-        if (header != null && header[0] == hasher.seed() && header[1] == hasher.usedBits() && header[2] == pageBytes) {
-            var run = new Run(name, file, header[3], header[4], header[5], (int) header[6], pageBytes);
-            run.pages = header[7];
-            if (file.size() == run.positionOf(run.pages)) {
-                return run;
-            }
+        boolean fits = header != null
+                && header[0] == hasher.seed()
+                && header[1] == hasher.usedBits()
+                && header[2] == storage.settings.pageBytes();
+        Run run = header != null && fits ? described(name, file, header) : null;
+        if (run == null) {
+            storage.close(file);
         }
-        storage.close(file);
-        return null;
+        return run;
+    }
+
+    /** The run that an intact header describes, or null if the file is not of that size. */
+    static @Nullable Run described(String name, DiskFile file, long[] header) {
+        var run = new Run(name, file, header[3], header[4], header[5], (int) header[6], (int) header[2]);
+        run.pages = header[7];
+        return file.size() == run.positionOf(run.pages) ? run : null;
     }
 
     void writeHeader(IdHasher hasher) {

@@ -59,6 +59,13 @@ final class RunCursor {
         }
     }
 
+    void checkEveryPage(Run run) {
+        lastHomePage = run.pages;
+        for (long number = 0; number < run.pages; number += buffered) {
+            fill(run, number);
+        }
+    }
+
     boolean next() {
         while (index == count) {
             if (!full && page >= Math.min(lastHomePage, Objects.requireNonNull(run).pages)) {

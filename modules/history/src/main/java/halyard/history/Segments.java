@@ -11,11 +11,11 @@ final class Segments {
     private static final String PREFIX = "events-";
     private static final Pattern NAME = Pattern.compile(PREFIX + "[0-7][0-9a-f]{15}");
 
-    private final Storage storage;
+    private final Folder folder;
     private volatile long[] starts = {};
 
-    Segments(Storage storage) {
-        this.storage = storage;
+    Segments(Folder folder) {
+        this.folder = folder;
     }
 
     int count() {
@@ -32,7 +32,7 @@ final class Segments {
     }
 
     DiskFile open(int index) {
-        return storage.open(name(start(index)));
+        return folder.open(name(start(index)));
     }
 
     long positionInFile(int index, long offset) {
@@ -41,17 +41,16 @@ final class Segments {
 
     /** Adds an empty file at the end. Only the log's writer may. */
     DiskFile create(long start) {
-        DiskFile file = storage.open(name(start));
+        DiskFile file = folder.open(name(start));
         FileHeader.write(file, start);
-        storage.disk.syncFolder();
+        folder.disk.syncFolder();
         add(start);
         return file;
     }
 
     /** Finds the files at start-up, durably cuts off what follows the intact prefix, and returns the log's end. */
     long recover(long syncedOffset) {
-        List<String> names =
-                storage.disk.list().stream().filter(NAME.asMatchPredicate()).toList();
+        List<String> names = names();
         long size = 0;
         for (String name : names) {
             if (name.equals(name(size))) {
@@ -65,39 +64,52 @@ final class Segments {
         long end = intactEnd(syncedOffset <= size ? syncedOffset : count() == 0 ? 0 : start(count() - 1), size);
         starts = Arrays.copyOf(starts, indexOf(end - 1) + 1);
         for (int i = names.size() - 1; i >= 0; i--) {
-            long start = HexFormat.fromHexDigitsToLong(names.get(i).substring(PREFIX.length()));
+            long start = startOf(names.get(i));
             if (Arrays.binarySearch(starts, start) < 0) {
-                storage.disk.delete(names.get(i));
+                folder.disk.delete(names.get(i));
             }
         }
         if (!names.isEmpty()) {
-            storage.disk.syncFolder();
+            folder.disk.syncFolder();
         }
         if (end > 0) {
             // What a killed process wrote may so far be only in the page cache.
             DiskFile last = open(count() - 1);
             last.truncate(positionInFile(count() - 1, end));
             last.sync();
-            storage.close(last);
+            folder.close(last);
         }
         return end;
     }
 
+    /** Takes up the files that have appeared, as they are, for a reader that must change nothing. */
+    void survey() {
+        starts = names().stream().mapToLong(Segments::startOf).toArray();
+    }
+
+    private List<String> names() {
+        return folder.disk.list().stream().filter(NAME.asMatchPredicate()).toList();
+    }
+
+    private static long startOf(String name) {
+        return HexFormat.fromHexDigitsToLong(name.substring(PREFIX.length()));
+    }
+
     /** Returns how many bytes follow the header. Blocks have their own checksums, so a damaged header is just redone. */
     private long checkHeader(String name, long start) {
-        DiskFile file = storage.open(name);
+        DiskFile file = folder.open(name);
         long length = Math.max(0, file.size() - FileHeader.LENGTH);
         long[] header = FileHeader.read(file, name);
         if (header == null) {
             FileHeader.write(file, start);
             file.sync();
         }
-        storage.close(file);
+        folder.close(file);
         return header == null || header[0] == start ? length : 0;
     }
 
     private long intactEnd(long from, long size) {
-        var reader = new LogReader(storage, this, storage.settings.chunkBytes());
+        var reader = new LogReader(folder, this, folder.settings.chunkBytes());
         try {
             return reader.verify(from, size);
         } catch (DamageException e) {
@@ -113,7 +125,7 @@ final class Segments {
         starts = longer;
     }
 
-    private static String name(long start) {
+    static String name(long start) {
         return PREFIX + FileHeader.inName(start);
     }
 }

@@ -1,37 +1,23 @@
 package halyard.history;
 
 import halyard.runtime.Disk;
-import halyard.runtime.DiskFile;
 import halyard.runtime.Loop;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import org.agrona.BitUtil;
 
-/** History's folder, with the files that are open in it and the tasks that use them, so that all can be ended at once. */
-final class Storage {
+/** A running replica's folder, with the tasks that use its files, so that all can be ended at once. */
+final class Storage extends Folder {
     final Loop loop;
-    final Disk disk;
-    final HistorySettings settings;
 
-    private final List<DiskFile> openFiles = Collections.synchronizedList(new ArrayList<>());
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private final AtomicLong namesMade = new AtomicLong();
     private volatile boolean closed;
 
     Storage(Loop loop, Disk disk, HistorySettings settings) {
+        super(disk, settings);
         this.loop = loop;
-        this.disk = disk;
-        this.settings = settings;
-    }
-
-    DiskFile open(String name) {
-        DiskFile file = disk.open(name);
-        openFiles.add(file);
-        return file;
     }
 
     /** A name that no file has had since opening, so that deleting a damaged file can't hit its successor. */
@@ -42,15 +28,6 @@ final class Storage {
             name = stem + "-" + namesMade.incrementAndGet();
         } while (taken.contains(name));
         return name;
-    }
-
-    void close(DiskFile file) {
-        openFiles.remove(file);
-        file.close();
-    }
-
-    IoBuffer allocate(int capacity) {
-        return new IoBuffer(disk.allocateAligned(BitUtil.align(capacity, Disk.BLOCK_SIZE)), capacity);
     }
 
     boolean isClosed() {
@@ -70,12 +47,12 @@ final class Storage {
     }
 
     /** Waits for the tasks that are running, and closes every file. */
+    @Override
     void closeAll() {
         closed = true;
         closing.writeLock().lock();
         try {
-            openFiles.forEach(DiskFile::close);
-            openFiles.clear();
+            super.closeAll();
         } finally {
             closing.writeLock().unlock();
         }

@@ -1,0 +1,166 @@
+package halyard.history;
+
+import halyard.events.EventBlock;
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Reads a history's folder from outside its replica, which may be running. It changes nothing. Every call blocks. */
+public final class StoredHistory implements AutoCloseable {
+    /** A file of the log, and how much of it lies before some offset. */
+    public record Part(String name, long bytes) {}
+
+    // Only the size of a read is taken from them.
+    private static final HistorySettings SETTINGS = HistorySettings.forMemory(256 << 20);
+
+    private final Folder folder;
+    private final Segments segments;
+    private final LogReader reader;
+    private long end;
+
+    /** Throws {@link IllegalStateException} if the log has another format version. */
+    public StoredHistory(Disk disk) {
+        folder = new Folder(disk, SETTINGS);
+        segments = new Segments(folder);
+        reader = new LogReader(folder, segments, SETTINGS.chunkBytes());
+        refresh();
+    }
+
+    /** Takes in what the replica has written since. */
+    public void refresh() {
+        segments.survey();
+        end = 0;
+        if (segments.count() > 0) {
+            int last = segments.count() - 1;
+            DiskFile file = segments.open(last);
+            FileHeader.read(file, Segments.name(segments.start(last)));
+            end = segments.start(last) + Math.max(0, file.size() - FileHeader.LENGTH);
+            folder.close(file);
+        }
+    }
+
+    /** Where the files ended at the last {@link #refresh}, which may be inside a block. */
+    public long end() {
+        return end;
+    }
+
+    /** Where the block at an offset lies in {@link #buffer}, or -1 if it is not there whole and intact. */
+    public int find(long offset) {
+        try {
+            return segments.indexOf(offset) < 0 ? -1 : reader.load(offset);
+        } catch (DamageException e) {
+            return -1;
+        }
+    }
+
+    public DirectBuffer buffer() {
+        return reader.buffer();
+    }
+
+    /** Whether the files end within the block at an offset, as they do while it is being written. */
+    public boolean endsWithinBlock(long offset) {
+        if (end - offset < EventBlock.HEADER_LENGTH || segments.indexOf(offset) != segments.count() - 1) {
+            return end - offset < EventBlock.HEADER_LENGTH;
+        }
+        var header = ByteBuffer.allocate(EventBlock.HEADER_LENGTH);
+        DiskFile file = segments.open(segments.count() - 1);
+        file.read(segments.positionInFile(segments.count() - 1, offset), header);
+        folder.close(file);
+        int length = EventBlock.length(new UnsafeBuffer(header), 0);
+        return length <= EventBlock.MAX_LENGTH && length > end - offset;
+    }
+
+    /** The offset of a block that starts a group at or before a position, and near it unless damage is in the way. */
+    public long offsetBefore(long position) {
+        // The end of a log that is being written can't be relied on.
+        long limit = end - EventBlock.MAX_LENGTH;
+        try {
+            return limit <= 0 || segments.start(0) > 0
+                    ? 0
+                    : new BlockFinder(segments, reader, SETTINGS.chunkBytes()).find(position, limit);
+        } catch (DamageException e) {
+            return 0;
+        }
+    }
+
+    /** The file that should hold an offset. A file that ends just there has lost its successor, or its own end. */
+    public String fileNameOf(long offset) {
+        int index = segments.indexOf(offset);
+        if (index < 0) {
+            return Segments.name(0);
+        }
+        DiskFile file = segments.open(index);
+        boolean past = segments.positionInFile(index, offset) >= file.size();
+        folder.close(file);
+        return Segments.name(past ? offset : segments.start(index));
+    }
+
+    /** Where the next file after an offset starts, or the end. */
+    public long nextFileAfter(long offset) {
+        int next = segments.indexOf(offset) + 1;
+        return next < segments.count() ? segments.start(next) : end;
+    }
+
+    public List<Part> partsBefore(long offset) {
+        return IntStream.range(0, segments.indexOf(offset - 1) + 1)
+                .mapToObj(index -> new Part(
+                        Segments.name(segments.start(index)),
+                        segments.positionInFile(index, Math.min(offset, nextFileAfter(segments.start(index))))))
+                .toList();
+    }
+
+    /** The finished files of the index. A running replica may delete any of them. */
+    public List<String> indexFiles() {
+        return folder.disk.list().stream()
+                .filter(name -> name.equals(MarksFile.NAME) || name.startsWith(Run.PREFIX))
+                .filter(name -> !name.endsWith(RunWriter.UNFINISHED))
+                .toList();
+    }
+
+    /** The files of the log whose headers are damaged, or are another file's. */
+    public List<String> badHeaders() {
+        List<String> bad = new ArrayList<>();
+        for (int i = 0; i < segments.count(); i++) {
+            String name = Segments.name(segments.start(i));
+            DiskFile file = segments.open(i);
+            boolean justMade = i == segments.count() - 1 && file.size() <= FileHeader.LENGTH;
+            long[] header = FileHeader.read(file, name);
+            if (!justMade && (header == null || header[0] != segments.start(i))) {
+                bad.add(name);
+            }
+            folder.close(file);
+        }
+        return bad;
+    }
+
+    /** Reads the whole of one of the {@link #indexFiles}. */
+    public boolean isIndexFileIntact(String name) {
+        DiskFile file = folder.open(name);
+        try {
+            long[] header = FileHeader.read(file, name);
+            if (header == null || name.equals(MarksFile.NAME)) {
+                return header != null && MarksFile.isIntact(folder, file, header);
+            }
+            Run run = Run.described(name, file, header);
+            if (run != null) {
+                IoBuffer pages = new IoBuffer(ByteBuffer.allocate(SETTINGS.chunkBytes()), SETTINGS.chunkBytes());
+                new RunCursor(pages).checkEveryPage(run);
+            }
+            return run != null;
+        } catch (DamageException e) {
+            return false;
+        } finally {
+            folder.close(file);
+        }
+    }
+
+    @Override
+    public void close() {
+        folder.closeAll();
+    }
+}
