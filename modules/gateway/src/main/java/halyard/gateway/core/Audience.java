@@ -1,5 +1,6 @@
 package halyard.gateway.core;
 
+import halyard.orders.SessionKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -10,11 +11,16 @@ final class Audience {
     private static final List<Reader> NOBODY = List.of();
 
     private final Int2ObjectHashMap<Reader> reportsBySession = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<List<Reader>> copiesByFirm = new Int2ObjectHashMap<>();
     private final List<Reader> wholeFeeds = new ArrayList<>();
     private final Int2ObjectHashMap<List<Reader>> feedsByInstrument = new Int2ObjectHashMap<>();
 
     void add(Reader reader) {
-        if (!reader.isFeed) {
+        if (reader.isCopy) {
+            copiesByFirm
+                    .computeIfAbsent(SessionKey.firm(reader.session.key), absent -> new ArrayList<>())
+                    .add(reader);
+        } else if (!reader.isFeed) {
             reportsBySession.put(reader.session.key, reader);
         } else if (reader.instruments == null) {
             wholeFeeds.add(reader);
@@ -28,7 +34,12 @@ final class Audience {
     }
 
     void remove(Reader reader) {
-        if (!reader.isFeed) {
+        if (reader.isCopy) {
+            List<Reader> copies = copiesByFirm.getOrDefault(SessionKey.firm(reader.session.key), NOBODY);
+            if (copies.remove(reader) && copies.isEmpty()) {
+                copiesByFirm.remove(SessionKey.firm(reader.session.key));
+            }
+        } else if (!reader.isFeed) {
             reportsBySession.remove(reader.session.key);
         } else if (reader.instruments == null) {
             wholeFeeds.remove(reader);
@@ -45,6 +56,13 @@ final class Audience {
     @Nullable
     Reader reportsOf(int session) {
         return reportsBySession.get(session);
+    }
+
+    /** Those who get a copy of a session's reports. */
+    List<Reader> copiesOf(int session) {
+        return copiesByFirm.isEmpty() || SessionKey.number(session) == 0
+                ? NOBODY
+                : copiesByFirm.getOrDefault(SessionKey.firm(session), NOBODY);
     }
 
     List<Reader> wholeFeeds() {

@@ -24,6 +24,9 @@ final class Reader {
     /** How far its cursor claims to have seen. Until the live stream is there too, the cursor may yet be refused. */
     long seen;
 
+    /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
+    boolean isCopy;
+
     boolean live;
     boolean ended;
     /** It must leave its scan at the end of the block. */

@@ -41,6 +41,12 @@ final class RepeatedGroup {
         return event.endsGroup;
     }
 
+    /** The group's action. */
+    EventReader first() {
+        event.wrapEvents(bytes, 0, length, position).next();
+        return event;
+    }
+
     void sendTo(Session session) {
         if (!session.takesAnswers()) {
             return;

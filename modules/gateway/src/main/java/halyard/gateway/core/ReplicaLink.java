@@ -160,7 +160,7 @@ final class ReplicaLink implements LinkHandler {
             case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame);
             case RejectDecoder.TEMPLATE_ID -> {
                 reject.wrapAndApplyHeader(frame, 0, header);
-                shard.router.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
+                shard.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
             }
             case FairRateDecoder.TEMPLATE_ID ->
                 shard.router.onFairRate(
@@ -204,7 +204,7 @@ final class ReplicaLink implements LinkHandler {
             repeated.begin(repeat.position(), repeat.epoch(), repeat.timeMicros());
         }
         if (repeated.append(frame, repeat.limit() + RepeatDecoder.eventsHeaderLength(), repeat.eventsLength())) {
-            shard.router.onRepeat(repeatedAttempt, repeated);
+            shard.onRepeat(repeatedAttempt, repeated);
             repeatedAttempt = -1;
         }
     }

@@ -114,6 +114,7 @@ final class Scan {
                 reader.session.client.onAck(event, false);
                 checkBacklog(reader);
             }
+            copy(event.action.session, null);
         } else {
             // When both orders are one session's, its reports must still go in the order of their numbers.
             boolean takerFirst = event.reportNumber < event.makerReportNumber;
@@ -126,6 +127,24 @@ final class Scan {
         Reader reader = audience.reportsOf(own.session);
         if (reader != null && takes(reader, own.reportNumber)) {
             reader.session.client.onFill(event, own, false);
+            checkBacklog(reader);
+        }
+        copy(own.session, own);
+    }
+
+    /** Sends a fill, or else the ack, to the drop copies of the session's firm. */
+    private void copy(int session, @Nullable OwnFill own) {
+        List<Reader> copies = audience.copiesOf(session);
+        for (int i = 0; i < copies.size(); i++) {
+            Reader reader = copies.get(i);
+            if (!reader.lacks(event.position, offset)) {
+                continue;
+            }
+            if (own == null) {
+                reader.session.client.onAck(event, false);
+            } else {
+                reader.session.client.onFill(event, own, false);
+            }
             checkBacklog(reader);
         }
     }

@@ -91,6 +91,31 @@ public final class Session {
         }
     }
 
+    /**
+     * Finds the first outcome of an action's ID, and never sequences it. The listener may hear a failure during this
+     * call. The caller checks that the account is the firm's.
+     */
+    public void lookUp(Action action, Lookup listener) {
+        core.shardOf(action.instrument).lookups.find(unreported(action), listener);
+    }
+
+    /**
+     * Like {@link #lookUp}, but sequences the action if its ID is new. It is in no session's reports, so an adapter
+     * can keep a note of its own as a cancel of nothing.
+     */
+    public void keep(Action action, Lookup listener) {
+        core.shardOf(action.instrument).lookups.sequence(unreported(action), listener);
+    }
+
+    /** Starts a shard's reports anew. Session 0 gets those of all its firm's sessions: a drop copy. */
+    public void restartReports(Cursor cursor) {
+        Shard shard = core.shards[cursor.shard()];
+        shard.streams.remove(reports[shard.index]);
+        reports[shard.index] = Reader.ofReports(this, cursor);
+        reports[shard.index].isCopy = !isNamed();
+        shard.cursors.admit(reports[shard.index], cursor);
+    }
+
     /** Account 0 means all of the firm's, and instrument 0 all instruments. */
     public void queryOpenOrders(long request, int account, int instrument) {
         if (account != 0 && !firm.owns(account)) {
@@ -140,7 +165,7 @@ public final class Session {
     /** All of the shard's reports up to here have been sent. {@link #NO_POSITION} until they have started. */
     public long reportPosition(int shard) {
         Streams streams = core.shards[shard].streams;
-        return isNamed() ? streams.positionOf(reports[shard]) : streams.position();
+        return isNamed() || reports[shard].isCopy ? streams.positionOf(reports[shard]) : streams.position();
     }
 
     /** The number of the last report that was sent or named in the cursor, or 0. */
@@ -239,6 +264,15 @@ public final class Session {
     void end(EndCause cause, String reason) {
         close();
         client.onEnded(cause, reason);
+    }
+
+    private Action unreported(Action action) {
+        if (action.problem() != null) {
+            throw new IllegalArgumentException(action.problem());
+        }
+        action.session = SessionKey.of(firm.id(), 0);
+        action.reservation = false;
+        return action;
     }
 
     private boolean isNamed() {

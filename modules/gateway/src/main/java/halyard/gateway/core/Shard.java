@@ -3,6 +3,7 @@ package halyard.gateway.core;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.orders.Era;
+import halyard.orders.RejectCause;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -12,6 +13,7 @@ final class Shard {
     final Replicas replicas;
     final Queries queries;
     final Router router;
+    final Lookups lookups;
     final Streams streams;
     final LatestSequences sequences;
     final CursorCheck cursors;
@@ -30,6 +32,7 @@ final class Shard {
         replicas = new Replicas(context, this);
         queries = new Queries(context, index, replicas);
         router = new Router(context, index, replicas, sessions);
+        lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
         streams = new Streams(context, queries, update, this::onLiveEvent, router::onLateAck);
         cursors = new CursorCheck(context, this, queries);
@@ -55,6 +58,7 @@ final class Shard {
     long work() {
         replicas.work();
         router.work();
+        lookups.work();
         queries.work();
         sequences.work(streams.position());
         long waitNs = Math.min(cursors.work(), streams.work());
@@ -93,6 +97,22 @@ final class Shard {
                 router.onEpochStart(epoch);
             }
             streams.onLiveBlock(buffer, block);
+        }
+    }
+
+    void onReject(ReplicaLink from, long number, RejectCause cause) {
+        if (Lookups.owns(number)) {
+            lookups.onReject(number, cause);
+        } else {
+            router.onReject(from, number, cause);
+        }
+    }
+
+    void onRepeat(long number, RepeatedGroup group) {
+        if (Lookups.owns(number)) {
+            lookups.onRepeat(number, group);
+        } else {
+            router.onRepeat(number, group);
         }
     }
 
