@@ -39,6 +39,11 @@ public record ReplicaSettings(
                 2L << 30);
     }
 
+    /** With more journal than this left to match, a takeover might need over 2 seconds. */
+    public long riskyLagBytes() {
+        return 4L * maxInFlightBytes;
+    }
+
     /** So small that a few hundred actions reach every limit. */
     public static ReplicaSettings tiny() {
         return new ReplicaSettings(

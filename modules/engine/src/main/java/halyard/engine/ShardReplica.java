@@ -214,7 +214,7 @@ public final class ShardReplica implements Duty {
         if (space.isLow()) {
             return "its disk is nearly full";
         }
-        if (replication.furthestEnd() - matcher.offset() > 4L * parts.settings().maxInFlightBytes()) {
+        if (replication.furthestEnd() - matcher.offset() > parts.settings().riskyLagBytes()) {
             return "so far behind that a takeover might need over 2 seconds";
         }
         return admission.isShedding() ? "overloaded, and rejecting new orders" : "";
