@@ -2,6 +2,8 @@ package halyard.client;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.Security;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,7 @@ public final class ClientBuilder {
     Consumer<Execution> onFill = fill -> {};
     Consumer<String> onNotice = line -> {};
     Duration connectTimeout = Duration.ofSeconds(10);
+    Security security = Security.NONE;
 
     private final List<GatewayAddress> gateways = new ArrayList<>();
     private @Nullable Site home;
@@ -24,6 +27,7 @@ public final class ClientBuilder {
     private long patienceNs = ClientSettings.DEFAULT_PATIENCE_NS;
     private long silenceNs = ClientSettings.DEFAULT_SILENCE_NS;
     private Cursors cursors = Cursors.NONE;
+    private volatile @Nullable String failedHandshake;
 
     ClientBuilder() {}
 
@@ -36,6 +40,15 @@ public final class ClientBuilder {
     /** The site to use whenever it works. The default is the first gateway's. */
     public ClientBuilder home(Site home) {
         this.home = home;
+        return this;
+    }
+
+    /**
+     * The venue's {@code ca.pem}. A gateway that is not on loopback is reached over TLS, and gets the key only if that
+     * authority has certified its host. Without this, only the JDK's own authorities are trusted.
+     */
+    public ClientBuilder trust(Path authorityFile) {
+        security = Security.ofClient(authorityFile);
         return this;
     }
 
@@ -108,7 +121,21 @@ public final class ClientBuilder {
         var client = new HalyardClient(
                 new ClientSettings(gateways, site, key, session, window, retries, patienceNs, silenceNs, cursors),
                 this);
-        client.start(connectTimeout);
+        failedHandshake = null;
+        try {
+            client.start(connectTimeout);
+        } catch (HalyardException e) {
+            Failure failure = e.failure();
+            throw failedHandshake == null
+                    ? e
+                    : new HalyardException(
+                            new Failure(failure.kind(), failure.cause(), failure.reason() + "; " + failedHandshake));
+        }
         return client;
+    }
+
+    void onFailedHandshake(String line) {
+        failedHandshake = line + " (does trust() name the venue's ca.pem?)";
+        onNotice.accept(line);
     }
 }

@@ -10,6 +10,11 @@ import org.agrona.MutableDirectBuffer;
 public interface Link {
     boolean isOpen();
 
+    /** Whether the other end has proved that it has the role. Where nothing asks for credentials, it has them all. */
+    default boolean isFrom(Role role) {
+        return true;
+    }
+
     /** Room for the next frame, from offset 0. Valid until {@link #commit} or any other call on this link. */
     MutableDirectBuffer claim(int maxLength);
 

@@ -21,8 +21,13 @@ public interface Loop {
     /** A source for nonces and jitter: unpredictable in production, seeded in the simulator. */
     RandomGenerator random();
 
-    /** Accepts connections. The acceptor returns the handler for each new link, which is already open. */
+    /** Accepts the venue's members. The acceptor returns the handler for each new link, which is already open. */
     void listen(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor);
+
+    /** Like {@link #listen}, for callers who have no credentials of the venue and prove themselves in frames. */
+    default void listenForClients(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
+        listen(address, maxFrameLength, acceptor);
+    }
 
     /** Starts to connect. The handler later hears {@code onOpen}, or just {@code onClosed}, or perhaps nothing. */
     Link connect(Address address, int maxFrameLength, LinkHandler handler);

@@ -7,6 +7,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -35,6 +36,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private State state = State.CONNECTING;
     private @Nullable SocketChannel channel;
     private @Nullable LinkHandler handler;
+    private Set<Role> roles = Set.of();
     private boolean awaitsFlush;
     private boolean backlogWasSeen;
 
@@ -47,16 +49,21 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     void dial(Address address, LinkHandler handler) {
         this.handler = handler;
-        loop.sockets().dial(address, this::attach, this::end);
+        loop.sockets().doorkeeper().dial(address, this);
     }
 
-    void accept(SocketChannel accepted, Function<Link, LinkHandler> acceptor) {
+    NettyLink accept(SocketChannel accepted, Function<Link, LinkHandler> acceptor) {
         attach(accepted);
         // The channel can't be written to before it is registered, which is done when it becomes active.
         handler = new Accepting(acceptor);
+        return this;
     }
 
-    private void attach(SocketChannel socket) {
+    void setRoles(Set<Role> proven) {
+        roles = proven;
+    }
+
+    void attach(SocketChannel socket) {
         channel = socket;
         socket.config()
                 .setWriteBufferWaterMark(UNTIL_DRAINED)
@@ -68,6 +75,11 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     @Override
     public boolean isOpen() {
         return state == State.OPEN;
+    }
+
+    @Override
+    public boolean isFrom(Role role) {
+        return roles.contains(role);
     }
 
     @Override
@@ -192,7 +204,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
         }
     }
 
-    private void end() {
+    void end() {
         if (state != State.ENDED) {
             state = State.ENDED;
             reader.release();

@@ -166,7 +166,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public void listen(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
-        sockets.listen(address, channel -> new NettyLink(this, links, maxFrameLength).accept(channel, acceptor));
+        sockets.doorkeeper()
+                .listenForMembers(
+                        address, channel -> new NettyLink(this, links, maxFrameLength).accept(channel, acceptor));
+    }
+
+    @Override
+    public void listenForClients(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
+        sockets.listenForClients(
+                address, channel -> new NettyLink(this, links, maxFrameLength).accept(channel, acceptor));
     }
 
     @Override
@@ -215,6 +223,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
         if (spinNs == 0) {
             execute(Scheduler::wakePromptly);
         }
+    }
+
+    /** Gives the loop its credentials. Failed handshakes go to its log. Call it before {@link #start}. */
+    public void secureWith(Security security) {
+        secureWith(security, this::log);
+    }
+
+    /** The listener hears why a handshake failed, on the loop's thread and at most once in five seconds. */
+    public void secureWith(Security security, Consumer<String> onNotice) {
+        sockets.doorkeeper().use(security, onNotice);
     }
 
     /** Call it before {@link #start}. */
@@ -315,6 +333,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             workers.get(i).finishJobs();
         }
         runCommands();
+        sockets.doorkeeper().review();
         links.announceClosed();
         long deadlineNs = running ? duty.work(nanoTime()) : 0;
         links.flush();

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plain TCP channels on a {@link NettyLoop}, for its links and for code that needs bytes rather than frames. Use it
+ * TCP channels on a {@link NettyLoop}, for its links and for code that needs bytes rather than frames. Use it
  * only on the loop's thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures also reach its pipeline.
@@ -36,23 +36,33 @@ public final class Sockets {
     private final NettyLoop loop;
     private final EventLoop events;
     private final Transport transport;
+    private final Doorkeeper doorkeeper;
     private @Nullable Worker resolver;
 
     Sockets(NettyLoop loop, EventLoop events, Transport transport) {
         this.loop = loop;
         this.events = events;
         this.transport = transport;
+        doorkeeper = new Doorkeeper(loop, this);
+    }
+
+    Doorkeeper doorkeeper() {
+        return doorkeeper;
     }
 
     static ByteBufAllocator allocator() {
         return PooledByteBufAllocator.DEFAULT;
     }
 
-    /** Accepts connections; {@code setUp} fills each one's pipeline. Throws if the address can't be had. */
+    /** Accepts anyone, without TLS; {@code setUp} fills each pipeline. Throws if the address can't be had. */
     public void listen(Address address, Consumer<SocketChannel> setUp) {
+        listen(address, 0, setUp);
+    }
+
+    void listen(Address address, long acceptGapNs, Consumer<SocketChannel> setUp) {
         ServerSocketChannel server = transport.newServerSocket();
         server.config().setReuseAddress(true).setBacklog(ACCEPT_BACKLOG).setAllocator(allocator());
-        server.pipeline().addLast(new Acceptor(address, setUp));
+        server.pipeline().addLast(new Acceptor(address, acceptGapNs, setUp));
         events.register(server);
         // On the loop's own thread, binding is over when the call returns.
         Throwable cause = server.bind(resolve(address)).cause();
@@ -62,12 +72,20 @@ public final class Sockets {
         }
     }
 
-    /** Like {@link #listen}, for those who are not nodes of the venue: firms, browsers and collectors of metrics. */
+    /**
+     * Like {@link #listen}, for those who are not nodes of the venue: firms, browsers and collectors of metrics. Off
+     * loopback it speaks TLS, and {@code setUp} runs once the handshake is over.
+     */
     public void listenForClients(Address address, Consumer<SocketChannel> setUp) {
-        listen(address, setUp);
+        doorkeeper.listenForClients(address, setUp);
     }
 
-    /** Starts to connect. {@code setUp} fills the pipeline first. Neither callback runs inside this call. */
+    /** Like {@link #dial}, for a port of {@link #listenForClients}. The channel is active once the host is verified. */
+    public void dialAsClient(Address address, Consumer<SocketChannel> setUp, Runnable onFailure) {
+        doorkeeper.dialAsClient(address, setUp, onFailure);
+    }
+
+    /** Starts to connect, without TLS. {@code setUp} fills the pipeline first. Neither callback runs inside this call. */
     public void dial(Address address, Consumer<SocketChannel> setUp, Runnable onFailure) {
         if (NetUtil.isValidIpV4Address(address.host())) {
             events.execute(() -> loop.guard(() -> connect(resolve(address), setUp, onFailure)));
@@ -132,9 +150,11 @@ public final class Sockets {
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {
         private final Address address;
+        private final long gapNs;
         private final Consumer<SocketChannel> setUp;
 
-        Acceptor(Address address, Consumer<SocketChannel> setUp) {
+        Acceptor(Address address, long gapNs, Consumer<SocketChannel> setUp) {
+            this.gapNs = gapNs;
             this.address = address;
             this.setUp = setUp;
         }
@@ -142,14 +162,21 @@ public final class Sockets {
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             adopt((SocketChannel) accepted, setUp);
+            if (gapNs > 0) {
+                pause(context, gapNs);
+            }
         }
 
         /** Most likely we are out of descriptors. The connection stays in the backlog, so trying on would spin. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             loop.log("cannot accept on " + address + ": " + cause);
+            pause(context, TimeUnit.MILLISECONDS.toNanos(ACCEPT_PAUSE_MS));
+        }
+
+        private void pause(ChannelHandlerContext context, long spanNs) {
             context.channel().config().setAutoRead(false);
-            events.schedule(() -> context.channel().config().setAutoRead(true), ACCEPT_PAUSE_MS, TimeUnit.MILLISECONDS);
+            events.schedule(() -> context.channel().config().setAutoRead(true), spanNs, TimeUnit.NANOSECONDS);
         }
     }
 }

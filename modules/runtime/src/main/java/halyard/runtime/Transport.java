@@ -28,6 +28,9 @@ enum Transport {
         InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
     }
 
+    /** Call it before any other use of Netty. Loading this class does the work. */
+    static void configureNetty() {}
+
     static Transport best() {
         return Epoll.isAvailable() ? EPOLL : NIO;
     }

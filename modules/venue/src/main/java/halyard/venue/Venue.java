@@ -4,6 +4,7 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What the venue file says. Only {@code id} and {@code shardCount} are fixed for the venue's life.
@@ -20,7 +21,31 @@ public record Venue(
         List<Firm> firms,
         Map<Site, Map<Address, Address>> routes,
         Tuning tuning,
-        List<String> operatorKeyDigests) {
+        List<String> operatorKeyDigests,
+        Credentials credentials) {
+
+    public Venue(
+            long id,
+            int shardCount,
+            List<EngineNode> engines,
+            List<GatewayNode> gateways,
+            List<Instrument> instruments,
+            List<Firm> firms,
+            Map<Site, Map<Address, Address>> routes,
+            Tuning tuning,
+            List<String> operatorKeyDigests) {
+        this(
+                id,
+                shardCount,
+                engines,
+                gateways,
+                instruments,
+                firms,
+                routes,
+                tuning,
+                operatorKeyDigests,
+                Credentials.NONE);
+    }
 
     public Venue(
             long id,
@@ -32,6 +57,19 @@ public record Venue(
             Map<Site, Map<Address, Address>> routes,
             Tuning tuning) {
         this(id, shardCount, engines, gateways, instruments, firms, routes, tuning, List.of());
+    }
+
+    public Venue withTuning(Tuning other) {
+        return new Venue(
+                id, shardCount, engines, gateways, instruments, firms, routes, other, operatorKeyDigests, credentials);
+    }
+
+    /** The engines' names, then the gateways'. */
+    public List<String> nodeNames() {
+        return Stream.concat(
+                        engines.stream().map(EngineNode::name),
+                        gateways.stream().map(GatewayNode::name))
+                .toList();
     }
 
     /** Whether the key opens the console's private pages. */
@@ -57,5 +95,25 @@ public record Venue(
     /** What a node in site {@code from} dials to reach an address. */
     public Address route(Site from, Address to) {
         return routes.getOrDefault(from, Map.of()).getOrDefault(to, to);
+    }
+
+    Venue withCredentials(Map<String, String> digests, VenueFolder folder) {
+        var listed = new Credentials(digests, folder, this);
+        return new Venue(
+                id, shardCount, engines, gateways, instruments, firms, routes, tuning, operatorKeyDigests, listed);
+    }
+
+    Venue withEnginesOf(Venue other) {
+        return new Venue(
+                id,
+                shardCount,
+                other.engines,
+                gateways,
+                instruments,
+                firms,
+                other.routes,
+                tuning,
+                operatorKeyDigests,
+                other.credentials);
     }
 }

@@ -9,8 +9,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /** Reads and writes the venue file, which docs/venue-file.md describes. */
 public final class VenueFile {
@@ -22,16 +20,17 @@ public final class VenueFile {
 
     /** Throws {@link InvalidVenueException} if the file is absent or wrong. */
     public static Venue read(Path file) {
+        return parse(text(file), file);
+    }
+
+    /** Replaces the file in one step, so that a node never reads half of it. */
+    public static void write(Venue venue, Path file) {
+        VenueFolder.writePublic(file, VenueText.of(venue));
+    }
+
+    static String text(Path file) {
         try {
-            String text = Files.readString(file);
-            String toml = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
-            return new VenueParser(new TomlMapper().readTree(toml)).parse();
-        } catch (InvalidVenueException e) {
-            throw new InvalidVenueException(file + ": " + e.getMessage());
-        } catch (JsonProcessingException e) {
-            JsonLocation location = e.getLocation();
-            String line = location == null ? "" : ", line " + location.getLineNr();
-            throw new InvalidVenueException(file + line + ": not valid TOML: " + e.getOriginalMessage());
+            return Files.readString(file);
         } catch (NoSuchFileException e) {
             throw new InvalidVenueException(file + ": there is no such venue file");
         } catch (CharacterCodingException e) {
@@ -41,19 +40,16 @@ public final class VenueFile {
         }
     }
 
-    /** Replaces the file in one step, so that a node never reads half of it. */
-    public static void write(Venue venue, Path file) {
-        Path draft = file.resolveSibling(file.getFileName() + ".new");
+    static Venue parse(String text, Path file) {
         try {
-            Files.writeString(
-                    draft,
-                    VenueText.of(venue),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.SYNC);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            throw new UncheckedIOException("can't write " + file, e);
+            String toml = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+            return new VenueParser(new TomlMapper().readTree(toml)).parse(VenueFolder.beside(file));
+        } catch (InvalidVenueException e) {
+            throw new InvalidVenueException(file + ": " + e.getMessage());
+        } catch (JsonProcessingException e) {
+            JsonLocation location = e.getLocation();
+            String line = location == null ? "" : ", line " + location.getLineNr();
+            throw new InvalidVenueException(file + line + ": not valid TOML: " + e.getOriginalMessage());
         }
     }
 }

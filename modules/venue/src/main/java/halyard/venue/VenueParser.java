@@ -24,12 +24,16 @@ import java.util.regex.Pattern;
 final class VenueParser {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
     private static final Pattern SYMBOL = Pattern.compile("[!-~]{1,32}");
+    private static final Pattern HOST =
+            Pattern.compile("[a-z0-9][a-z0-9._-]{0,252}|\\[?[0-9a-f.]*:[0-9a-f.]*:[0-9a-f:.]*]?");
+    private static final Pattern ANY_HOST = Pattern.compile("[0.:]+");
     private static final Pattern ID = Pattern.compile("\\p{XDigit}{16}");
     private static final Pattern DIGEST = Pattern.compile("\\p{XDigit}{64}");
 
     private final Table root;
     private final int shardCount;
     private final Set<String> nodeNames = new HashSet<>();
+    private final Set<String> keyDigests = new HashSet<>();
     private final Map<Address, String> listeners = new HashMap<>();
 
     VenueParser(JsonNode document) {
@@ -38,6 +42,7 @@ final class VenueParser {
                         "id",
                         "shards",
                         "operator_key_digests",
+                        "credentials",
                         "tuning",
                         "engine",
                         "gateway",
@@ -47,9 +52,9 @@ final class VenueParser {
         shardCount = root.integer("shards", 1, VenueFile.MAX_SHARDS);
     }
 
-    Venue parse() {
+    Venue parse(VenueFolder folder) {
         long id = HexFormat.fromHexDigitsToLong(root.text("id", matching(ID, "16 hexadecimal digits")));
-        return new Venue(
+        var venue = new Venue(
                 id,
                 shardCount,
                 engines(),
@@ -59,6 +64,25 @@ final class VenueParser {
                 routes(),
                 tuning(),
                 root.keys().contains("operator_key_digests") ? digests(root, "operator_key_digests") : List.of());
+        return venue.withCredentials(credentials(), folder);
+    }
+
+    private Map<String, String> credentials() {
+        Table table = root.table("credentials", "credentials");
+        Map<String, String> digests = new HashMap<>();
+        for (String name : table.keys()) {
+            if (!nodeNames.contains(name)
+                    && !(Credentials.isOperator(name) && NAME.matcher(name).matches())) {
+                throw table.problem(name, "is neither a node nor 'operator' or 'operator-name'; remove its line");
+            }
+            String digest = table.text(name, matching(DIGEST, "a certificate's SHA-256 in 64 hexadecimal digits"))
+                    .toLowerCase(Locale.ROOT);
+            if (digests.containsValue(digest)) {
+                throw table.problem(name, "has a digest that was already given");
+            }
+            digests.put(name, digest);
+        }
+        return digests;
     }
 
     private List<EngineNode> engines() {
@@ -127,7 +151,10 @@ final class VenueParser {
 
     private String nodeName(Table table) {
         String name = name(table);
-        if (!nodeNames.add(name)) {
+        if (Credentials.isOperator(name.toLowerCase(Locale.ROOT))) {
+            throw table.problem("name", "is kept for operators");
+        }
+        if (!nodeNames.add(name.toLowerCase(Locale.ROOT))) {
             throw table.problem("another node is already named " + name);
         }
         return name;
@@ -175,7 +202,6 @@ final class VenueParser {
 
     private List<Firm> firms() {
         List<Firm> firms = new ArrayList<>();
-        Set<String> digests = new HashSet<>();
         for (Table table : root.tables("firm")) {
             Firm firm = firm(table);
             for (Firm other : firms) {
@@ -186,17 +212,12 @@ final class VenueParser {
                     throw table.problem("its accounts overlap those of " + other.name());
                 }
             }
-            for (String digest : firm.keyDigests()) {
-                if (!digests.add(digest)) {
-                    throw table.problem("key_digests", "has a digest that was already given");
-                }
-            }
             firms.add(firm);
         }
         return List.copyOf(firms);
     }
 
-    private static Firm firm(Table table) {
+    private Firm firm(Table table) {
         table.allowing("id", "name", "first_account", "last_account", "key_digests");
         int firstAccount = table.integer("first_account", 1, Integer.MAX_VALUE);
 
@@ -208,9 +229,19 @@ final class VenueParser {
                 digests(table, "key_digests"));
     }
 
-    private static List<String> digests(Table table, String key) {
+    private List<String> digests(Table table, String key) {
         Function<String, String> digest = matching(DIGEST, "a key's SHA-256 in 64 hexadecimal digits, not the key");
-        return table.texts(key, digest.andThen(text -> text.toLowerCase(Locale.ROOT)));
+        List<String> digests = table.texts(key, digest.andThen(text -> text.toLowerCase(Locale.ROOT)));
+        for (String each : digests) {
+            // What a script gets when its variable is not set.
+            if (each.equals(Firm.digestOf(""))) {
+                throw table.problem(key, "has the digest of an empty key");
+            }
+            if (!keyDigests.add(each)) {
+                throw table.problem(key, "has a digest that was already given");
+            }
+        }
+        return digests;
     }
 
     private Map<Site, Map<Address, Address>> routes() {
@@ -227,6 +258,10 @@ final class VenueParser {
             for (Address target : detours.keySet()) {
                 if (!listeners.containsKey(target)) {
                     throw table.problem("no node listens on " + target);
+                }
+                if (target.isLoopback() && !detours.getOrDefault(target, target).isLoopback()) {
+                    throw table.problem(
+                            target + " is on loopback and so has no TLS; its route must be on loopback too");
                 }
             }
             routes.put(from, Map.copyOf(detours));
@@ -249,7 +284,14 @@ final class VenueParser {
 
     /** Host names have no letter case, and the keys of a routes table lose theirs. */
     private static Address address(String text) {
-        return Address.parse(text.toLowerCase(Locale.ROOT));
+        Address address = Address.parse(text.toLowerCase(Locale.ROOT));
+        if (!HOST.matcher(address.host()).matches()) {
+            throw new IllegalArgumentException("'" + address.host() + "' is neither a host name nor an IP address");
+        }
+        if (ANY_HOST.matcher(address.bareHost()).matches()) {
+            throw new IllegalArgumentException("others dial this address too, so it can't be " + address.host());
+        }
+        return address;
     }
 
     private static String name(Table table) {

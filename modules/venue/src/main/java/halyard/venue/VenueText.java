@@ -21,6 +21,13 @@ final class VenueText {
         out.text.append("# A Halyard venue. Never change 'id' or 'shards': the nodes' data belongs to them.\n");
         out.put("id", HexFormat.of().toHexDigits(venue.id())).put("shards", venue.shardCount());
         out.put("operator_key_digests", venue.operatorKeyDigests());
+        if (!venue.credentials().isEmpty()) {
+            out.table("[credentials]");
+            venue.credentials()
+                    .digests()
+                    .forEach((name, digest) ->
+                            out.text.append(credentialsLine(name, digest)).append('\n'));
+        }
         out.table("[tuning]")
                 .put("takeover_timeout_ms", venue.tuning().takeoverTimeoutMs())
                 .put("spin_micros", venue.tuning().spinMicros())
@@ -45,6 +52,10 @@ final class VenueText {
         }
         new TreeMap<>(venue.routes()).forEach(out::routes);
         return out.text.toString();
+    }
+
+    static String credentialsLine(String name, String digest) {
+        return (name.contains(".") ? literal(name) : name) + " = " + literal(digest);
     }
 
     private VenueText node(String header, String name, Site site, Address address, Map<Service, Address> services) {
@@ -97,7 +108,7 @@ final class VenueText {
         return this;
     }
 
-    private static String literal(Object value) {
+    static String literal(Object value) {
         if (value instanceof Integer) {
             return value.toString();
         }

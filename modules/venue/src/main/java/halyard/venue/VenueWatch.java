@@ -1,7 +1,7 @@
 package halyard.venue;
 
+import halyard.runtime.Security;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -13,16 +13,19 @@ import java.util.function.Consumer;
 
 /** The venue file as it is now, for the parts of it that may change while a node runs. Safe from any thread. */
 public final class VenueWatch {
-    private static final long PERIOD_MS = 500;
+    private static final long PERIOD_MS = 200;
 
     private final Path file;
     private final List<Consumer<Venue>> listeners = new ArrayList<>();
+    private final Venue first;
     private volatile Venue current;
-    private String lastVersion = "";
+    private String seenVersion = "";
+    private String readVersion = "";
 
     public VenueWatch(Path file) {
         this.file = file;
-        current = VenueFile.read(file);
+        first = VenueFile.read(file);
+        current = first;
     }
 
     public Path file() {
@@ -33,13 +36,23 @@ public final class VenueWatch {
         return current;
     }
 
+    /** The present venue, with the engines' first addresses. A loop redirects those, however often an engine moves. */
+    public Venue forDialling() {
+        return current.withEnginesOf(first);
+    }
+
+    /** It follows the file: who is let in, and where each replica is. */
+    public Security securityOf(String node) {
+        return first.credentials().ofNode(node);
+    }
+
     /** The listener hears the present venue at once, and each later one on the watcher's thread. */
     public synchronized void listen(Consumer<Venue> listener) {
         listeners.add(listener);
         listener.accept(current);
     }
 
-    /** Looks twice a second, for as long as the process lives. */
+    /** Looks five times a second, for as long as the process lives. */
     @SuppressWarnings("FutureReturnValueIgnored") // It reports its own failures.
     public void start(Consumer<String> log) {
         Executors.newSingleThreadScheduledExecutor(task -> {
@@ -53,22 +66,47 @@ public final class VenueWatch {
     /** A file that can't be used is reported once, and changes nothing. */
     synchronized void look(Consumer<String> log) {
         String version = version();
-        if (version.equals(lastVersion)) {
+        // Half of a file can be valid, and would revoke the keys in the other half. So it must first stand still.
+        boolean stoodStill = version.equals(seenVersion);
+        seenVersion = version;
+        if (!stoodStill || version.equals(readVersion)) {
             return;
         }
-        lastVersion = version;
         try {
             Venue read = VenueFile.read(file);
-            if (read.id() != current.id() || read.shardCount() != current.shardCount()) {
-                log.accept("ignores a change to " + file + ": 'id' and 'shards' are fixed for a venue's life");
-            } else if (!read.equals(current)) {
-                current = read;
-                listeners.forEach(listener -> listener.accept(read));
-                log.accept("has read a change to " + file);
+            if (!version().equals(version)) {
+                return;
             }
-        } catch (IllegalArgumentException | UncheckedIOException e) {
-            log.accept("ignores a change to " + e.getMessage());
+            requireSameVenue(read);
+            if (!read.equals(current)) {
+                adopt(read, log);
+            }
+        } catch (RuntimeException e) {
+            log.accept("ignores a change to the venue file: " + e.getMessage());
         }
+        readVersion = version;
+    }
+
+    private void requireSameVenue(Venue read) {
+        if (read.id() != first.id() || read.shardCount() != first.shardCount()) {
+            throw new InvalidVenueException("'id' and 'shards' are fixed for a venue's life");
+        }
+        if (read.credentials().isEmpty() && !first.credentials().isEmpty()) {
+            throw new InvalidVenueException("it has lost its [credentials]");
+        }
+    }
+
+    private void adopt(Venue read, Consumer<String> log) {
+        first.credentials().follow(read.credentials());
+        current = read;
+        for (Consumer<Venue> listener : listeners) {
+            try {
+                listener.accept(read);
+            } catch (RuntimeException e) {
+                log.accept("could not apply part of a change to the venue file: " + e);
+            }
+        }
+        log.accept("has read a change to " + file);
     }
 
     private String version() {

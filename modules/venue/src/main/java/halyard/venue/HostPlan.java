@@ -1,0 +1,74 @@
+package halyard.venue;
+
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Lays a venue's nodes out on hosts. A host may be named any number of times, and each node gets ports of its own. */
+public final class HostPlan {
+    private static final int ENGINE_MONITORS = 900;
+    private static final int GATEWAYS = 1000;
+    private static final int PORTS_PER_GATEWAY = 10;
+
+    private final int shards;
+    private final int basePort;
+    private final List<EngineNode> engines = new ArrayList<>();
+    private final List<GatewayNode> gateways = new ArrayList<>();
+    /** For each host and range of ports, by the range's first address. */
+    private final Map<Address, Integer> portsTaken = new HashMap<>();
+
+    private HostPlan(int shards, int basePort) {
+        this.shards = shards;
+        this.basePort = basePort;
+    }
+
+    /** Throws {@link IllegalArgumentException} unless each site has from one engine to one for each shard. */
+    public static NewVenue venueOf(
+            int shards, int basePort, Map<Site, List<String>> engineHosts, Map<Site, List<String>> gatewayHosts) {
+        var plan = new HostPlan(shards, basePort);
+        for (Site site : Site.values()) {
+            plan.addEngines(site, engineHosts.getOrDefault(site, List.of()));
+            plan.addGateways(site, gatewayHosts.getOrDefault(site, List.of()));
+        }
+        return new NewVenue(shards, plan.engines, plan.gateways, Map.of(), Tuning.DEFAULT);
+    }
+
+    /** Shards take turns at being at home in North and South, so a run of them gives each engine its share to lead. */
+    private void addEngines(Site site, List<String> hosts) {
+        int count = hosts.size();
+        if (count == 0 || count > shards) {
+            throw new IllegalArgumentException(site + " has " + count + " engines; each site needs from 1 to " + shards
+                    + ", the number of shards");
+        }
+        for (int i = 0; i < count; i++) {
+            List<Integer> held = IntStream.range(i * shards / count, (i + 1) * shards / count)
+                    .boxed()
+                    .toList();
+            String host = hosts.get(i);
+            Map<Service, Address> services = Map.of(Service.MONITOR, take(host, ENGINE_MONITORS, 1));
+            engines.add(new EngineNode(site + "-engine-" + (i + 1), site, take(host, 0, held.size()), held, services));
+        }
+    }
+
+    private void addGateways(Site site, List<String> hosts) {
+        for (int i = 0; i < hosts.size(); i++) {
+            Address address = take(hosts.get(i), GATEWAYS, PORTS_PER_GATEWAY);
+            Map<Service, Address> services = new EnumMap<>(Service.class);
+            for (Service service : Service.values()) {
+                services.put(service, address.plusPorts(1 + service.ordinal()));
+            }
+            gateways.add(new GatewayNode(site + "-gateway-" + (i + 1), site, address, services));
+        }
+    }
+
+    private Address take(String host, int range, int count) {
+        var first = new Address(host.toLowerCase(Locale.ROOT), basePort + range);
+        return first.plusPorts(portsTaken.merge(first, count, Integer::sum) - count);
+    }
+}

@@ -1,0 +1,95 @@
+package halyard.venue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Changes digests in a venue file, and leaves the rest as its owner wrote it, comments included. */
+final class VenueEdit {
+    private static final String LINE_START = "(?im)^[ \\t]*";
+    private static final Pattern CREDENTIALS = Pattern.compile(LINE_START + "\\[ *credentials *][^\\r\\n]*");
+    private static final Pattern ANY_TABLE = Pattern.compile(LINE_START + "\\[");
+    private static final Pattern KEY_DIGESTS = Pattern.compile(LINE_START + "key_digests *= *(\\[[^]]*])");
+
+    private final Path file;
+    private final String newline;
+    private String text;
+    private Venue venue;
+
+    private VenueEdit(Path file) {
+        this.file = file;
+        text = VenueFile.text(file);
+        venue = VenueFile.parse(text, file);
+        newline = text.contains("\r\n") ? "\r\n" : "\n";
+    }
+
+    /** Writes all of the changes or none, while no other command is changing the file. */
+    static synchronized void apply(Path file, Consumer<VenueEdit> changes) {
+        VenueFile.read(file);
+        Path lock = file.resolveSibling("." + file.getFileName() + ".lock");
+        try (FileChannel channel = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            channel.lock();
+            var edit = new VenueEdit(file);
+            changes.accept(edit);
+            VenueFolder.writePublic(file, edit.text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Venue venue() {
+        return venue;
+    }
+
+    /** The name is in lower case. */
+    void listCredentials(String name, String digest) {
+        String old = venue.credentials().digests().get(name);
+        String line = VenueText.credentialsLine(name, digest);
+        Matcher table = CREDENTIALS.matcher(text);
+        String next;
+        if (old != null) {
+            next = text.replaceAll("(?i)" + old, digest);
+        } else if (table.find()) {
+            next = splice(table.end(), table.end(), newline + line);
+        } else {
+            int at = ANY_TABLE
+                    .matcher(text)
+                    .results()
+                    .findFirst()
+                    .map(MatchResult::start)
+                    .orElse(text.length());
+            next = splice(at, at, "[credentials]" + newline + line + newline + newline);
+        }
+        adopt(next, read -> digest.equals(read.credentials().digests().get(name)));
+    }
+
+    void setKeys(Firm firm, List<String> digests) {
+        int index = venue.firms().indexOf(firm);
+        List<MatchResult> lists = KEY_DIGESTS.matcher(text).results().toList();
+        String next = lists.size() == venue.firms().size()
+                ? splice(lists.get(index).start(1), lists.get(index).end(1), VenueText.literal(digests))
+                : text;
+        adopt(next, read -> read.firms().get(index).keyDigests().equals(digests));
+    }
+
+    private String splice(int from, int to, String insert) {
+        return text.substring(0, from) + insert + text.substring(to);
+    }
+
+    private void adopt(String next, Predicate<Venue> isAsMeant) {
+        Venue read = VenueFile.parse(next, file);
+        if (!isAsMeant.test(read)) {
+            throw new InvalidVenueException(file + ": can't edit it; give each key a line of its own, under a heading");
+        }
+        text = next;
+        venue = read;
+    }
+}

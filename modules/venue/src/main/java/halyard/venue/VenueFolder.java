@@ -1,0 +1,90 @@
+package halyard.venue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import java.util.Set;
+
+/** Where a venue's keys and certificates lie, beside its file. A machine holds only those that it needs. */
+public record VenueFolder(Path root) {
+    private static final Set<PosixFilePermission> PRIVATE = PosixFilePermissions.fromString("rw-------");
+    private static final Set<PosixFilePermission> PUBLIC = PosixFilePermissions.fromString("rw-r--r--");
+
+    public static VenueFolder beside(Path venueFile) {
+        return new VenueFolder(Objects.requireNonNull(venueFile.toAbsolutePath().getParent()));
+    }
+
+    public Path venueFile() {
+        return root.resolve("venue.toml");
+    }
+
+    /** What clients verify gateways with. It is no secret. */
+    public Path authorityCertificate() {
+        return root.resolve("ca.pem");
+    }
+
+    /** Signs new credentials. No node needs it. */
+    public Path authorityKey() {
+        return root.resolve("ca.key");
+    }
+
+    public Path credentialsOf(String member) {
+        return root.resolve("credentials").resolve(member + ".pem");
+    }
+
+    public Path firmKeys() {
+        return root.resolve("keys.properties");
+    }
+
+    public Path operatorKey() {
+        return root.resolve("operator.key");
+    }
+
+    /** Only the owner can read it, from its first byte on. */
+    public static void writeSecret(Path file, String text) {
+        replace(file, text, PRIVATE);
+    }
+
+    /** A file that was there keeps its permissions. */
+    static void writePublic(Path file, String text) {
+        try {
+            replace(file, text, Files.exists(file) ? Files.getPosixFilePermissions(file) : PUBLIC);
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't write " + file, e);
+        }
+    }
+
+    static String readSecret(Path file) {
+        try {
+            if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
+                throw new IllegalArgumentException(file + " holds a secret that anyone can read; run chmod 600 on it");
+            }
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** In one step, so that nobody reads half of it. */
+    private static void replace(Path file, String text, Set<PosixFilePermission> permissions) {
+        try {
+            Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+            Path draft = Files.createTempFile(Files.createDirectories(target.getParent()), ".halyard-", ".new");
+            try {
+                Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+                Files.setPosixFilePermissions(draft, permissions);
+                Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(draft);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't write " + file, e);
+        }
+    }
+}
