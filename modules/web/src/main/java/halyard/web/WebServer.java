@@ -1,0 +1,40 @@
+package halyard.web;
+
+import halyard.adapter.Host;
+import halyard.adapter.OnDemandCore;
+import halyard.runtime.Address;
+import halyard.runtime.Duty;
+import halyard.runtime.NettyLoop;
+import halyard.venue.Service;
+import halyard.web.http.Api;
+import halyard.web.http.HttpConnection;
+import halyard.web.market.MarketData;
+import halyard.web.net.Peers;
+import halyard.web.socket.SocketServer;
+
+/**
+ * Serves docs/http.md. Requests and WebSockets each have a core of their own, because a core lets a session log on only
+ * once, and a firm must be able to send orders over HTTP while it reads their reports over a WebSocket.
+ */
+public final class WebServer implements Duty {
+    private final OnDemandCore requestCore;
+    private final OnDemandCore socketCore;
+    private final Peers peers;
+
+    /** Call it on the loop's thread. */
+    public WebServer(Host host, NettyLoop loop, Address address, Peers.Limits limits) {
+        requestCore = new OnDemandCore(host, Service.HTTP, loop);
+        socketCore = new OnDemandCore(host, Service.HTTP, loop);
+        peers = new Peers(loop, limits);
+        var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
+        var sockets = new SocketServer(host, socketCore, market);
+        var api = new Api(host, loop, requestCore, market, sockets);
+        loop.sockets().listenForClients(address, channel -> HttpConnection.serve(peers.accept(channel), api));
+    }
+
+    @Override
+    public long work(long nowNs) {
+        long dueNs = Math.min(requestCore.work(nowNs), socketCore.work(nowNs));
+        return Math.min(dueNs, peers.work(nowNs));
+    }
+}

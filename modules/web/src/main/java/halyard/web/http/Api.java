@@ -1,0 +1,236 @@
+package halyard.web.http;
+
+import halyard.adapter.Host;
+import halyard.adapter.OnDemandCore;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.runtime.Loop;
+import halyard.venue.Venue;
+import halyard.web.json.BadRequest;
+import halyard.web.json.Field;
+import halyard.web.json.Fields;
+import halyard.web.json.JsonOut;
+import halyard.web.json.Reports;
+import halyard.web.json.Requests;
+import halyard.web.market.MarketData;
+import halyard.web.net.Peer;
+import halyard.web.socket.SocketServer;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes each request to what answers it. */
+public final class Api {
+    /** Where an action's reports go unless it names a session. */
+    private static final int DEFAULT_SESSION = SessionKey.MAX_NUMBER;
+
+    private static final String BEARER = "Bearer ";
+    private static final long KEYLESS_INTERVAL_NS = 2_000_000;
+    private static final long KEYLESS_BURST_NS = 1_000_000_000;
+    private static final int LIMIT_RETRY_MS = 100;
+
+    private final Host host;
+    private final Loop loop;
+    private final OnDemandCore cores;
+    private final MarketData market;
+    private final SocketServer sockets;
+    private final SharedSessions sessions;
+    private final byte[] description = readDescription();
+    /** When the allowance of requests without a key would be whole again. */
+    private long keylessWholeNs;
+
+    public Api(Host host, Loop loop, OnDemandCore cores, MarketData market, SocketServer sockets) {
+        this.host = host;
+        this.loop = loop;
+        this.cores = cores;
+        this.market = market;
+        this.sockets = sockets;
+        sessions = new SharedSessions(host.venue().current().shardCount());
+    }
+
+    /** Returns whether the connection has become a WebSocket. */
+    boolean upgrade(Peer peer, HttpRequest request) {
+        return request.uri().equals(Route.STREAM.path) && sockets.upgrade(peer, request);
+    }
+
+    /** Starts an action, or refuses a request. It leaves a query for {@link #query}. */
+    void accept(Exchange exchange, byte[] body) {
+        exchange.started = true;
+        String path = new QueryStringDecoder(exchange.request.uri()).rawPath();
+        Route route = Route.of(exchange, path);
+        if (route == null) {
+            return;
+        }
+        if (route.isPublic()) {
+            // No cookie is ever read, so a page from elsewhere learns only what anyone may.
+            exchange.headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+        }
+        boolean keyless = route.isPublic() && !exchange.request.headers().contains(HttpHeaderNames.AUTHORIZATION);
+        if (keyless ? !admitKeyless(exchange) : !admit(exchange)) {
+            return;
+        }
+        ActionKind kind = route.kind;
+        if (kind == null) {
+            exchange.route = route;
+            exchange.started = false;
+        } else if (path.length() < exchange.request.uri().length()) {
+            exchange.invalid("an action takes its fields in the body, and none in the URL");
+        } else {
+            onCore(exchange, (core, login) -> act(exchange, kind, Fields.ofJson(body), core, login));
+        }
+    }
+
+    void query(Exchange exchange) {
+        try {
+            query(exchange, Objects.requireNonNull(exchange.route), parameters(exchange));
+        } catch (BadRequest e) {
+            exchange.invalid(e.reason());
+        }
+        loop.wake(); // The cores have had this turn already.
+    }
+
+    private void query(Exchange exchange, Route route, Fields fields) {
+        switch (route) {
+            case ORDER_STATUS -> onCore(exchange, (core, login) -> askStatus(exchange, fields, core, login));
+            case OPEN_ORDERS -> onCore(exchange, (core, login) -> askOpenOrders(exchange, fields, core, login));
+            case VENUE -> {
+                fields.requireAllRead();
+                onCore(exchange, (core, login) -> exchange.answer(describeVenue(core, login)));
+            }
+            case INSTRUMENTS -> {
+                fields.requireAllRead();
+                market.instruments(json -> exchange.respond(HttpResponseStatus.OK, json));
+            }
+            case DEPTH -> market.depth(fields, exchange);
+            case TRADES -> market.trades(fields, exchange);
+            case OPENAPI -> exchange.respond(HttpResponseStatus.OK, description);
+            default -> {
+                exchange.headers
+                        .set(HttpHeaderNames.UPGRADE, "websocket")
+                        .set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, 13);
+                exchange.refuse(HttpResponseStatus.UPGRADE_REQUIRED, "open this path as a WebSocket, with no query");
+            }
+        }
+    }
+
+    private void act(Exchange exchange, ActionKind kind, Fields fields, GatewayCore core, Login login) {
+        Requests.Attempt attempt = Requests.attempt(kind, fields, core.instruments());
+        int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
+        fields.requireAllRead();
+        SharedSession session = sessions.find(core, login, number, exchange);
+        if (session != null) {
+            session.submit(exchange, attempt);
+        }
+    }
+
+    private void askStatus(Exchange exchange, Fields fields, GatewayCore core, Login login) {
+        Requests.OrderName name = Requests.orderName(fields, core.instruments());
+        fields.requireAllRead();
+        SharedSession session = sessions.find(core, login, 0, exchange);
+        if (session != null) {
+            session.askStatus(exchange, name);
+        }
+    }
+
+    private void askOpenOrders(Exchange exchange, Fields fields, GatewayCore core, Login login) {
+        Requests.Scope scope = Requests.scope(fields, core.instruments());
+        fields.requireAllRead();
+        SharedSession session = sessions.find(core, login, 0, exchange);
+        if (session != null) {
+            session.askOpenOrders(exchange, scope);
+        }
+    }
+
+    private JsonOut describeVenue(GatewayCore core, Login login) {
+        Venue venue = host.venue().current();
+        JsonOut out = Reports.welcome("venue", venue, host.site(), login.firm()).array("shards");
+        for (int shard = 0; shard < venue.shardCount(); shard++) {
+            out.object()
+                    .integer("shard", shard)
+                    .flag("reachable", core.canReach(shard))
+                    .end();
+        }
+        return out;
+    }
+
+    /** The key is checked when the core is there, since it may be revoked during the wait. */
+    private void onCore(Exchange exchange, BiConsumer<GatewayCore, Login> work) {
+        cores.use(core -> {
+            Login login = authenticate(exchange);
+            try {
+                if (login != null) {
+                    work.accept(core, login);
+                }
+            } catch (BadRequest e) {
+                exchange.invalid(e.reason());
+            }
+        });
+    }
+
+    /** A connection's first key is checked at once, so that strangers never start a core. */
+    private boolean admit(Exchange exchange) {
+        Peer peer = exchange.connection.peer;
+        if (!peer.isStranger()) {
+            return true;
+        }
+        Login login = authenticate(exchange);
+        if (login != null && !peer.admit(login.firm())) {
+            exchange.endsConnection = true;
+            exchange.reject(RejectCause.OVERLOAD, LIMIT_RETRY_MS, null);
+        }
+        return !peer.isStranger();
+    }
+
+    private boolean admitKeyless(Exchange exchange) {
+        long nowNs = loop.nanoTime();
+        if (keylessWholeNs - nowNs > KEYLESS_BURST_NS) {
+            exchange.reject(RejectCause.OVERLOAD, LIMIT_RETRY_MS, null);
+            return false;
+        }
+        keylessWholeNs = Math.max(keylessWholeNs, nowNs) + KEYLESS_INTERVAL_NS;
+        return true;
+    }
+
+    private @Nullable Login authenticate(Exchange exchange) {
+        String header = exchange.request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        boolean hasKey = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
+        Login login =
+                hasKey ? cores.authenticate(header.substring(BEARER.length()).strip()) : null;
+        if (login == null) {
+            exchange.headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            exchange.refuse(
+                    HttpResponseStatus.UNAUTHORIZED,
+                    hasKey ? "no firm has this key" : "send the firm's key as 'Authorization: Bearer KEY'");
+        }
+        return login;
+    }
+
+    private static Fields parameters(Exchange exchange) {
+        try {
+            return Fields.ofQuery(QueryStringDecoder.builder()
+                    .semicolonIsNormalChar(true)
+                    .build(exchange.request.uri())
+                    .parameters());
+        } catch (IllegalArgumentException e) {
+            throw new BadRequest("the query has a malformed percent escape");
+        }
+    }
+
+    private static byte[] readDescription() {
+        try (InputStream in = Objects.requireNonNull(Api.class.getResourceAsStream("openapi.json"))) {
+            return in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package halyard.web.http;
+
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.web.json.JsonOut;
+import halyard.web.json.Reply;
+import halyard.web.json.Reports;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its answer. The first answer counts. */
+final class Exchange implements Reply {
+    /** No header of a response holds a client's text. */
+    private static final HttpHeadersFactory HEADERS =
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+    final HttpConnection connection;
+    final HttpRequest request;
+    final HttpHeaders headers = HEADERS.newHeaders();
+    HttpResponseStatus status = HttpResponseStatus.OK;
+    byte @Nullable [] answer;
+    /** Of a query that waits to be started. */
+    @Nullable
+    Route route;
+
+    boolean started;
+    boolean endsConnection;
+
+    Exchange(HttpConnection connection, HttpRequest request) {
+        this.connection = connection;
+        this.request = request;
+        endsConnection = !HttpUtil.isKeepAlive(request);
+    }
+
+    @Override
+    public void answer(JsonOut message) {
+        respond(HttpResponseStatus.OK, message.finish());
+    }
+
+    @Override
+    public void reject(RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        boolean unavailable = switch (cause) {
+            case NO_PRIMARY, EPOCH_ENDED, UNREACHABLE, DISK_FULL -> true;
+            default -> false;
+        };
+        respondRetryable(
+                unavailable ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.TOO_MANY_REQUESTS,
+                retryAfterMs,
+                Reports.reject(cause, retryAfterMs, trySite));
+    }
+
+    @Override
+    public void invalid(String reason) {
+        refuse(HttpResponseStatus.BAD_REQUEST, reason);
+    }
+
+    void unknown() {
+        respondRetryable(HttpResponseStatus.GATEWAY_TIMEOUT, 0, Reports.unknown());
+    }
+
+    void refuse(HttpResponseStatus how, String reason) {
+        respond(how, Reports.invalid(reason).finish());
+    }
+
+    void respond(HttpResponseStatus how, byte[] json) {
+        if (answer == null) {
+            status = how;
+            answer = json;
+            connection.onAnswered(json.length);
+        }
+    }
+
+    /** The header counts whole seconds, and 0 would invite a loop without a pause. */
+    private void respondRetryable(HttpResponseStatus how, int retryAfterMs, JsonOut message) {
+        if (answer == null) {
+            headers.setInt(HttpHeaderNames.RETRY_AFTER, Math.max(1, (retryAfterMs + 999) / 1000));
+            respond(how, message.finish());
+        }
+    }
+}

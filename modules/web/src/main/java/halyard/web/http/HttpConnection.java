@@ -1,0 +1,233 @@
+package halyard.web.http;
+
+import halyard.web.net.Peer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP/1.1 connection. Pipelined actions start as they arrive, a query waits for the requests before it, and the
+ * answers leave in the order of the requests.
+ */
+public final class HttpConnection implements Peer.Protocol {
+    private static final int MAX_BODY_BYTES = 4096;
+    private static final int MAX_PIPELINED = 1024;
+    private static final int MAX_PIPELINED_WITHOUT_KEY = 16;
+    private static final long FIRST_REQUEST_LIMIT_NS = 10_000_000_000L;
+    private static final long IDLE_LIMIT_NS = 60_000_000_000L;
+    /** A long answer goes in pieces, so that a reader's progress shows. */
+    private static final int PIECE_BYTES = 64 << 10;
+
+    private static final int HEAD_BYTES = 160;
+    private static final byte[] NOTHING = {};
+    private static final AsciiString TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
+    private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+
+    final Peer peer;
+
+    private final Api api;
+    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+    private @Nullable HttpRequest head;
+    private byte[] body = NOTHING;
+    private boolean used;
+    /** No more requests are taken. */
+    private boolean ending;
+    /** The last answer has been queued. */
+    private boolean closing;
+
+    private HttpConnection(Peer peer, Api api) {
+        this.peer = peer;
+        this.api = api;
+    }
+
+    public static void serve(Peer peer, Api api) {
+        peer.speak(new HttpConnection(peer, api));
+        peer.channel().pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), peer);
+    }
+
+    @Override
+    public void onMessage(Object message) {
+        if (ending || !(message instanceof HttpObject part)) {
+            return;
+        }
+        if (part.decoderResult().isFailure()) {
+            onMalformed("its line, headers or chunks are malformed or too long");
+            return;
+        }
+        if (part instanceof HttpRequest request) {
+            onHead(request);
+        }
+        if (part instanceof HttpContent content && head != null) {
+            onContent(head, content);
+        }
+    }
+
+    @Override
+    public void onTurn() {
+        for (Exchange first = exchanges.peek(); first != null && peer.isOpen(); first = exchanges.peek()) {
+            if (!first.started && peer.channel().isWritable()) {
+                first.started = true;
+                api.query(first);
+            }
+            if (first.answer == null) {
+                break;
+            }
+            exchanges.remove();
+            send(first, first.answer);
+        }
+        if (closing) {
+            closeOnceSent();
+        } else if (peer.isOpen()) {
+            peer.channel().config().setAutoRead(hasRoom());
+        }
+    }
+
+    @Override
+    public void onSweep() {
+        boolean idle = exchanges.isEmpty() && peer.backlog() == 0;
+        if (idle && (closing || peer.silenceNs() > (used ? IDLE_LIMIT_NS : FIRST_REQUEST_LIMIT_NS))) {
+            peer.close();
+        }
+    }
+
+    @Override
+    public void onMalformed(String reason) {
+        refuseAndEnd(HttpResponseStatus.BAD_REQUEST, "this is not an HTTP/1.1 request: " + reason);
+    }
+
+    /** Its actions go on, unanswered. */
+    @Override
+    public void onClosed() {
+        exchanges.clear();
+    }
+
+    void onAnswered(int length) {
+        peer.hold(length);
+        peer.markDue();
+    }
+
+    private void onHead(HttpRequest request) {
+        head = request;
+        body = NOTHING;
+        if (HttpUtil.getContentLength(request, 0L) > MAX_BODY_BYTES) {
+            refuseBody();
+        } else if (exchanges.isEmpty() && HttpUtil.is100ContinueExpected(request)) {
+            peer.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), HEAD_BYTES);
+        }
+    }
+
+    private void onContent(HttpRequest request, HttpContent content) {
+        ByteBuf piece = content.content();
+        int length = piece.readableBytes();
+        if (body.length + length > MAX_BODY_BYTES) {
+            refuseBody();
+            return;
+        }
+        body = Arrays.copyOf(body, body.length + length);
+        piece.readBytes(body, body.length - length, length);
+        if (content instanceof LastHttpContent) {
+            head = null;
+            onRequest(request);
+        }
+    }
+
+    private void onRequest(HttpRequest request) {
+        used = true;
+        peer.markHeard();
+        if (exchanges.isEmpty() && api.upgrade(peer, request)) {
+            return;
+        }
+        if (peer.isStranger() && exchanges.size() >= MAX_PIPELINED_WITHOUT_KEY) {
+            refuseAndEnd(HttpResponseStatus.BAD_REQUEST, "pipeline at most 16 requests without a key");
+            return;
+        }
+        var exchange = new Exchange(this, request);
+        exchanges.add(exchange);
+        api.accept(exchange, body);
+        ending = exchange.endsConnection;
+        if (!exchange.started || !hasRoom()) {
+            peer.markDue();
+            peer.channel().config().setAutoRead(hasRoom());
+        }
+    }
+
+    /** Closing leaves the client only a second to read, so a long answer waits for a later sweep. */
+    private void closeOnceSent() {
+        peer.channel().flush();
+        if (peer.backlog() == 0) {
+            peer.close();
+        }
+    }
+
+    private boolean hasRoom() {
+        return exchanges.size() < MAX_PIPELINED && peer.channel().isWritable();
+    }
+
+    private void refuseBody() {
+        refuseAndEnd(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "a body may have " + MAX_BODY_BYTES + " bytes");
+    }
+
+    /** The requests before it still get their answers. */
+    private void refuseAndEnd(HttpResponseStatus status, String reason) {
+        if (!ending) {
+            ending = true;
+            head = null;
+            var exchange = new Exchange(this, new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+            exchange.started = true;
+            exchange.endsConnection = true;
+            exchanges.add(exchange);
+            exchange.refuse(status, reason);
+        }
+    }
+
+    private void send(Exchange exchange, byte[] json) {
+        peer.hold(-json.length);
+        HttpHeaders headers = exchange.headers
+                .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, json.length)
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .add(TYPE_OPTIONS, NO_SNIFF);
+        if (exchange.endsConnection) {
+            headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else if (!exchange.request.protocolVersion().isKeepAliveDefault()) {
+            headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        }
+        byte[] content = exchange.request.method().equals(HttpMethod.HEAD) ? NOTHING : json;
+        if (content.length <= PIECE_BYTES) {
+            ByteBuf whole = Unpooled.wrappedBuffer(content);
+            peer.write(
+                    new DefaultFullHttpResponse(
+                            HttpVersion.HTTP_1_1, exchange.status, whole, headers, EmptyHttpHeaders.INSTANCE),
+                    HEAD_BYTES + content.length);
+        } else {
+            peer.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, exchange.status, headers), HEAD_BYTES);
+            for (int from = 0; from < content.length; from += PIECE_BYTES) {
+                int length = Math.min(PIECE_BYTES, content.length - from);
+                peer.write(new DefaultHttpContent(Unpooled.wrappedBuffer(content, from, length)), length);
+            }
+            peer.write(LastHttpContent.EMPTY_LAST_CONTENT, 0);
+        }
+        closing |= exchange.endsConnection;
+    }
+}

@@ -1,0 +1,72 @@
+package halyard.web.http;
+
+import halyard.orders.ActionKind;
+import halyard.web.json.BadRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Every path. Those of actions take POST, and the others GET. */
+enum Route {
+    NEW("/v1/orders", ActionKind.NEW),
+    CANCEL("/v1/orders/cancel", ActionKind.CANCEL),
+    REDUCE("/v1/orders/reduce", ActionKind.REDUCE),
+    REPLACE("/v1/orders/replace", ActionKind.REPLACE),
+    OPEN_ORDERS("/v1/orders", null),
+    ORDER_STATUS("/v1/orders/status", null),
+    VENUE("/v1/venue", null),
+    STREAM("/v1/stream", null),
+    INSTRUMENTS("/v1/instruments", null),
+    DEPTH("/v1/depth", null),
+    TRADES("/v1/trades", null),
+    OPENAPI("/openapi.json", null);
+
+    private static final List<Route> ALL = List.of(values());
+
+    final String path;
+    final @Nullable ActionKind kind;
+
+    Route(String path, @Nullable ActionKind kind) {
+        this.path = path;
+        this.kind = kind;
+    }
+
+    /** Answers the exchange if there is no such route. */
+    static @Nullable Route of(Exchange exchange, String path) {
+        HttpMethod asked = exchange.request.method();
+        for (Route route : ALL) {
+            if (route.path.equals(path)
+                    && route.method().equals(asked.equals(HttpMethod.HEAD) ? HttpMethod.GET : asked)) {
+                return route;
+            }
+        }
+        String allowed = Arrays.stream(values())
+                .filter(route -> route.path.equals(path))
+                .map(route -> route.method().name())
+                .collect(Collectors.joining(", "));
+        if (allowed.isEmpty()) {
+            exchange.refuse(
+                    HttpResponseStatus.NOT_FOUND, "there is no path " + BadRequest.quote(path) + "; see /openapi.json");
+        } else {
+            exchange.headers.set(HttpHeaderNames.ALLOW, allowed);
+            exchange.refuse(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path takes " + allowed);
+        }
+        return null;
+    }
+
+    HttpMethod method() {
+        return kind == null ? HttpMethod.GET : HttpMethod.POST;
+    }
+
+    /** Whether it needs no key. A WebSocket shows its key in its first message. */
+    boolean isPublic() {
+        return switch (this) {
+            case STREAM, INSTRUMENTS, DEPTH, TRADES, OPENAPI -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,230 @@
+package halyard.web.http;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.EndCause;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.Session;
+import halyard.gateway.core.ViewPart;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.orders.Sharding;
+import halyard.orders.Site;
+import halyard.venue.Instrument;
+import halyard.web.json.JsonOut;
+import halyard.web.json.Reports;
+import halyard.web.json.Requests;
+import halyard.web.net.QuietClient;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One session of the core, for all the HTTP requests that name it. It hands each answer to the request that waits. */
+final class SharedSession extends QuietClient {
+    private static final long IDLE_LIMIT_NS = 10_000_000_000L;
+    /** The core answers sooner, but its stream may stop between an ack and the last of its fills. */
+    private static final long ANSWER_LIMIT_NS = 1_800_000_000;
+
+    private static final int MAX_FILLS = 100_000;
+    private static final int ENDED_RETRY_MS = 20;
+
+    private record ScopedId(int account, int instrument, ClientId id) {
+        ScopedId(Action action) {
+            this(action.account, action.instrument, action.clientId);
+        }
+    }
+
+    private record Waiter(long request, Exchange exchange, ScopedId id, Instrument instrument, long sinceNs) {}
+
+    /** An answer that waits for the rest of its fills. */
+    private record Receipt(List<Waiter> waiters, long position, JsonOut json) {}
+
+    private record Query(
+            Exchange exchange,
+            Requests.@Nullable OrderName name,
+            @Nullable OrderList list) {}
+
+    private final SharedSessions sessions;
+    private final GatewayCore core;
+    private final int key;
+    private final Session session;
+    /** Oldest first. */
+    private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+    /** Those of them that have had no ack. */
+    private final Map<ScopedId, List<Waiter>> byId = new HashMap<>();
+
+    private final Map<Long, Query> queries = new HashMap<>();
+    /** One for each shard's stream, and a last for repeats, which come whole but may interrupt the others. */
+    private final List<List<Receipt>> receipts;
+
+    private long lastRequest;
+    private long usedNs;
+
+    SharedSession(SharedSessions sessions, GatewayCore core, Login login, int key) {
+        this.sessions = sessions;
+        this.core = core;
+        this.key = key;
+        receipts = new ArrayList<>(Collections.nCopies(sessions.shardCount + 1, List.of()));
+        session = core.open(login, SessionKey.number(key), List.of(), this);
+    }
+
+    void submit(Exchange exchange, Requests.Attempt attempt) {
+        var waiter = new Waiter(nextRequest(), exchange, new ScopedId(attempt.action()), attempt.instrument(), usedNs);
+        waiters.put(waiter.request, waiter);
+        byId.computeIfAbsent(waiter.id, id -> new ArrayList<>(1)).add(waiter);
+        session.submit(waiter.request, attempt.action(), attempt.resubmission());
+    }
+
+    void askStatus(Exchange exchange, Requests.OrderName name) {
+        queries.put(nextRequest(), new Query(exchange, name, null));
+        session.queryOrder(lastRequest, name.account(), name.instrument().id(), name.clientId());
+    }
+
+    void askOpenOrders(Exchange exchange, Requests.Scope scope) {
+        queries.put(nextRequest(), new Query(exchange, null, new OrderList(exchange, sessions.listBudget)));
+        session.queryOpenOrders(lastRequest, scope.account(), scope.instrument());
+    }
+
+    /** An ack names no request. It is the fate of its ID, and so answers every request that waits for that. */
+    @Override
+    public void onAck(EventReader event, boolean repeat) {
+        List<Waiter> all = byId.remove(new ScopedId(event.action));
+        if (all == null) {
+            return; // The same session is in use elsewhere too.
+        }
+        List<Receipt> begun = all.size() == 1
+                ? List.of(begin(all, event, repeat))
+                : List.of(begin(all.subList(0, 1), event, repeat), begin(all.subList(1, all.size()), event, true));
+        if (event.result.fillCount == 0) {
+            begun.forEach(this::finish);
+        } else {
+            receipts.set(slotOf(event, repeat), begun);
+        }
+    }
+
+    @Override
+    public void onFill(EventReader event, OwnFill own, boolean repeat) {
+        int slot = slotOf(event, repeat);
+        for (Receipt receipt : receipts.get(slot)) {
+            if (!own.maker && receipt.position == event.position) {
+                Reports.trade(receipt.json.object(), event, own, receipt.waiters.get(0).instrument)
+                        .end();
+                if (own.index + 1 == Math.min(event.result.fillCount, MAX_FILLS)) {
+                    receipts.set(slot, List.of());
+                    finish(receipt);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        Exchange exchange = take(request);
+        if (exchange != null) {
+            exchange.reject(cause, retryAfterMs, trySite);
+        }
+    }
+
+    @Override
+    public void onInvalid(long request, String reason) {
+        Exchange exchange = take(request);
+        if (exchange != null) {
+            exchange.invalid(reason);
+        }
+    }
+
+    @Override
+    public void onUnknown(long request) {
+        Exchange exchange = take(request);
+        if (exchange != null) {
+            exchange.unknown();
+        }
+    }
+
+    @Override
+    public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {
+        Query query = queries.remove(request);
+        if (query != null && query.name != null) {
+            query.exchange.answer(Reports.orderStatus(query.name, position, status, order));
+        }
+    }
+
+    @Override
+    public void onOpenOrders(long request, ViewPart part, boolean last) {
+        Query query = queries.get(request);
+        if (query != null && query.list != null && !query.list.add(part, last, core.instruments())) {
+            take(request);
+        }
+    }
+
+    @Override
+    public void onTick() {
+        while (!waiters.isEmpty() && core.awakeNs() - oldest().sinceNs > ANSWER_LIMIT_NS) {
+            onUnknown(oldest().request);
+        }
+        if (waiters.isEmpty() && queries.isEmpty() && core.awakeNs() - usedNs > IDLE_LIMIT_NS) {
+            session.close();
+            sessions.forget(key);
+        }
+    }
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        sessions.forget(key);
+        List.copyOf(waiters.keySet()).forEach(this::onUnknown);
+        List.copyOf(queries.keySet()).forEach(query -> onReject(query, RejectCause.UNREACHABLE, ENDED_RETRY_MS, null));
+    }
+
+    private long nextRequest() {
+        usedNs = core.awakeNs();
+        return ++lastRequest;
+    }
+
+    private Waiter oldest() {
+        return waiters.values().iterator().next();
+    }
+
+    private Receipt begin(List<Waiter> answered, EventReader event, boolean repeat) {
+        JsonOut json = Reports.ack(event, answered.get(0).instrument, shardOf(event), repeat);
+        return new Receipt(answered, event.position, json.array("fills"));
+    }
+
+    private void finish(Receipt receipt) {
+        byte[] json = receipt.json.finish();
+        for (Waiter waiter : receipt.waiters) {
+            waiters.remove(waiter.request);
+            waiter.exchange.respond(HttpResponseStatus.OK, json);
+        }
+    }
+
+    private @Nullable Exchange take(long request) {
+        Waiter waiter = waiters.remove(request);
+        if (waiter != null) {
+            byId.computeIfPresent(waiter.id, (id, all) -> all.remove(waiter) && all.isEmpty() ? null : all);
+            return waiter.exchange;
+        }
+        Query query = queries.remove(request);
+        if (query != null && query.list != null) {
+            query.list.release();
+        }
+        return query == null ? null : query.exchange;
+    }
+
+    private int shardOf(EventReader event) {
+        return Sharding.shardOf(event.action.instrument, sessions.shardCount);
+    }
+
+    private int slotOf(EventReader event, boolean repeat) {
+        return repeat ? sessions.shardCount : shardOf(event);
+    }
+}

@@ -1,0 +1,34 @@
+package halyard.web.json;
+
+/** Every name that a request may hold, in its body or its query. */
+public enum Field {
+    TYPE,
+    REQUEST,
+    ACCOUNT,
+    INSTRUMENT,
+    CLIENT_ID,
+    REF_ID,
+    SIDE,
+    TIME_IN_FORCE,
+    PRICE,
+    QUANTITY,
+    RESUBMISSION,
+    SESSION,
+    KEY,
+    VENUE_ID,
+    CURSORS,
+    INSTRUMENTS,
+    SNAPSHOT,
+    LEVELS,
+    LIMIT,
+    SHARD,
+    POSITION,
+    REPORT_NUMBER,
+    ERA,
+    SEEN;
+
+    @Override
+    public String toString() {
+        return Names.of(this);
+    }
+}

@@ -1,0 +1,189 @@
+package halyard.web.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request's fields, as the text that was sent, so that no number passes through a double. Every method throws
+ * {@link BadRequest}. A field that nothing reads is an error, since a misspelt one would change what an order means.
+ */
+public final class Fields {
+    // Strangers choose the names, so the parser must not remember them for good.
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .build();
+    private static final Map<String, Field> BY_NAME =
+            Arrays.stream(Field.values()).collect(Collectors.toMap(Field::toString, field -> field));
+    private static final Set<Field> FLAGS = EnumSet.of(Field.RESUBMISSION, Field.SNAPSHOT);
+
+    private final @Nullable String[] values = new String[BY_NAME.size()];
+    private final Set<Field> unread = EnumSet.noneOf(Field.class);
+    private List<Fields> cursors = List.of();
+    private List<String> instruments = List.of();
+    /** Kept for {@link #requireAllRead}, so that the answer can still name the request. */
+    private @Nullable String problem;
+
+    private Fields() {}
+
+    public static Fields ofJson(byte[] json) {
+        try (JsonParser parser = FACTORY.createParser(json)) {
+            parser.nextToken();
+            Fields fields = readObject(parser, true);
+            if (parser.nextToken() != null) {
+                throw new BadRequest("send one JSON object at a time");
+            }
+            return fields;
+        } catch (JsonProcessingException e) {
+            throw new BadRequest("this is not JSON: " + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new BadRequest("JSON must be in UTF-8");
+        }
+    }
+
+    public static Fields ofQuery(Map<String, List<String>> parameters) {
+        var fields = new Fields();
+        parameters.forEach((name, texts) -> texts.forEach(text -> {
+            Field field = fields.add(name);
+            if (field != null) {
+                fields.values[field.ordinal()] = text;
+            }
+        }));
+        return fields;
+    }
+
+    /** Null if the field is left out, or is JSON's null. */
+    public @Nullable String optional(Field field) {
+        unread.remove(field);
+        return values[field.ordinal()];
+    }
+
+    public String text(Field field) {
+        String text = optional(field);
+        if (text == null) {
+            throw new BadRequest(Objects.requireNonNullElse(problem, field + " is missing"));
+        }
+        return text;
+    }
+
+    public long number(Field field, long min, long max) {
+        try {
+            long value = Long.parseLong(text(field));
+            if (value >= min && value <= max) {
+                return value;
+            }
+        } catch (NumberFormatException notWhole) {
+            // The same message serves.
+        }
+        throw new BadRequest(field + " must be a whole number from " + min + " to " + max);
+    }
+
+    public long number(Field field, long min, long max, long otherwise) {
+        return optional(field) == null ? otherwise : number(field, min, max);
+    }
+
+    public boolean flag(Field field, boolean otherwise) {
+        String text = optional(field);
+        if (text != null && !text.equals("true") && !text.equals("false")) {
+            throw new BadRequest(field + " must be true or false");
+        }
+        return text == null ? otherwise : text.equals("true");
+    }
+
+    public <E extends Enum<E>> E choice(Field field, Class<E> type) {
+        E constant = Names.find(type, text(field));
+        if (constant == null) {
+            throw new BadRequest(field + " must be one of " + String.join(", ", Names.all(type)));
+        }
+        return constant;
+    }
+
+    public List<Fields> cursors() {
+        unread.remove(Field.CURSORS);
+        return cursors;
+    }
+
+    public List<String> instruments() {
+        unread.remove(Field.INSTRUMENTS);
+        return instruments;
+    }
+
+    /** Call it before acting on the request. */
+    public void requireAllRead() {
+        if (problem != null) {
+            throw new BadRequest(problem);
+        }
+        if (!unread.isEmpty()) {
+            throw new BadRequest("this request takes no " + unread.iterator().next());
+        }
+    }
+
+    private static Fields readObject(JsonParser parser, boolean outermost) throws IOException {
+        if (!parser.isExpectedStartObjectToken()) {
+            throw new BadRequest((outermost ? "a request" : "a cursor") + " must be a JSON object");
+        }
+        var fields = new Fields();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            Field field = parser.nextToken() == JsonToken.VALUE_NULL ? null : fields.add(name);
+            if (field == Field.CURSORS || field == Field.INSTRUMENTS) {
+                fields.readList(field, parser, outermost);
+            } else if (field != null) {
+                fields.values[field.ordinal()] = fields.readScalar(field, parser);
+            }
+            parser.skipChildren();
+        }
+        return fields;
+    }
+
+    private void readList(Field field, JsonParser parser, boolean allowed) throws IOException {
+        if (!allowed || !parser.isExpectedStartArrayToken()) {
+            note(field + (allowed ? " must be an array" : " has no place in a cursor"));
+        } else if (field == Field.CURSORS) {
+            cursors = new ArrayList<>();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                cursors.add(readObject(parser, false));
+            }
+        } else {
+            instruments = new ArrayList<>();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                instruments.add(Objects.requireNonNullElse(readScalar(field, parser), ""));
+                parser.skipChildren();
+            }
+        }
+    }
+
+    private @Nullable String readScalar(Field field, JsonParser parser) throws IOException {
+        JsonToken token = parser.currentToken();
+        if (token == JsonToken.VALUE_STRING || token.isNumeric() || (token.isBoolean() && FLAGS.contains(field))) {
+            return parser.getText();
+        }
+        note(field + (FLAGS.contains(field) ? " must be true or false" : " takes strings or numbers"));
+        return null;
+    }
+
+    private @Nullable Field add(String name) {
+        Field field = BY_NAME.get(name);
+        if (field == null) {
+            note("there is no field " + BadRequest.quote(name));
+        } else if (!unread.add(field)) {
+            note(field + " is given twice");
+        }
+        return field;
+    }
+
+    private void note(String latest) {
+        problem = Objects.requireNonNullElse(problem, latest);
+    }
+}

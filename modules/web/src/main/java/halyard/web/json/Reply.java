@@ -1,0 +1,14 @@
+package halyard.web.json;
+
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import org.jspecify.annotations.Nullable;
+
+/** The way back for one request's answer, over either protocol. It never calls into a core. */
+public interface Reply {
+    void answer(JsonOut message);
+
+    void reject(RejectCause cause, int retryAfterMs, @Nullable Site trySite);
+
+    void invalid(String reason);
+}

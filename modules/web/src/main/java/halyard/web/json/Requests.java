@@ -1,0 +1,112 @@
+package halyard.web.json;
+
+import halyard.gateway.core.Cursor;
+import halyard.gateway.core.Instruments;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import halyard.venue.Instrument;
+import halyard.venue.Step;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads what HTTP and WebSocket requests have in common. Every method throws {@link BadRequest}. */
+public final class Requests {
+    public static final String MARKET = "market";
+
+    private static final int MAX_SHORT = 0xFFFF;
+
+    /** The order that a status request names. */
+    public record OrderName(int account, Instrument instrument, ClientId clientId) {}
+
+    /** Which open orders to list. 0 means all. */
+    public record Scope(int account, int instrument) {}
+
+    /** One attempt at an action. */
+    public record Attempt(Action action, Instrument instrument, boolean resubmission) {}
+
+    private Requests() {}
+
+    public static Attempt attempt(ActionKind kind, Fields fields, Instruments listed) {
+        OrderName name = orderName(fields, listed);
+        var action = new Action();
+        action.kind = kind;
+        action.account = name.account;
+        action.instrument = name.instrument.id();
+        action.clientId.set(name.clientId);
+        if (kind == ActionKind.NEW) {
+            action.side = fields.choice(Field.SIDE, Side.class);
+            if (fields.optional(Field.TIME_IN_FORCE) != null) {
+                action.timeInForce = fields.choice(Field.TIME_IN_FORCE, TimeInForce.class);
+            }
+        } else {
+            readId(fields, Field.REF_ID, action.refId);
+        }
+        // A market order must be asked for by name: a price that is missing or 0 is more likely a mistake.
+        if (action.hasPrice() && !(kind == ActionKind.NEW && MARKET.equalsIgnoreCase(fields.text(Field.PRICE)))) {
+            action.price = steps(fields, Field.PRICE, name.instrument.tick(), Action.MAX_PRICE);
+        }
+        if (action.hasQuantity()) {
+            action.quantity = steps(fields, Field.QUANTITY, name.instrument.lot(), Action.MAX_QUANTITY);
+        }
+        // A client that doesn't say may well be sending an ID again, and is then owed its first outcome.
+        return new Attempt(action, name.instrument, fields.flag(Field.RESUBMISSION, true));
+    }
+
+    public static OrderName orderName(Fields fields, Instruments listed) {
+        int account = (int) fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE);
+        Instrument instrument = instrument(fields.text(Field.INSTRUMENT), listed);
+        return new OrderName(account, instrument, readId(fields, Field.CLIENT_ID, new ClientId()));
+    }
+
+    public static Scope scope(Fields fields, Instruments listed) {
+        String symbol = fields.optional(Field.INSTRUMENT);
+        return new Scope(
+                (int) fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE, 0),
+                symbol == null ? 0 : instrument(symbol, listed).id());
+    }
+
+    public static Instrument instrument(String symbol, Instruments listed) {
+        Instrument instrument = listed.bySymbol(symbol);
+        if (instrument == null) {
+            throw new BadRequest("there is no instrument " + BadRequest.quote(symbol));
+        }
+        return instrument;
+    }
+
+    public static List<Cursor> cursors(Fields fields) {
+        var cursors = new ArrayList<Cursor>();
+        for (Fields cursor : fields.cursors()) {
+            cursors.add(new Cursor(
+                    (int) cursor.number(Field.SHARD, 0, MAX_SHORT),
+                    cursor.number(Field.POSITION, 0, Long.MAX_VALUE),
+                    cursor.number(Field.REPORT_NUMBER, 0, Long.MAX_VALUE, 0),
+                    (int) cursor.number(Field.ERA, 0, MAX_SHORT, 0),
+                    cursor.number(Field.SEEN, 0, Long.MAX_VALUE, 0)));
+            cursor.requireAllRead();
+        }
+        return cursors;
+    }
+
+    private static ClientId readId(Fields fields, Field field, ClientId id) {
+        if (!id.setText(fields.text(field))) {
+            throw new BadRequest(field + " must be 1 to 36 printable ASCII characters");
+        }
+        return id;
+    }
+
+    private static long steps(Fields fields, Field field, Step step, long max) {
+        long count;
+        try {
+            count = step.count(fields.text(field));
+        } catch (IllegalArgumentException e) {
+            throw new BadRequest(field + ": " + e.getMessage());
+        }
+        if (count < 1 || count > max) {
+            throw new BadRequest(field + " must be from " + step + " to " + step.format(max));
+        }
+        return count;
+    }
+}

@@ -1,0 +1,108 @@
+package halyard.web.load;
+
+import static halyard.web.load.Translator.choice;
+import static halyard.web.load.Translator.integer;
+import static halyard.web.load.Translator.steps;
+import static halyard.web.load.Translator.wide;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.FeedEventCode;
+import halyard.clientprotocol.sbe.FeedHeartbeatEncoder;
+import halyard.clientprotocol.sbe.FeedUpdateEncoder;
+import halyard.clientprotocol.sbe.HeartbeatEncoder;
+import halyard.clientprotocol.sbe.SideCode;
+import halyard.clientprotocol.sbe.SnapshotPartEncoder;
+import halyard.clientprotocol.sbe.SubscribedEncoder;
+import halyard.load.dialect.Answers;
+import halyard.venue.Instrument;
+
+/** Takes a WebSocket's feed and heartbeats to a load's client. */
+final class FeedTranslator {
+    private final Translator.Listing listing;
+    private final Answers answers;
+    private final FeedUpdateEncoder update = new FeedUpdateEncoder();
+
+    FeedTranslator(Translator.Listing listing, Answers answers) {
+        this.listing = listing;
+        this.answers = answers;
+    }
+
+    void onSubscribed(long request) {
+        answers.send(answers.begin(new SubscribedEncoder()).request(request));
+    }
+
+    void onHeartbeat(JsonNode message) {
+        HeartbeatEncoder out = answers.begin(new HeartbeatEncoder()).silenceMs(integer(message, "silence_ms"));
+        var shards = out.shardsCount(message.required("shards").size());
+        for (JsonNode shard : message.required("shards")) {
+            shards.next()
+                    .shard(integer(shard, "shard"))
+                    .reportPosition(wide(shard, "report_position"))
+                    .reportNumber(wide(shard, "report_number"))
+                    .feedPosition(shard.required("feed_position").isNull() ? -1 : wide(shard, "feed_position"))
+                    .reachable(bool(shard, "reachable"))
+                    .era(integer(shard, "era"));
+        }
+        answers.send(out);
+    }
+
+    void onIdle(JsonNode message) {
+        FeedHeartbeatEncoder out = answers.begin(new FeedHeartbeatEncoder());
+        var instruments = out.instrumentsCount(message.required("sequences").size());
+        for (JsonNode entry : message.required("sequences")) {
+            instruments.next().instrument(listing.of(entry).id()).sequence(wide(entry, "sequence"));
+        }
+        answers.send(out);
+    }
+
+    void onSnapshot(JsonNode message) {
+        SnapshotPartEncoder out = answers.begin(new SnapshotPartEncoder())
+                .position(wide(message, "position"))
+                .shard(integer(message, "shard"))
+                .first(bool(message, "first"))
+                .last(bool(message, "last"))
+                .era(integer(message, "era"));
+        var sequences = out.sequencesCount(message.required("sequences").size());
+        for (JsonNode entry : message.required("sequences")) {
+            sequences.next().instrument(listing.of(entry).id()).sequence(wide(entry, "sequence"));
+        }
+        var orders = out.ordersCount(message.required("orders").size());
+        for (JsonNode order : message.required("orders")) {
+            Instrument instrument = listing.of(order);
+            orders.next()
+                    .orderId(wide(order, "order_id"))
+                    .priority(wide(order, "priority"))
+                    .price(steps(order, "price", instrument.tick()))
+                    .quantity(steps(order, "quantity", instrument.lot()))
+                    .instrument(instrument.id())
+                    .side(choice(order, "side", SideCode.class));
+        }
+        answers.send(out);
+    }
+
+    void onUpdate(JsonNode message) {
+        Instrument instrument = listing.of(message);
+        var events = answers.begin(update)
+                .position(wide(message, "position"))
+                .sequence(wide(message, "sequence"))
+                .timeMicros(wide(message, "time_micros"))
+                .epoch(integer(message, "epoch"))
+                .instrument(instrument.id())
+                .last(bool(message, "last"))
+                .eventsCount(message.required("events").size());
+        for (JsonNode event : message.required("events")) {
+            events.next()
+                    .orderId(wide(event, "order_id"))
+                    .price(event.has("price") ? steps(event, "price", instrument.tick()) : 0)
+                    .quantity(event.has("quantity") ? steps(event, "quantity", instrument.lot()) : 0)
+                    .kind(choice(event, "kind", FeedEventCode.class))
+                    .side(choice(event, "side", SideCode.class));
+        }
+        answers.send(update);
+    }
+
+    private static Bool bool(JsonNode message, String name) {
+        return Translator.flag(message, name) ? Bool.YES : Bool.NO;
+    }
+}

@@ -1,0 +1,179 @@
+package halyard.web.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import halyard.clientprotocol.sbe.CloseCode;
+import halyard.load.dialect.Answers;
+import halyard.load.dialect.Conversation;
+import halyard.load.dialect.Dialect;
+import halyard.orders.Action;
+import halyard.web.json.JsonOut;
+import halyard.web.json.Names;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequestEncoder;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayQueue;
+
+/**
+ * A session's actions as HTTP requests, over a pool of connections that each carry one at a time. Only when all are busy
+ * does it pipeline. One more connection polls the gateway, in place of heartbeats.
+ */
+final class HttpConversation implements Conversation {
+    private static final int CONNECTIONS = 32;
+    private static final int MAX_RESPONSE_BYTES = 64 << 20;
+    private static final long POLL_MS = 100;
+    /** Well within the gateway's limit for idle connections. */
+    private static final long REFRESH_NS = 20_000_000_000L;
+
+    private static final long POLL = -2;
+    private static final byte[] NOTHING = {};
+
+    private final Dialect.Logon logon;
+    private final Answers answers;
+    private final Translator translator;
+    private final String host;
+    private final String authorization;
+    private final Connection watcher;
+    private final List<Connection> pool = new ArrayList<>();
+    private final ArrayDeque<Connection> idle = new ArrayDeque<>();
+    private final Set<Connection> written = new LinkedHashSet<>();
+    private int greeted;
+    private int turn;
+
+    HttpConversation(Dialect.Logon logon, Answers answers, Translator.Listing listing) {
+        this.logon = logon;
+        this.answers = answers;
+        translator = new Translator(listing, answers);
+        host = logon.address().toString();
+        authorization = "Bearer " + logon.key();
+        watcher = new Connection();
+        while (pool.size() < CONNECTIONS) {
+            pool.add(new Connection());
+        }
+    }
+
+    @Override
+    public void submit(long request, Action action, boolean resubmission) {
+        turn = (turn + 1) % CONNECTIONS;
+        Connection connection = idle.isEmpty() ? pool.get(turn) : idle.remove();
+        byte[] body = translator
+                .write(new JsonOut(), action, resubmission)
+                .integer("session", logon.session())
+                .finish();
+        String path = action.hasRef() ? "/v1/orders/" + Names.of(action.kind) : "/v1/orders";
+        connection.send(request, HttpMethod.POST, path, body);
+        written.add(connection);
+    }
+
+    @Override
+    public void ping() {
+        while (!idle.isEmpty() && logon.loop().nanoTime() - idle.element().sentNs > REFRESH_NS) {
+            idle.remove().poll();
+        }
+    }
+
+    @Override
+    public void flush() {
+        written.forEach(Connection::flush);
+        written.clear();
+    }
+
+    @Override
+    public int backlog() {
+        return watcher.backlog();
+    }
+
+    @Override
+    public void close() {
+        watcher.close();
+        pool.forEach(Connection::close);
+    }
+
+    private final class Connection extends Line {
+        private final LongArrayQueue requests = new LongArrayQueue();
+        private boolean hasAnswered;
+        private long sentNs;
+
+        Connection() {
+            super(HttpConversation.this.logon, HttpConversation.this.answers);
+            dial(new HttpRequestEncoder(), new HttpResponseDecoder(), new HttpObjectAggregator(MAX_RESPONSE_BYTES));
+        }
+
+        @Override
+        void onOpen() {
+            poll();
+        }
+
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored") // A poll on a closed channel does nothing.
+        void onMessage(Object message) {
+            var response = (FullHttpResponse) message;
+            if (response.decoderResult().isFailure()) {
+                answers.broken();
+                return;
+            }
+            long request = requests.pollLong();
+            JsonNode body = Translator.parse(response.content());
+            if (equals(watcher)) {
+                channel().eventLoop().schedule(this::poll, POLL_MS, TimeUnit.MILLISECONDS);
+            } else if (requests.isEmpty()) {
+                idle.add(this);
+            }
+            if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+                answers.ended(CloseCode.BAD_KEY, body.required("reason").asText());
+            } else if (request == POLL) {
+                onPolled(body);
+            } else if (response.status().equals(HttpResponseStatus.OK)) {
+                translator.onAck(body, 0);
+                body.required("fills").forEach(trade -> translator.onFill(body, trade, 0));
+            } else {
+                translator.onRefusal(body, request);
+            }
+        }
+
+        void poll() {
+            send(POLL, HttpMethod.GET, "/v1/venue", NOTHING);
+            flush();
+        }
+
+        void send(long number, HttpMethod method, String path, byte[] body) {
+            FullHttpRequest request =
+                    new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(body));
+            request.headers()
+                    .add(HttpHeaderNames.HOST, host)
+                    .add(HttpHeaderNames.AUTHORIZATION, authorization)
+                    .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+            requests.addLong(number);
+            sentNs = logon.loop().nanoTime();
+            write(request);
+        }
+
+        private void onPolled(JsonNode venue) {
+            if (!venue.has("shards")) {
+                answers.ended(CloseCode.UNAVAILABLE, venue.toString());
+                return;
+            }
+            if (!hasAnswered && ++greeted > CONNECTIONS) {
+                answers.accepted();
+            }
+            hasAnswered = true;
+            if (greeted > CONNECTIONS) {
+                answers.heartbeat(
+                        shard -> Translator.flag(venue.required("shards").required(shard), "reachable"));
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package halyard.web.market;
+
+import halyard.gateway.core.EndCause;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import halyard.gateway.core.Session;
+import halyard.orders.RejectCause;
+import halyard.venue.Firm;
+import halyard.web.json.JsonOut;
+import halyard.web.json.Reply;
+import halyard.web.net.QuietClient;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Something worked out from one shard's public feed. It ends when nobody has asked for a while. */
+abstract class FeedView extends QuietClient {
+    /** It owns no account. */
+    private static final Login PUBLIC = new Login(new Firm(0, "public", 1, 0, List.of()), "");
+
+    private static final long IDLE_LIMIT_NS = 60_000_000_000L;
+    private static final long WAIT_LIMIT_NS = 1_500_000_000;
+    private static final int MAX_WAITING = 256;
+    private static final int RETRY_MS = 100;
+    private static final int ROOM_RETRY_MS = 1000;
+
+    private record Question(Reply reply, Supplier<JsonOut> answer, long sinceNs) {}
+
+    final GatewayCore core;
+    final int shard;
+    final Session session;
+
+    private final Runnable onClosed;
+    private final ArrayDeque<Question> waiting = new ArrayDeque<>();
+    private long askedNs;
+    private boolean gaveUp;
+
+    FeedView(GatewayCore core, int shard, Runnable onClosed) {
+        this.core = core;
+        this.shard = shard;
+        this.onClosed = onClosed;
+        session = core.open(PUBLIC, 0, List.of(), this);
+    }
+
+    static void rejectForRoom(Reply reply) {
+        reply.reject(RejectCause.OVERLOAD, ROOM_RETRY_MS, null);
+    }
+
+    /** Whether it holds all that happened up to {@link #position}, and nothing later. */
+    abstract boolean isWhole();
+
+    /** Frees what it holds. */
+    abstract void clear();
+
+    /** Comes before a question and at each tick, when the session may be called. */
+    void prepare() {}
+
+    long position() {
+        return session.feedPosition(shard);
+    }
+
+    final void ask(Reply reply, Supplier<JsonOut> answer) {
+        if (gaveUp || waiting.size() >= MAX_WAITING) {
+            rejectForRoom(reply);
+            return;
+        }
+        askedNs = core.awakeNs();
+        prepare();
+        waiting.add(new Question(reply, answer, askedNs));
+        answerWaiting();
+    }
+
+    /** Stops answering. The view stays until it is idle, so that it isn't built again at once. */
+    final void giveUp() {
+        gaveUp = true;
+        clear();
+    }
+
+    final boolean hasGivenUp() {
+        return gaveUp;
+    }
+
+    final void close() {
+        session.close();
+        end();
+    }
+
+    @Override
+    public final void onTick() {
+        if (gaveUp) {
+            session.unsubscribe();
+        } else {
+            prepare();
+            answerWaiting();
+        }
+        while (!waiting.isEmpty() && core.awakeNs() - waiting.element().sinceNs > WAIT_LIMIT_NS) {
+            RejectCause cause = core.canReach(shard) ? RejectCause.OVERLOAD : RejectCause.UNREACHABLE;
+            waiting.remove().reply.reject(cause, RETRY_MS, null);
+        }
+        if (core.awakeNs() - askedNs > IDLE_LIMIT_NS) {
+            close();
+        }
+    }
+
+    @Override
+    public final void onEnded(EndCause cause, String reason) {
+        end();
+    }
+
+    @Override
+    public final void onInvalid(long request, String reason) {
+        giveUp();
+    }
+
+    final void answerWaiting() {
+        while (!waiting.isEmpty() && !gaveUp && isWhole()) {
+            Question question = waiting.remove();
+            question.reply.answer(question.answer.get());
+        }
+    }
+
+    private void end() {
+        clear();
+        onClosed.run();
+        while (!waiting.isEmpty()) {
+            waiting.remove().reply.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
+        }
+    }
+}

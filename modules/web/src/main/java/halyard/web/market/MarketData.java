@@ -1,0 +1,118 @@
+package halyard.web.market;
+
+import halyard.adapter.OnDemandCore;
+import halyard.gateway.core.GatewayCore;
+import halyard.orders.Sharding;
+import halyard.runtime.Loop;
+import halyard.venue.Instrument;
+import halyard.web.json.BadRequest;
+import halyard.web.json.Field;
+import halyard.web.json.Fields;
+import halyard.web.json.JsonOut;
+import halyard.web.json.Reply;
+import halyard.web.json.Requests;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Answers for instruments, depth and recent trades, from views that follow the public feed while they are in demand. */
+public final class MarketData {
+    private static final int DEFAULT_LEVELS = 10;
+    private static final int MAX_LEVELS = 1000;
+    private static final int MAX_BOOKS = 4096;
+
+    private final OnDemandCore cores;
+    private final int shardCount;
+    private final Loop loop;
+    private final Map<Integer, BookView> books = new HashMap<>();
+    private final Map<Integer, Tape> tapes = new HashMap<>();
+    private final BookView.Budget budget = new BookView.Budget();
+    private byte[] listing = {};
+    private int listed = -1;
+
+    public MarketData(OnDemandCore cores, int shardCount, Loop loop) {
+        this.cores = cores;
+        this.shardCount = shardCount;
+        this.loop = loop;
+    }
+
+    public void instruments(Consumer<byte[]> answer) {
+        cores.use(core -> {
+            List<Instrument> all = core.instruments().all();
+            if (all.size() != listed) {
+                listed = all.size();
+                listing = describe(all);
+            }
+            answer.accept(listing);
+        });
+    }
+
+    /** Throws {@link BadRequest} for what is wrong at first sight. */
+    public void depth(Fields fields, Reply reply) {
+        int levels = (int) fields.number(Field.LEVELS, 1, MAX_LEVELS, DEFAULT_LEVELS);
+        ask(fields, reply, (core, instrument) -> {
+            int id = instrument.id();
+            if (!books.containsKey(id) && (books.size() >= MAX_BOOKS || core.isFull())) {
+                FeedView.rejectForRoom(reply);
+                return;
+            }
+            BookView book = books.computeIfAbsent(
+                    id, absent -> new BookView(core, instrument, shardOf(instrument), budget, () -> books.remove(id)));
+            book.ask(reply, () -> book.describe(levels));
+        });
+    }
+
+    /** Throws {@link BadRequest} for what is wrong at first sight. */
+    public void trades(Fields fields, Reply reply) {
+        int limit = (int) fields.number(Field.LIMIT, 1, Tape.TRADES_KEPT, Tape.TRADES_KEPT);
+        ask(fields, reply, (core, instrument) -> {
+            int shard = shardOf(instrument);
+            Tape outdated = tapes.get(shard);
+            if (outdated != null && !outdated.follows(instrument)) {
+                outdated.close();
+            }
+            Tape tape = tapes.computeIfAbsent(
+                    shard, absent -> new Tape(core, shard, instrumentsOf(shard, core), () -> tapes.remove(shard)));
+            tape.ask(reply, () -> tape.describe(instrument, limit));
+        });
+    }
+
+    private void ask(Fields fields, Reply reply, BiConsumer<GatewayCore, Instrument> work) {
+        String symbol = fields.text(Field.INSTRUMENT);
+        fields.requireAllRead();
+        cores.use(core -> {
+            try {
+                work.accept(core, Requests.instrument(symbol, core.instruments()));
+            } catch (BadRequest e) {
+                reply.invalid(e.reason());
+            }
+        });
+        loop.wake(); // The request may have come from the other core's turn.
+    }
+
+    private byte[] describe(List<Instrument> all) {
+        JsonOut out = JsonOut.of("instruments").array("instruments");
+        for (Instrument instrument : all) {
+            out.object()
+                    .text("instrument", instrument.symbol())
+                    .integer("shard", shardOf(instrument))
+                    .text("tick", instrument.tick().toString())
+                    .text("lot", instrument.lot().toString())
+                    .end();
+        }
+        return out.finish();
+    }
+
+    private int[] instrumentsOf(int shard, GatewayCore core) {
+        return core.instruments().all().stream()
+                .filter(instrument -> shardOf(instrument) == shard)
+                .mapToInt(Instrument::id)
+                .toArray();
+    }
+
+    private int shardOf(Instrument instrument) {
+        return Sharding.shardOf(instrument.id(), shardCount);
+    }
+}

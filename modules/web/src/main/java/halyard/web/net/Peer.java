@@ -1,0 +1,230 @@
+package halyard.web.net;
+
+import halyard.runtime.Sockets;
+import halyard.venue.Firm;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** One client's socket: its unsent bytes, its silence and its end. It is the last handler of the pipeline. */
+@SuppressWarnings("FutureReturnValueIgnored") // A channel's failures also reach its pipeline.
+public final class Peer extends ChannelInboundHandlerAdapter {
+    /** What is spoken on the socket. */
+    public interface Protocol {
+        /** The message is released afterwards. */
+        void onMessage(Object message);
+
+        /** Comes at the end of a turn, outside any core, after {@link #markDue} or when the socket has drained. */
+        default void onTurn() {}
+
+        /** Comes twice a second. */
+        void onSweep();
+
+        /** The bytes could not be decoded. It must close the peer. */
+        void onMalformed(String reason);
+
+        void onClosed();
+    }
+
+    private static final int LOW_MARK = 512 << 10;
+    private static final int HIGH_MARK = 1 << 20;
+    private static final int FLUSH_BYTES = 64 << 10;
+    private static final long STALL_LIMIT_NS = 10_000_000_000L;
+
+    /** Whose key it showed first. */
+    @Nullable
+    Firm firm;
+
+    private final Peers peers;
+    private final SocketChannel channel;
+    private @Nullable Protocol protocol;
+    private boolean open = true;
+    private boolean due;
+    private int unflushed;
+    private long held;
+    private long counted;
+    private long heardNs;
+    private long drainedNs;
+
+    Peer(Peers peers, SocketChannel channel) {
+        this.peers = peers;
+        this.channel = channel;
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(LOW_MARK, HIGH_MARK));
+        heardNs = peers.nowNs();
+        drainedNs = heardNs;
+    }
+
+    public void speak(Protocol next) {
+        protocol = next;
+    }
+
+    public SocketChannel channel() {
+        return channel;
+    }
+
+    public boolean isOpen() {
+        return open;
+    }
+
+    /** Whether it has yet to show a key. */
+    public boolean isStranger() {
+        return firm == null;
+    }
+
+    /** Counts it as a firm's connection. Returns false if that firm, or the gateway, has too many. */
+    public boolean admit(Firm owner) {
+        return firm != null || peers.admit(this, owner);
+    }
+
+    /** Only a whole request counts, so that a trickle of bytes keeps no connection alive. */
+    public void markHeard() {
+        heardNs = peers.nowNs();
+    }
+
+    public long silenceNs() {
+        return peers.nowNs() - heardNs;
+    }
+
+    public void markDue() {
+        if (!due) {
+            due = true;
+            peers.markDue(this);
+        }
+    }
+
+    /** Queues a message of about that many bytes. It leaves by the end of the turn. */
+    public void write(Object message, int length) {
+        if (open) {
+            channel.write(message, channel.voidPromise());
+            unflushed += length;
+            markDue();
+            if (unflushed > FLUSH_BYTES) {
+                flush();
+            }
+        }
+    }
+
+    /** Counts an answer that waits for its turn, or with a negative length, no longer does. */
+    public void hold(int length) {
+        held += length;
+        if (open && length > FLUSH_BYTES) {
+            recount();
+        }
+    }
+
+    /** Bytes that the operating system has not yet taken. */
+    public int backlog() {
+        if (!open || !channel.isActive()) {
+            return 0;
+        }
+        return (int)
+                (channel.isWritable()
+                        ? HIGH_MARK + 1 - channel.bytesBeforeUnwritable()
+                        : LOW_MARK - 1 + channel.bytesBeforeWritable());
+    }
+
+    /** Sends what is queued, and then closes. The protocol hears of it in a later turn. */
+    public void close() {
+        if (open) {
+            open = false;
+            peers.forget(this);
+            Sockets.closeGently(channel);
+            peers.later(this::announceClosed);
+        }
+    }
+
+    /** Drops what is queued. */
+    void abort() {
+        channel.close();
+        close();
+    }
+
+    void finishTurn() {
+        if (open && protocol != null) {
+            protocol.onTurn();
+        }
+        due = false;
+        if (open) {
+            flush();
+        }
+    }
+
+    void sweep() {
+        recount();
+        if (peers.nowNs() - drainedNs > STALL_LIMIT_NS) {
+            abort();
+        } else if (open && protocol != null) {
+            protocol.onSweep();
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (open && protocol != null) {
+                protocol.onMessage(message);
+            }
+        } catch (RuntimeException | Error failure) {
+            peers.fail(failure); // The core may be half-way through it.
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        markDue();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close();
+        peers.addBacklog(-counted);
+        counted = 0;
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (open
+                && protocol != null
+                && cause instanceof DecoderException
+                && !(cause.getCause() instanceof IOException)) {
+            protocol.onMalformed(String.valueOf(cause.getMessage()));
+        } else if (open) {
+            abort();
+        }
+    }
+
+    private void announceClosed() {
+        if (protocol != null) {
+            protocol.onClosed();
+        }
+    }
+
+    private void flush() {
+        int before = backlog();
+        unflushed = 0;
+        channel.flush();
+        if (backlog() < before) {
+            drainedNs = peers.nowNs();
+        }
+        recount();
+    }
+
+    private void recount() {
+        long now = backlog() + held;
+        if (now < counted || now == held) {
+            drainedNs = peers.nowNs();
+        }
+        peers.addBacklog(now - counted);
+        counted = now;
+        if (!peers.affords(now)) {
+            abort();
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package halyard.web.net;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.Client;
+import halyard.gateway.core.FeedUpdate;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.Sequences;
+import halyard.gateway.core.ViewPart;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import org.jspecify.annotations.Nullable;
+
+/** A session that the gateway keeps for itself. It takes everything at once, and ignores what it didn't ask for. */
+public abstract class QuietClient implements Client {
+    @Override
+    public int backlog() {
+        return 0;
+    }
+
+    @Override
+    public void onAck(EventReader event, boolean repeat) {}
+
+    @Override
+    public void onFill(EventReader event, OwnFill own, boolean repeat) {}
+
+    @Override
+    public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {}
+
+    @Override
+    public void onInvalid(long request, String reason) {}
+
+    @Override
+    public void onUnknown(long request) {}
+
+    @Override
+    public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {}
+
+    @Override
+    public void onOpenOrders(long request, ViewPart part, boolean last) {}
+
+    @Override
+    public void onSubscribed(long request) {}
+
+    @Override
+    public void onSnapshot(ViewPart part) {}
+
+    @Override
+    public void onFeedUpdate(FeedUpdate update) {}
+
+    @Override
+    public void onFeedHeartbeat(Sequences idle) {}
+}

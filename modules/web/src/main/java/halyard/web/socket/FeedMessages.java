@@ -1,0 +1,128 @@
+package halyard.web.socket;
+
+import halyard.gateway.core.FeedUpdate;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Sequences;
+import halyard.gateway.core.Session;
+import halyard.gateway.core.ViewPart;
+import halyard.orders.Era;
+import halyard.orders.OpenOrder;
+import halyard.venue.Instrument;
+import halyard.web.json.JsonOut;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the public feed and heartbeats. No account or client ID passes through here. */
+final class FeedMessages {
+    interface Listing {
+        @Nullable
+        Instrument byId(int id);
+    }
+
+    /** Each core has an update of its own, whose versions count from 0. */
+    private @Nullable FeedUpdate encodedUpdate;
+
+    private long encodedVersion;
+    private byte[] encoded = {};
+
+    /** Writes an update once for all of its subscribers. */
+    @SuppressWarnings("ReferenceEquality")
+    byte[] update(FeedUpdate update, Instrument instrument, int shard) {
+        if (update != encodedUpdate || update.version != encodedVersion) {
+            encodedUpdate = update;
+            encodedVersion = update.version;
+            encoded = encode(update, instrument, shard);
+        }
+        return encoded;
+    }
+
+    static JsonOut snapshot(ViewPart part, Listing listing) {
+        JsonOut out = JsonOut.of("snapshot")
+                .integer("shard", part.shard)
+                .wide("position", part.position)
+                .integer("era", part.era)
+                .flag("first", part.first)
+                .flag("last", part.last);
+        sequences(out, part.sequences, listing).array("orders");
+        for (int i = 0; i < part.orderCount; i++) {
+            OpenOrder order = part.order(i);
+            Instrument instrument = listing.byId(order.instrument);
+            if (instrument != null) {
+                out.object()
+                        .text("instrument", instrument.symbol())
+                        .wide("order_id", order.orderId)
+                        .wide("priority", order.priority)
+                        .name("side", order.side)
+                        .decimal("price", instrument.tick(), order.price)
+                        .decimal("quantity", instrument.lot(), order.openQuantity)
+                        .end();
+            }
+        }
+        return out;
+    }
+
+    static JsonOut idle(Sequences idle, Listing listing) {
+        return sequences(JsonOut.of("feed_heartbeat"), idle, listing);
+    }
+
+    static JsonOut heartbeat(Session session, GatewayCore core, int shardCount, long silenceNs) {
+        JsonOut out = JsonOut.of("heartbeat")
+                .integer("silence_ms", (int) (silenceNs / 1_000_000))
+                .array("shards");
+        for (int shard = 0; shard < shardCount; shard++) {
+            long feedPosition = session.feedPosition(shard);
+            if (session.reportPosition(shard) != Session.NO_POSITION) {
+                out.object()
+                        .integer("shard", shard)
+                        .integer("era", core.era(shard))
+                        .flag("reachable", core.canReach(shard))
+                        .wide("report_position", session.reportPosition(shard))
+                        .wide("report_number", session.reportNumber(shard))
+                        .text("feed_position", feedPosition == Session.NO_POSITION ? null : Long.toString(feedPosition))
+                        .end();
+            }
+        }
+        return out;
+    }
+
+    private static byte[] encode(FeedUpdate update, Instrument instrument, int shard) {
+        JsonOut out = JsonOut.of("update")
+                .text("instrument", instrument.symbol())
+                .integer("shard", shard)
+                .wide("position", update.position)
+                .integer("era", Era.of(update.epoch))
+                .integer("epoch", update.epoch)
+                .wide("sequence", update.sequence)
+                .wide("time_micros", update.timeMicros)
+                .flag("last", update.last)
+                .array("events");
+        for (int i = 0; i < update.eventCount; i++) {
+            FeedUpdate.Event event = update.event(i);
+            out.object()
+                    .name("kind", event.kind)
+                    .wide("order_id", event.orderId)
+                    .name("side", event.side);
+            if (event.kind == FeedUpdate.Kind.ADD || event.kind == FeedUpdate.Kind.TRADE) {
+                out.decimal("price", instrument.tick(), event.price);
+            }
+            if (event.kind != FeedUpdate.Kind.REMOVE) {
+                out.decimal("quantity", instrument.lot(), event.quantity);
+            }
+            out.end();
+        }
+        return out.finish();
+    }
+
+    private static JsonOut sequences(JsonOut out, Sequences sequences, Listing listing) {
+        out.array("sequences");
+        for (int i = 0; i < sequences.size(); i++) {
+            Instrument instrument = listing.byId(sequences.instrument(i));
+            if (instrument != null) {
+                out.object()
+                        .text("instrument", instrument.symbol())
+                        .wide("sequence", sequences.sequence(i))
+                        .end();
+            }
+        }
+        return out.end();
+    }
+}

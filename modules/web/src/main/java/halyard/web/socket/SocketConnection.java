@@ -1,0 +1,174 @@
+package halyard.web.socket;
+
+import halyard.gateway.core.Cursor;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import halyard.orders.SessionKey;
+import halyard.venue.Venue;
+import halyard.web.json.BadRequest;
+import halyard.web.json.Field;
+import halyard.web.json.Fields;
+import halyard.web.json.JsonOut;
+import halyard.web.json.Names;
+import halyard.web.json.Reports;
+import halyard.web.json.Requests;
+import halyard.web.net.Peer;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One WebSocket: its frames, its logon and its end. */
+final class SocketConnection implements Peer.Protocol {
+    private static final long LOGON_LIMIT_NS = 5_000_000_000L;
+    private static final long PING_AFTER_NS = 3_000_000_000L;
+    private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
+    private static final int CONTROL_BYTES = 128;
+
+    private record Logon(String key, int session, List<Cursor> cursors) {}
+
+    final Peer peer;
+
+    private final SocketServer server;
+    /** What was read along with the logon, while the core is still being built. Nothing more is read meanwhile. */
+    private final List<byte[]> early = new ArrayList<>();
+
+    private boolean loggingOn;
+    private @Nullable SocketSession session;
+
+    SocketConnection(SocketServer server, Peer peer) {
+        this.server = server;
+        this.peer = peer;
+    }
+
+    void send(JsonOut message) {
+        send(message.finish());
+    }
+
+    void send(byte[] json) {
+        peer.write(new TextWebSocketFrame(Unpooled.wrappedBuffer(json)), json.length);
+    }
+
+    void close(Closing cause, String reason) {
+        if (peer.isOpen()) {
+            send(JsonOut.of("close").name("cause", cause).text("reason", reason));
+            close(cause.status(), Names.of(cause));
+        }
+    }
+
+    @Override
+    public void onMessage(Object message) {
+        if (session != null) {
+            peer.markHeard();
+        }
+        if (message instanceof TextWebSocketFrame text) {
+            onText(ByteBufUtil.getBytes(text.content()));
+        } else if (message instanceof PingWebSocketFrame ping) {
+            byte[] payload = ByteBufUtil.getBytes(ping.content());
+            peer.write(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload)), CONTROL_BYTES);
+        } else if (message instanceof CloseWebSocketFrame) {
+            close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+        } else if (!(message instanceof PongWebSocketFrame)) {
+            onMalformed("send JSON in text frames");
+        }
+    }
+
+    @Override
+    public void onSweep() {
+        if (session == null && !loggingOn && peer.silenceNs() > LOGON_LIMIT_NS) {
+            close(Closing.SILENT, "no logon came within 5 seconds");
+        } else if (peer.silenceNs() > SILENCE_LIMIT_NS) {
+            close(Closing.SILENT, "nothing came for 10 seconds; send a ping every second");
+        } else if (session != null && peer.silenceNs() > PING_AFTER_NS) {
+            peer.write(new PingWebSocketFrame(), CONTROL_BYTES); // Browsers and most libraries answer by themselves.
+        }
+    }
+
+    @Override
+    public void onMalformed(String reason) {
+        close(Closing.MALFORMED, reason);
+    }
+
+    @Override
+    public void onClosed() {
+        if (session != null) {
+            session.close();
+        }
+    }
+
+    private void onText(byte[] json) {
+        if (session != null) {
+            session.onRequest(json);
+        } else if (loggingOn) {
+            early.add(json);
+        } else {
+            try {
+                startLogon(Fields.ofJson(json));
+            } catch (BadRequest e) {
+                onMalformed(e.reason());
+            }
+        }
+    }
+
+    private void startLogon(Fields fields) {
+        if (!fields.text(Field.TYPE).equals("logon")) {
+            throw new BadRequest("the first message must be a logon");
+        }
+        var logon = new Logon(
+                fields.text(Field.KEY),
+                (int) fields.number(Field.SESSION, 0, SessionKey.MAX_NUMBER, 0),
+                Requests.cursors(fields));
+        long venueId = server.host.venue().current().id();
+        boolean sameVenue = fields.number(Field.VENUE_ID, Long.MIN_VALUE, Long.MAX_VALUE, venueId) == venueId;
+        fields.requireAllRead();
+        String problem = sameVenue ? Cursor.problem(logon.cursors, server.shardCount) : "this is another venue";
+        Login login = authenticate(logon);
+        if (login == null) {
+            return;
+        }
+        if (problem != null) {
+            close(Closing.BAD_CURSOR, problem);
+        } else if (!peer.admit(login.firm())) {
+            close(Closing.UNAVAILABLE, "this gateway has all the connections that it takes");
+        } else {
+            loggingOn = true;
+            peer.channel().config().setAutoRead(false);
+            server.cores.use(core -> finishLogon(logon, core));
+        }
+    }
+
+    /** The key is checked again, since it may have been revoked during the wait. */
+    private void finishLogon(Logon logon, GatewayCore core) {
+        Login login = peer.isOpen() ? authenticate(logon) : null;
+        if (login == null) {
+            return;
+        }
+        Venue venue = server.host.venue().current();
+        send(Reports.welcome("logon_accepted", venue, server.host.site(), login.firm())
+                .integer("session", logon.session));
+        peer.markHeard();
+        session = new SocketSession(server, this, core, login, logon.session, logon.cursors);
+        early.forEach(session::onRequest);
+        early.clear();
+        peer.channel().config().setAutoRead(true);
+    }
+
+    private @Nullable Login authenticate(Logon logon) {
+        Login login = server.cores.authenticate(logon.key);
+        if (login == null) {
+            close(Closing.BAD_KEY, "no firm has this key");
+        }
+        return login;
+    }
+
+    private void close(WebSocketCloseStatus status, String reason) {
+        peer.write(new CloseWebSocketFrame(status, reason), CONTROL_BYTES);
+        peer.close();
+    }
+}

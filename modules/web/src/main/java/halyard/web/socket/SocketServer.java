@@ -1,0 +1,64 @@
+package halyard.web.socket;
+
+import halyard.adapter.Host;
+import halyard.adapter.OnDemandCore;
+import halyard.web.market.MarketData;
+import halyard.web.net.Peer;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+
+/** Turns HTTP connections into WebSockets, and holds what those share. */
+public final class SocketServer {
+    private static final int MAX_MESSAGE_BYTES = 64 << 10;
+    private static final WebSocketDecoderConfig DECODING = WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(MAX_MESSAGE_BYTES)
+            .closeOnProtocolViolation(false) // The client is told why first.
+            .build();
+
+    final Host host;
+    final OnDemandCore cores;
+    final MarketData market;
+    final FeedMessages feed = new FeedMessages();
+    final int shardCount;
+
+    public SocketServer(Host host, OnDemandCore cores, MarketData market) {
+        this.host = host;
+        this.cores = cores;
+        this.market = market;
+        shardCount = host.venue().current().shardCount();
+    }
+
+    /** Returns false, having changed nothing, if the request is not a WebSocket's handshake. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures also reach its pipeline.
+    public boolean upgrade(Peer peer, HttpRequest request) {
+        if (!request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false) || peer.backlog() > 0) {
+            return false;
+        }
+        var whole = new DefaultFullHttpRequest(
+                request.protocolVersion(),
+                request.method(),
+                request.uri(),
+                Unpooled.EMPTY_BUFFER,
+                request.headers(),
+                EmptyHttpHeaders.INSTANCE);
+        try {
+            new WebSocketServerHandshaker13(request.uri(), null, DECODING).handshake(peer.channel(), whole);
+        } catch (WebSocketHandshakeException e) {
+            return false;
+        }
+        ChannelPipeline pipeline = peer.channel().pipeline();
+        if (pipeline.context(peer) != null) {
+            pipeline.addBefore(pipeline.context(peer).name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
+        }
+        peer.speak(new SocketConnection(this, peer));
+        return true;
+    }
+}

@@ -1,0 +1,271 @@
+package halyard.web.socket;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.Client;
+import halyard.gateway.core.Cursor;
+import halyard.gateway.core.EndCause;
+import halyard.gateway.core.FeedUpdate;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.Sequences;
+import halyard.gateway.core.Session;
+import halyard.gateway.core.ViewPart;
+import halyard.orders.ActionKind;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Sharding;
+import halyard.orders.Site;
+import halyard.venue.Instrument;
+import halyard.web.json.BadRequest;
+import halyard.web.json.Field;
+import halyard.web.json.Fields;
+import halyard.web.json.JsonOut;
+import halyard.web.json.Reply;
+import halyard.web.json.Reports;
+import halyard.web.json.Requests;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A WebSocket that has logged on. It turns messages into calls on its session, and the core's answers into messages. */
+final class SocketSession implements Client {
+    private static final long NO_REQUEST = -1;
+
+    private record StatusQuery(long request, Requests.OrderName name) {}
+
+    private final SocketServer server;
+    private final SocketConnection connection;
+    private final GatewayCore core;
+    private final Session session;
+    /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
+    private final Map<Long, StatusQuery> statusQueries = new HashMap<>();
+
+    private long lastStatusQuery = NO_REQUEST;
+
+    SocketSession(
+            SocketServer server,
+            SocketConnection connection,
+            GatewayCore core,
+            Login login,
+            int number,
+            List<Cursor> cursors) {
+        this.server = server;
+        this.connection = connection;
+        this.core = core;
+        session = core.open(login, number, cursors, this);
+        onTick();
+    }
+
+    void close() {
+        session.close();
+    }
+
+    void onRequest(byte[] json) {
+        long request = NO_REQUEST;
+        try {
+            Fields fields = Fields.ofJson(json);
+            request = fields.number(Field.REQUEST, 0, Long.MAX_VALUE, NO_REQUEST);
+            if (connection.peer.isOpen()) {
+                dispatch(fields.text(Field.TYPE), request, fields);
+            }
+        } catch (BadRequest e) {
+            onInvalid(request, e.reason());
+        }
+    }
+
+    @Override
+    public int backlog() {
+        return connection.peer.backlog();
+    }
+
+    @Override
+    public void onTick() {
+        connection.send(FeedMessages.heartbeat(session, core, server.shardCount, connection.peer.silenceNs()));
+    }
+
+    @Override
+    public void onAck(EventReader event, boolean repeat) {
+        Instrument instrument = listed(event.action.instrument);
+        if (instrument != null) {
+            connection.send(Reports.ack(event, instrument, shardOf(instrument), repeat)
+                    .wide("report_number", repeat ? 0 : event.reportNumber));
+        }
+    }
+
+    @Override
+    public void onFill(EventReader event, OwnFill own, boolean repeat) {
+        Instrument instrument = listed(event.action.instrument);
+        if (instrument != null) {
+            connection.send(Reports.fill(event, own, instrument, shardOf(instrument), repeat)
+                    .wide("report_number", repeat ? 0 : own.reportNumber));
+        }
+    }
+
+    @Override
+    public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        answer(request, Reports.reject(cause, retryAfterMs, trySite));
+    }
+
+    @Override
+    public void onInvalid(long request, String reason) {
+        answer(request, Reports.invalid(reason));
+    }
+
+    @Override
+    public void onUnknown(long request) {
+        answer(request, Reports.unknown());
+    }
+
+    @Override
+    public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {
+        StatusQuery query = statusQueries.get(request);
+        if (query != null) {
+            answer(request, Reports.orderStatus(query.name, position, status, order));
+        }
+    }
+
+    @Override
+    public void onOpenOrders(long request, ViewPart part, boolean last) {
+        JsonOut out = JsonOut.of("open_orders_part")
+                .integer("shard", part.shard)
+                .wide("position", part.position)
+                .flag("last", last)
+                .array("orders");
+        for (int i = 0; i < part.orderCount; i++) {
+            Instrument instrument = listed(part.order(i).instrument);
+            if (instrument != null) {
+                Reports.openOrder(out, part.order(i), instrument);
+            }
+        }
+        answer(request, out.end());
+    }
+
+    @Override
+    public void onSubscribed(long request) {
+        answer(request, JsonOut.of("subscribed"));
+    }
+
+    @Override
+    public void onSnapshot(ViewPart part) {
+        connection.send(FeedMessages.snapshot(part, this::listed));
+    }
+
+    @Override
+    public void onFeedUpdate(FeedUpdate update) {
+        Instrument instrument = listed(update.instrument);
+        if (instrument != null) {
+            connection.send(server.feed.update(update, instrument, shardOf(instrument)));
+        }
+    }
+
+    @Override
+    public void onFeedHeartbeat(Sequences idle) {
+        connection.send(FeedMessages.idle(idle, this::listed));
+    }
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        Closing closing = switch (cause) {
+            case TOO_SLOW -> Closing.TOO_SLOW;
+            case SUPERSEDED -> Closing.SUPERSEDED;
+            case BAD_CURSOR -> Closing.BAD_CURSOR;
+            case REVOKED -> Closing.BAD_KEY;
+            default -> Closing.UNAVAILABLE;
+        };
+        connection.close(closing, reason);
+    }
+
+    private void dispatch(String type, long request, Fields fields) {
+        switch (type) {
+            case "new" -> submit(ActionKind.NEW, request, fields);
+            case "cancel" -> submit(ActionKind.CANCEL, request, fields);
+            case "reduce" -> submit(ActionKind.REDUCE, request, fields);
+            case "replace" -> submit(ActionKind.REPLACE, request, fields);
+            case "order_status" -> {
+                Requests.OrderName name = Requests.orderName(fields, core.instruments());
+                fields.requireAllRead();
+                statusQueries.put(--lastStatusQuery, new StatusQuery(request, name));
+                session.queryOrder(
+                        lastStatusQuery, name.account(), name.instrument().id(), name.clientId());
+            }
+            case "open_orders" -> {
+                Requests.Scope scope = Requests.scope(fields, core.instruments());
+                fields.requireAllRead();
+                session.queryOpenOrders(request, scope.account(), scope.instrument());
+            }
+            case "depth" -> server.market.depth(fields, new Answer(request));
+            case "trades" -> server.market.trades(fields, new Answer(request));
+            case "subscribe" -> subscribe(request, fields);
+            case "unsubscribe" -> {
+                fields.requireAllRead();
+                session.unsubscribe();
+            }
+            case "ping" -> {} // It has done its work by arriving.
+            case "logon" -> throw new BadRequest("this connection has logged on already");
+            default -> throw new BadRequest("there is no message of type " + BadRequest.quote(type));
+        }
+    }
+
+    private void submit(ActionKind kind, long request, Fields fields) {
+        Requests.Attempt attempt = Requests.attempt(kind, fields, core.instruments());
+        fields.requireAllRead();
+        session.submit(request, attempt.action(), attempt.resubmission());
+    }
+
+    private void subscribe(long request, Fields fields) {
+        int[] instruments = fields.instruments().stream()
+                .mapToInt(symbol ->
+                        Requests.instrument(symbol, core.instruments()).id())
+                .toArray();
+        List<Cursor> cursors = Requests.cursors(fields);
+        boolean snapshot = fields.flag(Field.SNAPSHOT, true);
+        fields.requireAllRead();
+        session.subscribe(request, instruments, cursors, snapshot);
+        onTick();
+    }
+
+    private void answer(long number, JsonOut message) {
+        StatusQuery query = number < NO_REQUEST ? statusQueries.remove(number) : null;
+        long request = query == null ? number : query.request;
+        connection.send(message.text("request", request == NO_REQUEST ? null : Long.toString(request)));
+    }
+
+    /** Without an instrument's tick there is no right way to write its prices, and leaving them out would be a gap. */
+    private @Nullable Instrument listed(int id) {
+        Instrument instrument = core.instruments().byId(id);
+        if (instrument == null) {
+            connection.close(Closing.UNAVAILABLE, "this gateway has yet to learn of instrument " + id);
+        }
+        return instrument;
+    }
+
+    private int shardOf(Instrument instrument) {
+        return Sharding.shardOf(instrument.id(), server.shardCount);
+    }
+
+    private final class Answer implements Reply {
+        private final long request;
+
+        Answer(long request) {
+            this.request = request;
+        }
+
+        @Override
+        public void answer(JsonOut message) {
+            SocketSession.this.answer(request, message);
+        }
+
+        @Override
+        public void reject(RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+            onReject(request, cause, retryAfterMs, trySite);
+        }
+
+        @Override
+        public void invalid(String reason) {
+            onInvalid(request, reason);
+        }
+    }
+}
