@@ -48,6 +48,7 @@ public final class EngineProcess {
                 Runtime.getRuntime().halt(1);
             }
         });
+        loop.secureWith(venue.credentials().ofNode(node.name()));
         loop.setBeat(venue.tuning().beatNs(node.site()));
         loop.wakePromptly();
         loop.logLongTurns();
