@@ -15,10 +15,20 @@ final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
 
     private final IntArrayList ends = new IntArrayList();
     private final UnsafeBuffer idText = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH]);
+    private final boolean spaced;
     private char[] chars = new char[256];
     // The field that was last trimmed.
     private int from;
     private int to;
+
+    Fields() {
+        this(false);
+    }
+
+    /** See {@link Dialect#spaced}. */
+    Fields(boolean spaced) {
+        this.spaced = spaced;
+    }
 
     int count() {
         return ends.size();
@@ -96,10 +106,11 @@ final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
         if (start + length > chars.length) {
             chars = Arrays.copyOf(chars, 2 * (start + length));
         }
-        for (int i = 0; i < length; i++) {
-            chars[start + i] = text[offset + i];
+        int skipped = spaced && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
+        for (int i = skipped; i < length; i++) {
+            chars[start + i - skipped] = text[offset + i];
         }
-        ends.addInt(start + length);
+        ends.addInt(start + length - skipped);
     }
 
     @Override

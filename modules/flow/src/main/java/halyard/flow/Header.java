@@ -24,7 +24,7 @@ final class Header {
         for (Column column : REQUIRED) {
             if (!has(column)) {
                 throw new Malformed("the header has no " + column + " column; a flow file starts with its column names,"
-                        + " separated by commas, not " + Malformed.quote(String.join(",", names)));
+                        + " separated by commas, semicolons or tabs, not " + Malformed.quote(String.join(",", names)));
             }
         }
         for (String name : names) {

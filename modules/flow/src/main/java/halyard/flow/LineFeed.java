@@ -44,6 +44,19 @@ final class LineFeed extends Reader {
         return line - 1;
     }
 
+    /** The first line that has a letter, which is still to be read afterwards. Call it before anything else. */
+    String peekFirstWords() throws IOException {
+        var words = new StringBuilder();
+        boolean hasLetter = false;
+        while (position < MAX_RECORD_LENGTH && hasMore() && !(hasLetter && chars[position] == '\n')) {
+            char next = chars[position++];
+            hasLetter |= Character.isLetter(next);
+            words.append(next);
+        }
+        position = 0;
+        return words.substring(words.lastIndexOf("\n") + 1);
+    }
+
     /** Goes on from the line after the current record's first. */
     void skipFirstLineOfRecord() throws IOException {
         position = recordStart;

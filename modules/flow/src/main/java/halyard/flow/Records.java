@@ -22,6 +22,7 @@ final class Records implements Closeable {
     private static final int UTF_16_BIG_ENDIAN = 0xFFFE;
 
     private final LineFeed lines;
+    private final Dialect dialect;
     private Iterator<Fields> parser;
 
     Records(InputStream stream) throws IOException {
@@ -32,7 +33,8 @@ final class Records implements Closeable {
         int mark = peekTwoBytes(bytes);
         boolean wide = mark == UTF_16_LITTLE_ENDIAN || mark == UTF_16_BIG_ENDIAN;
         lines = new LineFeed(new InputStreamReader(bytes, wide ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8));
-        parser = parse(lines);
+        dialect = Dialect.of(lines.peekFirstWords());
+        parser = parse();
     }
 
     /** The next record that isn't blank, or null at the end. */
@@ -51,7 +53,7 @@ final class Records implements Closeable {
         } catch (CsvParseException | LineFeed.RecordTooLong e) {
             boolean tooLong = lines.lastLineRead() < line() && isTooLong(e);
             lines.skipFirstLineOfRecord();
-            parser = parse(lines);
+            parser = parse();
             throw new Malformed(
                     tooLong
                             ? "the line is over a million characters long"
@@ -77,13 +79,14 @@ final class Records implements Closeable {
         return failure instanceof LineFeed.RecordTooLong || failure.getCause() instanceof LineFeed.RecordTooLong;
     }
 
-    private static Iterator<Fields> parse(LineFeed lines) {
+    private Iterator<Fields> parse() {
         return CsvReader.builder()
+                .fieldSeparator(dialect.separator())
                 .skipEmptyLines(false)
                 .allowUnclosedQuote(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .build(new Fields(), lines)
+                .build(new Fields(dialect.spaced()), lines)
                 .iterator();
     }
 

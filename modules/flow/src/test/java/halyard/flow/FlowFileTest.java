@@ -82,6 +82,15 @@ class FlowFileTest {
     }
 
     @Test
+    void theHeaderShowsWhatSeparatesTheFields() {
+        String plain = HEADER + CANCEL + CANCEL;
+        for (String separator : List.of(";", "\t", ", ", "; ")) {
+            assertThat(rewrite("\r\n" + plain.replace(",", separator))).isEqualTo(plain);
+        }
+        assertThat(complaints).isEmpty();
+    }
+
+    @Test
     void columnsGoByNameAndMayBeMissing() {
         assertThat(rewrite("ref_id,client_id,action,instrument,account\na,b,cancel,I0002,5\n,c,new,I0002,5"))
                 .isEqualTo(HEADER + "0,,5,I0002,cancel,b,a,,,,\n");
@@ -128,7 +137,7 @@ class FlowFileTest {
     @Test
     void aBadHeaderStopsTheRead() {
         assertThatThrownBy(() -> rewrite("")).hasMessageContaining("f.csv is empty");
-        assertThatThrownBy(() -> rewrite(CLEAN.replace(',', ';'))).hasMessageContainingAll("line 1", "commas");
+        assertThatThrownBy(() -> rewrite(CLEAN.replace(',', '|'))).hasMessageContainingAll("line 1", "commas");
         assertThatThrownBy(() -> rewrite(CLEAN.replace("tif", "Side"))).hasMessageContaining("two columns named side");
         assertThatThrownBy(() -> rewrite(CLEAN.replace("price", "limit_price"))).hasMessageContaining("'limit_price'");
     }
