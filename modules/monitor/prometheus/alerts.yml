@@ -1,0 +1,85 @@
+# Example alerts. They expect one venue, scraped as the job "halyard" about every 5 s. docs/monitoring.md says what to do.
+groups:
+  - name: halyard
+    interval: 5s
+    rules:
+      # The phases are reported even when they are 0, so this holds for as long as any replica of the shard is scraped.
+      - alert: HalyardShardHasNoPrimary
+        expr: sum by (shard) (halyard_replica_phase{phase="primary"}) == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no primary, and rejects every new order."
+
+      - alert: HalyardShardHasNoCopyToSpare
+        expr: sum by (shard) (halyard_replica_phase{phase=~"primary|backup"}) < 3
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} of shard {{ $labels.shard }}'s replicas serve. Restart none of them."
+
+      - alert: HalyardTakeoverAtRisk
+        expr: halyard_replica_takeover_at_risk == 1 and on (shard, site) halyard_replica_phase{phase="backup"} == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} lags so far in {{ $labels.site }} that a takeover might need over 2 seconds."
+
+      - alert: HalyardReplicaDiverged
+        expr: halyard_replica_phase{phase="diverged"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }}'s state in {{ $labels.site }} differs from its peers', so it has stopped serving."
+
+      - alert: HalyardReplicaNeedsAttention
+        expr: halyard_replica_note == 1
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "Shard {{ $labels.shard }} in {{ $labels.site }}: {{ $labels.note }}"
+
+      - alert: HalyardShardKeepsMoving
+        expr: max by (shard) (changes(halyard_replica_epoch[10m])) > 4
+        labels: {severity: warn}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has changed its primary {{ $value }} times in 10 minutes."
+
+      - alert: HalyardNodeIsDown
+        expr: up{job="halyard"} == 0
+        for: 30s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, or refuses the key."
+
+      - alert: HalyardIsNotSeen
+        expr: absent(halyard_replica_phase)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No engine can be scraped, so the other alerts are blind."
+
+      - alert: HalyardGatewayIsCutOff
+        expr: halyard_gateway_shards_out_of_reach > 0
+        for: 15s
+        labels: {severity: warn}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} in {{ $labels.site }} can't reach {{ $value }} of the primaries."
+
+      - alert: HalyardRejectsAreHigh
+        expr: |
+          sum by (cause) (rate(halyard_gateway_rejects_total[1m]))
+            / ignoring (cause) group_left ()
+          (sum(rate(halyard_gateway_rejects_total[1m])) + sum(rate(halyard_gateway_ack_seconds_count[1m]))) > 0.01
+        for: 90s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of attempts are rejected with the cause {{ $labels.cause }}."
+
+      # West's acks always take a 70 ms round trip.
+      - alert: HalyardAcksAreSlow
+        expr: |
+          histogram_quantile(0.99, sum by (site, le) (rate(halyard_gateway_ack_seconds_bucket{site!="west"}[1m]))) > 0.025
+        for: 90s
+        labels: {severity: warn}
+        annotations:
+          summary: "The p99 of acks in {{ $labels.site }} is {{ $value | humanizeDuration }}."

@@ -1,0 +1,88 @@
+package halyard.monitor;
+
+import halyard.engine.ReplicaSettings;
+import halyard.monitor.ReplicaState.Standing;
+import halyard.monitor.ReplicaWatch.Sighting;
+import halyard.runtime.Loop;
+import halyard.venue.EngineNode;
+import halyard.venue.Venue;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjDoubleConsumer;
+import java.util.function.ToDoubleFunction;
+
+/** An engine's pages. They ask its replicas as a gateway would, so one whose thread is stuck shows as unreachable. */
+final class EngineMonitor {
+    private final EngineNode node;
+    private final long riskyLagBytes;
+
+    private EngineMonitor(Venue venue, EngineNode node) {
+        this.node = node;
+        riskyLagBytes = ReplicaSettings.of(venue.tuning()).riskyLagBytes();
+    }
+
+    static ReplicaWatch serve(Venue venue, EngineNode node, Loop loop, Routes routes) {
+        var monitor = new EngineMonitor(venue, node);
+        var watch = new ReplicaWatch(venue, node.site(), node.shards(), List.of(node.site()), loop);
+        routes.open("/readyz", reply -> watch.look(seen -> reply.accept(Reply.readiness(monitor.isReady(seen)))));
+        routes.forOperators("/metrics", reply -> watch.look(seen -> reply.accept(monitor.metrics(seen))));
+        return watch;
+    }
+
+    /** Ready means that the venue could now spare another site. */
+    private boolean isReady(List<Sighting> seen) {
+        return seen.stream().allMatch(replica -> replica.state().serves() && !isAtRisk(replica.state()));
+    }
+
+    private boolean isAtRisk(ReplicaState state) {
+        return state.lagBytes() > riskyLagBytes;
+    }
+
+    private Reply metrics(List<Sighting> seen) {
+        var metrics = new Metrics(node.name(), node.site().toString(), "engine", isReady(seen));
+        metrics.gauge(
+                "halyard_replica_phase", "1 for the phase that the replica is in, and 0 for the others.", point -> {
+                    for (Sighting replica : seen) {
+                        for (Standing phase : Standing.values()) {
+                            point.accept(
+                                    labels(replica).add("phase", phase.toString()),
+                                    replica.state().phase() == phase ? 1 : 0);
+                        }
+                    }
+                });
+        metrics.gauge(
+                "halyard_replica_note",
+                "1 while the replica has this note for operators.",
+                point -> seen.stream()
+                        .filter(replica -> !replica.state().note().isEmpty())
+                        .forEach(replica -> point.accept(
+                                labels(replica).add("note", replica.state().note()), 1)));
+        metrics.gauge("halyard_replica_epoch", "The epoch that it leads or follows.", each(seen, ReplicaState::epoch));
+        metrics.gauge(
+                "halyard_replica_position", "The last position that it matched.", each(seen, ReplicaState::position));
+        metrics.gauge("halyard_replica_open_orders", "The orders in its books.", each(seen, ReplicaState::openOrders));
+        metrics.gauge(
+                "halyard_replica_lag_bytes",
+                "Journal that it knows of and has not yet matched.",
+                each(seen, ReplicaState::lagBytes));
+        metrics.gauge(
+                "halyard_replica_takeover_at_risk",
+                "1 while it lags so far that its takeover might need over 2 seconds.",
+                each(seen, state -> isAtRisk(state) ? 1 : 0));
+        return metrics.toReply();
+    }
+
+    /** A replica that doesn't answer has no numbers, rather than zeros. */
+    private static Consumer<ObjDoubleConsumer<Labels>> each(List<Sighting> seen, ToDoubleFunction<ReplicaState> value) {
+        return point -> seen.stream()
+                .filter(replica -> replica.state().phase() != Standing.UNREACHABLE)
+                .forEach(replica -> point.accept(labels(replica), value.applyAsDouble(replica.state())));
+    }
+
+    private static Labels labels(Sighting replica) {
+        return Labels.of(
+                "shard", Integer.toString(replica.shard()),
+                "site", replica.state().site().toString());
+    }
+}
