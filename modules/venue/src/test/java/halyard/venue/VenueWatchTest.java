@@ -1,0 +1,83 @@
+package halyard.venue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VenueWatchTest {
+    private final TestVenue files;
+    private final VenueWatch watch;
+    private final List<Venue> heard = new ArrayList<>();
+
+    VenueWatchTest(@TempDir Path root) {
+        files = new TestVenue(root);
+        watch = new VenueWatch(files.file);
+        watch.listen(heard::add);
+        files.show(watch);
+    }
+
+    @Test
+    void listenersHearEachRealChangeOnce() {
+        files.edit(text -> text + "# a comment\n");
+        files.show(watch);
+        assertThat(heard).hasSize(1);
+
+        files.edit(text -> text.replace("firm-8", "acme"));
+        files.show(watch, watch);
+
+        assertThat(heard).hasSize(2).last().isEqualTo(files.read()).isEqualTo(watch.current());
+        assertThat(files.log).singleElement().asString().startsWith("has read a change");
+    }
+
+    @Test
+    void aFileThatIsStillBeingWrittenRevokesNothing() throws IOException {
+        String whole = Files.readString(files.file);
+
+        Files.writeString(files.file, whole.substring(0, whole.lastIndexOf("[[firm]]")));
+        watch.look(files.log::add);
+        Files.writeString(files.file, whole);
+        files.show(watch);
+
+        assertThat(heard).hasSize(1);
+    }
+
+    @Test
+    void aFileThatCannotBeUsedIsReportedOnceAndChangesNothing() throws IOException {
+        String whole = Files.readString(files.file);
+        for (String wrong : List.of(
+                whole + "oops",
+                whole.replaceFirst("id = \".*\"", "id = \"0000000000000001\""),
+                whole.replaceFirst("(?s)\\[credentials].*?\n\n", ""))) {
+            files.edit(text -> wrong);
+            files.show(watch, watch);
+        }
+        Files.delete(files.file);
+        files.show(watch, watch);
+
+        assertThat(heard).hasSize(1);
+        assertThat(files.log).hasSize(4).allMatch(line -> line.startsWith("ignores a change"));
+    }
+
+    @Test
+    void aListenerThatFailsKeepsTheChangeFromNoOther() {
+        watch.listen(venue -> {
+            if (heard.size() > 1) {
+                throw new IllegalStateException("broken");
+            }
+        });
+        List<Venue> later = new ArrayList<>();
+        watch.listen(later::add);
+
+        files.edit(text -> text.replace("firm-8", "acme"));
+        files.show(watch);
+
+        assertThat(later).last().isEqualTo(files.read());
+        assertThat(files.log).anyMatch(line -> line.contains("broken"));
+    }
+}
