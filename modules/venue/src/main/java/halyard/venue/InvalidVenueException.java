@@ -4,7 +4,14 @@ package halyard.venue;
 public final class InvalidVenueException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
+    final transient Spot spot;
+
     InvalidVenueException(String message) {
+        this(message, Spot.TOP);
+    }
+
+    InvalidVenueException(String message, Spot spot) {
         super(message);
+        this.spot = spot;
     }
 }

@@ -13,9 +13,15 @@ import java.util.function.Function;
 /** One TOML table, whose readers fail with a message that names the key. Keys may be in any letter case. */
 final class Table {
     private final String place;
+    private final Spot spot;
     private final Map<String, JsonNode> values = new LinkedHashMap<>();
 
     Table(String place, JsonNode node) {
+        this(place, Spot.TOP, node);
+    }
+
+    private Table(String place, Spot spot, JsonNode node) {
+        this.spot = spot;
         this.place = place;
         if (!node.isObject() && !node.isMissingNode()) {
             throw problem("must be a table");
@@ -72,7 +78,8 @@ final class Table {
 
     /** A table inside this one, which is empty if it is absent. */
     Table table(String key, String title) {
-        return new Table("[" + title + "]", values.getOrDefault(key, MissingNode.getInstance()));
+        return new Table(
+                "[" + title + "]", new Spot(title, 1, ""), values.getOrDefault(key, MissingNode.getInstance()));
     }
 
     /** The tables headed {@code [[key]]}, of which there must be one at least. */
@@ -83,17 +90,22 @@ final class Table {
         }
         List<Table> tables = new ArrayList<>();
         for (JsonNode element : array) {
-            tables.add(new Table("[[" + key + "]] number " + (tables.size() + 1), element));
+            int number = tables.size() + 1;
+            tables.add(new Table("[[" + key + "]] number " + number, new Spot(key, number, ""), element));
         }
         return tables;
     }
 
     InvalidVenueException problem(String key, String cause) {
-        return problem("'" + key + "' " + cause);
+        return problem(spot.atKey(key), "'" + key + "' " + cause);
     }
 
     InvalidVenueException problem(String cause) {
-        return new InvalidVenueException(place.isEmpty() ? cause : place + ": " + cause);
+        return problem(spot, cause);
+    }
+
+    private InvalidVenueException problem(Spot where, String cause) {
+        return new InvalidVenueException(place.isEmpty() ? cause : place + ": " + cause, where);
     }
 
     private JsonNode required(String key) {

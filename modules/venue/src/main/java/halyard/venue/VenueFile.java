@@ -9,6 +9,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 
 /** Reads and writes the venue file, which docs/venue-file.md describes. */
 public final class VenueFile {
@@ -41,15 +42,35 @@ public final class VenueFile {
     }
 
     static Venue parse(String text, Path file) {
+        String toml = (text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text)
+                .lines()
+                .collect(Collectors.joining("\n"));
         try {
-            String toml = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
             return new VenueParser(new TomlMapper().readTree(toml)).parse(VenueFolder.beside(file));
         } catch (InvalidVenueException e) {
-            throw new InvalidVenueException(file + ": " + e.getMessage());
+            throw new InvalidVenueException(at(file, e.spot.lineIn(toml)) + e.getMessage());
         } catch (JsonProcessingException e) {
             JsonLocation location = e.getLocation();
-            String line = location == null ? "" : ", line " + location.getLineNr();
-            throw new InvalidVenueException(file + line + ": not valid TOML: " + e.getOriginalMessage());
+            int line = location == null ? 0 : location.getLineNr();
+            throw new InvalidVenueException(
+                    at(file, line) + "not valid TOML: " + e.getOriginalMessage() + lookalikeOn(toml, line));
         }
+    }
+
+    private static String at(Path file, int line) {
+        return file + (line > 0 ? ", line " + line : "") + ": ";
+    }
+
+    /** Word processors and web pages put in quotes and spaces that look right and aren't. */
+    private static String lookalikeOn(String toml, int line) {
+        return toml.lines()
+                .skip(Math.max(0, line - 1))
+                .limit(1)
+                .flatMapToInt(text -> text.split("#", 2)[0].codePoints())
+                .filter(character -> character > '~')
+                .mapToObj(
+                        character -> "; the line has a " + Character.getName(character) + ", which is not plain ASCII")
+                .findFirst()
+                .orElse("");
     }
 }

@@ -149,6 +149,22 @@ class VenueFileTest {
                 .hasMessageContaining(message);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            shards = 2          | shards = 0          | 'shards' must be
+            site = "south"      | SITE = "east"       | 'site' is wrong
+            takeover_timeout_ms | takeover_timeout    | not a known key
+            last_account = 20   | last_account = 5    | 'last_account' must be
+            [tuning]            | [tunning]           | 'tunning' is not a known key
+            name = "g"          | name = \u201Cg\u201D | LEFT DOUBLE QUOTATION MARK
+            """)
+    void aMistakeIsNamedWithItsLine(String right, String wrong, String cause) {
+        long line = TEXT.substring(0, TEXT.indexOf(right) + 1).lines().count();
+
+        assertThatThrownBy(() -> read(TEXT.replace(right, wrong).replace("\n", "\r")))
+                .hasMessageContainingAll("venue.toml, line " + line + ": ", cause);
+    }
+
     @Test
     void aMissingFileIsNamed() {
         assertThatThrownBy(() -> VenueFile.read(folder.resolve("absent.toml")))
