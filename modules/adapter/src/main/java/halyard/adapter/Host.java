@@ -32,9 +32,11 @@ public record Host(
         }
     }
 
-    /** Not yet started. */
+    /** Not yet started. It has the node's credentials. */
     public NettyLoop newLoop(Service service) {
-        return new NettyLoop(name + "-" + service, 0, onFailure);
+        var loop = new NettyLoop(name + "-" + service, 0, onFailure);
+        loop.secureWith(venue.securityOf(name));
+        return loop;
     }
 
     public Meters metersOf(String interfaceName) {

@@ -54,7 +54,7 @@ public final class OnDemandCore implements Duty {
     public void use(Consumer<GatewayCore> user) {
         usedNs = loop.nanoTime();
         if (core == null) {
-            core = new GatewayCore(host.venue().current(), host.site(), loop, GatewaySettings.DEFAULT, meters);
+            core = new GatewayCore(host.venue().forDialling(), host.site(), loop, GatewaySettings.DEFAULT, meters);
             builtNs = usedNs;
             connected = false;
         }
@@ -75,8 +75,12 @@ public final class OnDemandCore implements Duty {
         connected = connected
                 || nowNs - builtNs > CONNECT_LIMIT_NS
                 || IntStream.range(0, host.venue().current().shardCount()).allMatch(live::canReach);
-        while (connected && !waiting.isEmpty()) {
-            waiting.remove().accept(live);
+        if (connected && !waiting.isEmpty()) {
+            while (!waiting.isEmpty()) {
+                waiting.remove().accept(live);
+            }
+            // A key may have been revoked while its user waited.
+            live.update(host.venue().current());
             dueNs = nowNs;
         }
         if (!live.isIdle() || !waiting.isEmpty()) {

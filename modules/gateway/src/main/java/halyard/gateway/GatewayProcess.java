@@ -16,6 +16,7 @@ public final class GatewayProcess {
         Venue venue = watch.current();
         var failure = new CompletableFuture<Throwable>();
         try (var loop = new NettyLoop(node.name(), venue.tuning().spinNs(node.site()), failure::complete)) {
+            loop.secureWith(watch.securityOf(node.name()));
             loop.setBeat(venue.tuning().beatNs(node.site()));
             loop.wakePromptly();
             loop.logLongTurns();

@@ -3,6 +3,7 @@ package halyard.relay;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.runtime.Role;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
 import java.util.List;
@@ -32,6 +33,10 @@ final class ControlServer implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int length) {
+        if (!link.isFrom(Role.OPERATOR)) {
+            link.close();
+            return;
+        }
         String reply;
         try {
             LinkConditions next =

@@ -1,6 +1,7 @@
 package halyard.relay;
 
 import halyard.runtime.NettyLoop;
+import halyard.runtime.Security;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +23,15 @@ public final class Relay implements AutoCloseable {
     private final List<Lane> lanes = new ArrayList<>();
 
     public Relay(RelaySettings settings, Consumer<Throwable> onFailure) {
+        this(settings, Security.NONE, onFailure);
+    }
+
+    /** Only an operator may then use the control port. The routes carry bytes, and the nodes check who sent them. */
+    public Relay(RelaySettings settings, Security security, Consumer<Throwable> onFailure) {
         this.settings = settings;
         this.onFailure = onFailure;
         controlLoop = new NettyLoop(name(), 0, onFailure);
+        controlLoop.secureWith(security);
     }
 
     /** Returns once every route is served, or throws. The control port opens last, so an answer there means ready. */

@@ -2,15 +2,14 @@ package halyard.relay;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
-import java.io.DataInputStream;
+import halyard.runtime.BlockingLink;
+import halyard.runtime.Security;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The client of a relay's control port. It holds no connection between calls. A change is in force when its call
@@ -18,11 +17,13 @@ import java.time.Duration;
  * {@link IllegalArgumentException}.
  */
 public final class RelayControl {
-    private static final int TIMEOUT_MS = 10_000;
+    private static final Duration LIMIT = Duration.ofSeconds(10);
 
     private final Address address;
+    private final Security security;
 
-    public RelayControl(Address address) {
+    public RelayControl(Address address, Security security) {
+        this.security = security;
         this.address = address;
     }
 
@@ -63,21 +64,10 @@ public final class RelayControl {
 
     LinkConditions ask(String request) {
         String reply;
-        try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MS);
-            socket.setSoTimeout(TIMEOUT_MS);
-            var frame = ByteBuffer.allocate(Integer.BYTES + request.length()).order(ByteOrder.LITTLE_ENDIAN);
-            frame.putInt(request.length()).put(request.getBytes(StandardCharsets.US_ASCII));
-            socket.getOutputStream().write(frame.array());
-
-            var input = new DataInputStream(socket.getInputStream());
-            int length = Integer.reverseBytes(input.readInt());
-            if (length < 0 || length > ControlServer.MAX_FRAME_LENGTH) {
-                throw new IOException("something else listens there");
-            }
-            byte[] bytes = new byte[length];
-            input.readFully(bytes);
-            reply = new String(bytes, StandardCharsets.US_ASCII);
+        try (var link = BlockingLink.open(security, address, ControlServer.MAX_FRAME_LENGTH, LIMIT)) {
+            link.send(new UnsafeBuffer(request.getBytes(StandardCharsets.US_ASCII)), request.length());
+            DirectBuffer frame = link.receive(LIMIT);
+            reply = frame.getStringWithoutLengthAscii(0, frame.capacity());
         } catch (IOException e) {
             throw new UncheckedIOException("the relay at " + address + " does not answer: " + e, e);
         }

@@ -10,7 +10,7 @@ public final class RelayProcess {
     /** Serves the venue's routes between two sites. It ends only by throwing. */
     public static void run(Venue venue, RelaySettings settings) {
         var failure = new CompletableFuture<Throwable>();
-        try (Relay relay = new Relay(settings, failure::complete)) {
+        try (Relay relay = new Relay(settings, venue.credentials().ofOperator(), failure::complete)) {
             relay.start(Route.across(venue, settings));
             throw new IllegalStateException("the relay failed", failure.join());
         }

@@ -9,7 +9,7 @@ import java.time.Duration;
  *
  * @param jitter the most that is added, at random, to a round trip; data is never reordered
  * @param inFlightBytes the most that each direction of a connection carries in one round trip, like a TCP window
- * @param control where {@link RelayControl} reaches the relay; it asks for no key, so keep it on loopback
+ * @param control where {@link RelayControl} reaches the relay
  */
 public record RelaySettings(
         Site first, Site second, Duration roundTrip, Duration jitter, int inFlightBytes, Address control) {

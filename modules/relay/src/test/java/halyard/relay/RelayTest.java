@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.runtime.Address;
+import halyard.runtime.Security;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -34,7 +35,7 @@ class RelayTest {
     private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Address entrance = freeAddress();
     private final RelaySettings settings = RelaySettings.between(NORTH, SOUTH, freeAddress());
-    private final RelayControl control = new RelayControl(settings.control());
+    private final RelayControl control = new RelayControl(settings.control(), Security.NONE);
     private final List<AutoCloseable> resources = new ArrayList<>(List.of(server));
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 

@@ -22,7 +22,7 @@ record BlockedReplica(LocalCluster cluster, int shard) implements Handicap {
     }
 
     private RelayControl relay(Site peer) {
-        return new RelayControl(cluster.link(Site.SOUTH, peer).control());
+        return cluster.link(Site.SOUTH, peer).relay(cluster.venue());
     }
 
     /** Of two replicas, the one in the earlier site dials. */

@@ -17,18 +17,7 @@ final class IdMemory {
         int capMb = Objects.requireNonNullElse(askedMb, usual.idMemoryMb());
         Tuning capped = new Tuning(
                 usual.takeoverTimeoutMs(), usual.spinMicros(), capMb, usual.journalSegmentMb(), usual.warmUpSeconds());
-        VenueFile.write(
-                new Venue(
-                        venue.id(),
-                        venue.shardCount(),
-                        venue.engines(),
-                        venue.gateways(),
-                        venue.instruments(),
-                        venue.firms(),
-                        venue.routes(),
-                        capped,
-                        venue.operatorKeyDigests()),
-                cluster.folder().paths().venueFile());
+        VenueFile.write(venue.withTuning(capped), cluster.folder().paths().venueFile());
         return capMb;
     }
 }

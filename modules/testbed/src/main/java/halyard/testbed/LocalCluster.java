@@ -246,8 +246,8 @@ public final class LocalCluster {
                         .isPresent())
                 .toList();
         // All blocks go up before any comes down, so that a partition can move without a gap.
-        listening.forEach(link -> link.impose(faults));
-        listening.forEach(link -> link.relax(faults));
+        listening.forEach(link -> link.impose(venue(), faults));
+        listening.forEach(link -> link.relax(venue(), faults));
     }
 
     private void start(Node node) {

@@ -4,6 +4,7 @@ import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.BlockingLink;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
@@ -14,14 +15,10 @@ import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
 import halyard.venue.Venue;
-import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -41,11 +38,14 @@ final class ReplicaLink implements AutoCloseable {
 
     record Answer(boolean accepted, String message) {}
 
-    private final Socket socket = new Socket();
+    private final BlockingLink connection;
     private final UnsafeBuffer out = new UnsafeBuffer(new byte[64]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
-    private ReplicaLink() {}
+    private ReplicaLink(Venue venue, int shard, Site site) throws IOException {
+        connection = BlockingLink.open(
+                venue.credentials().ofOperator(), venue.replicaAddress(shard, site), MAX_FRAME_LENGTH, STATUS_LIMIT);
+    }
 
     /** Asks the replicas all at once, directly and not through the links, but not those known to be paused. */
     static CompletableFuture<ShardState> probe(Venue venue, int shard, Set<Address> paused) {
@@ -61,7 +61,7 @@ final class ReplicaLink implements AutoCloseable {
     }
 
     static ReplicaState probe(Venue venue, int shard, Site site) {
-        try (ReplicaLink link = new ReplicaLink()) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
             return link.greet(venue, shard, site);
         } catch (IOException e) {
             return ReplicaState.unreachable(site, describe(e));
@@ -74,7 +74,7 @@ final class ReplicaLink implements AutoCloseable {
                 shard,
                 primary,
                 link -> new HandoverEncoder()
-                        .wrapAndApplyHeader(link.out, Integer.BYTES, link.header)
+                        .wrapAndApplyHeader(link.out, 0, link.header)
                         .site((short) to.ordinal())
                         .encodedLength());
     }
@@ -85,18 +85,18 @@ final class ReplicaLink implements AutoCloseable {
                 shard,
                 site,
                 link -> new ResumeEncoder()
-                        .wrapAndApplyHeader(link.out, Integer.BYTES, link.header)
+                        .wrapAndApplyHeader(link.out, 0, link.header)
                         .missingSite((short) missing.ordinal())
                         .encodedLength());
     }
 
     @Override
-    public void close() throws IOException {
-        socket.close();
+    public void close() {
+        connection.close();
     }
 
     private static Answer command(Venue venue, int shard, Site site, ToIntFunction<ReplicaLink> encoder) {
-        try (ReplicaLink link = new ReplicaLink()) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
             link.greet(venue, shard, site);
             link.send(encoder.applyAsInt(link));
             DirectBuffer frame = link.receive(CommandResultDecoder.TEMPLATE_ID, COMMAND_LIMIT);
@@ -109,11 +109,8 @@ final class ReplicaLink implements AutoCloseable {
     }
 
     private ReplicaState greet(Venue venue, int shard, Site site) throws IOException {
-        Address address = venue.replicaAddress(shard, site);
-        socket.setTcpNoDelay(true);
-        socket.connect(new InetSocketAddress(address.host(), address.port()), (int) STATUS_LIMIT.toMillis());
         send(new HelloEncoder()
-                .wrapAndApplyHeader(out, Integer.BYTES, header)
+                .wrapAndApplyHeader(out, 0, header)
                 .venueId(venue.id())
                 .shardCount(venue.shardCount())
                 .shard(shard)
@@ -121,24 +118,18 @@ final class ReplicaLink implements AutoCloseable {
         return ReplicaState.decode(site, receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT));
     }
 
-    private void send(int bodyLength) throws IOException {
-        int length = MessageHeaderEncoder.ENCODED_LENGTH + bodyLength;
-        out.putInt(0, length, ByteOrder.LITTLE_ENDIAN);
-        socket.getOutputStream().write(out.byteArray(), 0, Integer.BYTES + length);
+    private void send(int bodyLength) {
+        connection.send(out, MessageHeaderEncoder.ENCODED_LENGTH + bodyLength);
     }
 
     /** Skips other messages, such as the statuses that keep coming. */
     private DirectBuffer receive(int templateId, Duration limit) throws IOException {
         long deadlineNs = System.nanoTime() + limit.toNanos();
-        socket.setSoTimeout((int) limit.toMillis());
-        DataInputStream in = new DataInputStream(socket.getInputStream());
         do {
-            int length = Integer.reverseBytes(in.readInt());
-            if (length < MessageHeaderDecoder.ENCODED_LENGTH || length > MAX_FRAME_LENGTH) {
+            DirectBuffer frame = connection.receive(limit);
+            if (frame.capacity() < MessageHeaderDecoder.ENCODED_LENGTH) {
                 throw new IOException("what listens there is not a replica");
             }
-            UnsafeBuffer frame = new UnsafeBuffer(new byte[length]);
-            in.readFully(frame.byteArray());
             MessageHeaderDecoder received = new MessageHeaderDecoder().wrap(frame, 0);
             if (received.templateId() == templateId) {
                 return frame;

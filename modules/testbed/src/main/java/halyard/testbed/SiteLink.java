@@ -29,27 +29,31 @@ public record SiteLink(Site first, Site second, Address control, double roundTri
     }
 
     /** Blocks every direction that the faults block. */
-    void impose(NetworkFaults faults) {
+    void impose(Venue venue, NetworkFaults faults) {
         List<Site> senders = blockedSenders(faults);
         if (senders.size() == 2) {
-            new RelayControl(control).blockBoth();
+            relay(venue).blockBoth();
         } else {
-            senders.forEach(new RelayControl(control)::block);
+            senders.forEach(relay(venue)::block);
         }
     }
 
     /** Opens every direction that the faults don't block. */
-    void relax(NetworkFaults faults) {
-        RelayControl relay = new RelayControl(control);
+    void relax(Venue venue, NetworkFaults faults) {
+        RelayControl relay = relay(venue);
         if (!blockedSenders(faults).containsAll(relay.conditions().blockedFrom())) {
             relay.heal();
-            impose(faults);
+            impose(venue, faults);
         }
     }
 
     /** Until it is stretched again or its relay restarts. A factor of 1 is the link as it was made. */
-    void stretch(double factor) {
-        new RelayControl(control).setDelay(duration(factor * roundTripMs), duration(jitterMs));
+    void stretch(Venue venue, double factor) {
+        relay(venue).setDelay(duration(factor * roundTripMs), duration(jitterMs));
+    }
+
+    RelayControl relay(Venue venue) {
+        return new RelayControl(control, venue.credentials().ofOperator());
     }
 
     private List<Site> blockedSenders(NetworkFaults faults) {

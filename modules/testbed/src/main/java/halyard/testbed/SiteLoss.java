@@ -75,9 +75,9 @@ final class SiteLoss implements Scenario.Script {
         List<SiteLink> links =
                 List.of(trial.cluster.link(Site.NORTH, Site.WEST), trial.cluster.link(Site.SOUTH, Site.WEST));
         long slowNs = trial.announce(load, "make west's links " + SLOWDOWN_FACTOR + " times as long");
-        links.forEach(link -> link.stretch(SLOWDOWN_FACTOR));
+        links.forEach(link -> link.stretch(trial.cluster.venue(), SLOWDOWN_FACTOR));
         slowdowns.sitOut(load, slowNs, size.seconds());
-        links.forEach(link -> link.stretch(1));
+        links.forEach(link -> link.stretch(trial.cluster.venue(), 1));
         load.awaitElapsed(load.elapsedNs() + Outages.TAKEOVER_NS);
     }
 
