@@ -3,6 +3,7 @@ package halyard.cli;
 import halyard.testbed.ClusterFolder;
 import halyard.venue.Venue;
 import halyard.venue.VenueFile;
+import halyard.venue.VenueFolder;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -15,6 +16,10 @@ final class VenueOption {
     @Option(names = "--venue", paramLabel = "F", description = "A venue file.")
     @Nullable
     Path file;
+
+    Path path() {
+        return file == null ? new VenueFolder(new ClusterFolder(folder).path()).venueFile() : file;
+    }
 
     Venue read() {
         return file == null ? new ClusterFolder(folder).venue() : VenueFile.read(file);
