@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="1" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="2" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -55,6 +55,11 @@
       <validValue name="RESERVED">6</validValue>
       <validValue name="REFUSED_WOULD_CROSS">7</validValue>
       <validValue name="REFUSED_NO_OPEN_ORDER">8</validValue>
+      <validValue name="REFUSED_HALTED" sinceVersion="2">9</validValue>
+      <validValue name="REFUSED_CANCEL_ONLY" sinceVersion="2">10</validValue>
+      <validValue name="REFUSED_BLOCKED" sinceVersion="2">11</validValue>
+      <validValue name="REFUSED_TOO_LARGE" sinceVersion="2">12</validValue>
+      <validValue name="REFUSED_PRICE_BAND" sinceVersion="2">13</validValue>
     </enum>
     <enum name="CauseCode" encodingType="uint8">
       <validValue name="OVERLOAD">0</validValue>
@@ -62,6 +67,18 @@
       <validValue name="EPOCH_ENDED">2</validValue>
       <validValue name="UNREACHABLE">3</validValue>
       <validValue name="DISK_FULL">4</validValue>
+      <validValue name="RATE_LIMIT" sinceVersion="2">5</validValue>
+    </enum>
+    <enum name="CancelCauseCode" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="MASS_CANCEL">1</validValue>
+      <validValue name="DISCONNECT">2</validValue>
+      <validValue name="BLOCK">3</validValue>
+    </enum>
+    <enum name="ScopeCode" encodingType="uint8">
+      <validValue name="ACCOUNT">0</validValue>
+      <validValue name="SESSION">1</validValue>
+      <validValue name="FIRM">2</validValue>
     </enum>
     <enum name="StatusCode" encodingType="uint8">
       <validValue name="UNKNOWN">0</validValue>
@@ -142,8 +159,19 @@
   <sbe:message name="Unsubscribe" id="7">
   </sbe:message>
 
+  <sbe:message name="MassCancel" id="8" sinceVersion="2" description="Answered by MassCancelled, or by a Reject, Invalid or Unknown. It is always safe to send again.">
+    <field name="request" id="1" type="int64"/>
+    <field name="target" id="2" type="int32" description="The account, the session's number, or 0 for the firm."/>
+    <field name="instrument" id="3" type="int32" description="0 means all."/>
+    <field name="scope" id="4" type="ScopeCode"/>
+    <data name="clientId" id="5" type="Id"/>
+  </sbe:message>
+  <sbe:message name="CancelOnDisconnect" id="9" sinceVersion="2" description="Sent after each Logon, before any order. One that can't be honoured gets a Close.">
+    <field name="graceMs" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- From a gateway. -->
-  <sbe:message name="Listing" id="20" description="Part of the listing, which comes before LogonAccepted.">
+  <sbe:message name="Listing" id="20" description="Part of the listing, which comes before LogonAccepted. From version 2, each later listing follows too.">
     <group name="instruments" id="1">
       <field name="instrument" id="2" type="int32"/>
       <data name="symbol" id="3" type="Id"/>
@@ -186,6 +214,7 @@
     <field name="kind" id="12" type="KindCode"/>
     <field name="outcome" id="13" type="OutcomeCode"/>
     <field name="repeat" id="14" type="Bool"/>
+    <field name="cancelCause" id="17" type="CancelCauseCode" sinceVersion="2" description="If clientId is empty: why the venue cancelled the order that refId names."/>
     <data name="clientId" id="15" type="Id"/>
     <data name="refId" id="16" type="Id"/>
   </sbe:message>
@@ -288,6 +317,17 @@
     <group name="instruments" id="1">
       <field name="instrument" id="2" type="int32"/>
       <field name="sequence" id="3" type="int64"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="MassCancelled" id="35" sinceVersion="2" description="Final. None of the orders that it covered is open any more.">
+    <field name="request" id="1" type="int64"/>
+    <field name="repeat" id="2" type="Bool"/>
+    <group name="shards" id="3">
+      <field name="start" id="4" type="int64" description="Its position. It covers the orders sequenced before that."/>
+      <field name="end" id="5" type="int64" description="The position by which they were all gone."/>
+      <field name="cancelled" id="6" type="int64"/>
+      <field name="epoch" id="7" type="int32"/>
+      <field name="shard" id="8" type="uint16"/>
     </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="0" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="1" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -45,6 +45,7 @@
     <field name="epoch" id="2" type="int32" description="Only the primary of this epoch may sequence it. With 0, any replica just looks the ID up."/>
     <field name="sentNs" id="3" type="int64" description="The gateway's own clock, so that time spent in socket buffers shows."/>
     <field name="resubmission" id="4" type="Bool"/>
+    <field name="graceMs" id="6" type="int32" sinceVersion="1" description="The session's grace period for cancel-on-disconnect, or 0. A new order puts it in force."/>
     <data name="action" id="5" type="Bytes" description="Action.write"/>
   </sbe:message>
   <sbe:message name="Follow" id="4" description="Starts the live Events on this link, in place of any earlier Follow.">
@@ -89,6 +90,22 @@
   </sbe:message>
   <sbe:message name="CopyCheckpoint" id="14" description="Asks for a fresh checkpoint file, in CheckpointParts. Sent again to raise the limit.">
     <field name="upTo" id="1" type="int64" description="No part starts at or past this byte."/>
+  </sbe:message>
+
+  <sbe:message name="SubmitMassCancel" id="15" description="Like Submit, and always looked up. It ends with its sweep, in the event stream or in a Repeat, or else in a Reject.">
+    <field name="attempt" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int32"/>
+    <field name="sentNs" id="3" type="int64"/>
+    <field name="session" id="4" type="int32"/>
+    <data name="request" id="5" type="Bytes" description="MassCancel.write"/>
+  </sbe:message>
+  <sbe:message name="Presence" id="16" description="To the primary, every 100 ms: the connected sessions that asked for cancel-on-disconnect.">
+    <data name="guards" id="1" type="Bytes" description="Setting.encode, of guards"/>
+  </sbe:message>
+  <sbe:message name="ChangeRules" id="17" description="An operator asks the primary to journal settings. Answered by CommandResult, once they are final.">
+    <data name="settings" id="1" type="Bytes" description="Setting.encode"/>
+  </sbe:message>
+  <sbe:message name="QueryRules" id="18" description="Answered by ShardRules with all of an operator's settings, or by QueryFailed.">
   </sbe:message>
 
   <!-- From a replica. -->
@@ -157,5 +174,9 @@
   </sbe:message>
   <sbe:message name="FairRate" id="32" description="From an overloaded primary, every few milliseconds. It holds for 100 ms.">
     <field name="perSecond" id="1" type="int32" description="The most new orders that a gateway should pass on for one session, and for one instrument. 0 lifts the limit."/>
+  </sbe:message>
+  <sbe:message name="ShardRules" id="33" description="A link that follows gets all listings and rate limits at once, and again before the event of each change.">
+    <field name="position" id="1" type="int64" description="Where they were true."/>
+    <data name="settings" id="2" type="Bytes" description="Setting.encode"/>
   </sbe:message>
 </sbe:messageSchema>

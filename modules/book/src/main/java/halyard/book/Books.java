@@ -4,6 +4,7 @@ import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.Result;
+import halyard.orders.Rules;
 import java.util.function.Consumer;
 
 /** All the order books of one shard. Deterministic, for one thread, and free of garbage once it has grown. */
@@ -11,6 +12,7 @@ public final class Books {
     /** The most actions that {@link #prefetch} takes. */
     public static final int PREFETCH_GROUP = 32;
 
+    private final Rules rules = new Rules();
     private final Prefetcher prefetcher;
     private final RestingOrders resting;
     private final Matcher matcher;
@@ -22,7 +24,7 @@ public final class Books {
 
     Books(RestingOrders resting) {
         this.resting = resting;
-        this.matcher = new Matcher(resting);
+        this.matcher = new Matcher(resting, rules);
         this.prefetcher = new Prefetcher(resting);
     }
 
@@ -38,6 +40,21 @@ public final class Books {
      */
     public void apply(Action action, Result result, FillListener fills) {
         matcher.apply(action, result, fills);
+    }
+
+    /** What {@link #apply} refuses. They are no part of {@link #stateHash}. */
+    public Rules rules() {
+        return rules;
+    }
+
+    /** No instrument from this one up has had an action. */
+    public int instrumentLimit() {
+        return resting.instrumentLimit();
+    }
+
+    public int openOrderCount(int instrument) {
+        Book book = resting.existingBook(instrument);
+        return book == null ? 0 : book.orderCount;
     }
 
     /** The instrument's last sequence number, or 0. */

@@ -9,6 +9,7 @@ import halyard.orders.Fill;
 import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import halyard.orders.Rules;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 
@@ -18,11 +19,13 @@ final class Matcher {
     private static final long MAX_ORDERS_FOR_EXACT_TOTALS = Long.MAX_VALUE / Action.MAX_QUANTITY;
 
     private final RestingOrders resting;
+    private final Rules rules;
     private final OrderTable orders;
     private final OpenOrder terms = new OpenOrder();
     private final Fill fill = new Fill();
 
-    Matcher(RestingOrders resting) {
+    Matcher(RestingOrders resting, Rules rules) {
+        this.rules = rules;
         this.resting = resting;
         this.orders = resting.table();
     }
@@ -45,6 +48,10 @@ final class Matcher {
         result.side = action.side;
         if (action.reservation) {
             return Outcome.CANCELLED_ON_ARRIVAL;
+        }
+        Outcome refusal = rules.refusal(action);
+        if (refusal != null) {
+            return refusal;
         }
         Ladder makers = book.ladder(action.side.opposite());
         boolean market = action.price == Action.MARKET_PRICE;
@@ -81,6 +88,11 @@ final class Matcher {
         result.orderId = orders.orderId(order);
         result.side = orders.side(order);
         result.filledQuantity = orders.filledQuantity(order);
+        Outcome refusal = rules.refusal(action);
+        if (refusal != null) {
+            result.openQuantity = orders.openQuantity(order);
+            return refusal;
+        }
         Ladder ladder = book.ladder(result.side);
         long open = openQuantityAskedFor(action, order);
         if (open <= 0) {

@@ -74,7 +74,7 @@ public final class OrderView implements AutoCloseable {
 
     private void settle(int order) {
         owed--;
-        if (filter.hasAccount(orders.account(order))) {
+        if (filter.hasOwner(orders.account(order), orders.session(order))) {
             resting.read(order, delivered);
             consumer.accept(delivered);
         }

@@ -8,6 +8,7 @@ import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.referencebook.ReferenceBooks;
 import java.util.ArrayList;
@@ -24,6 +25,11 @@ class MatchingPropertyTest {
         var books = new Books(seed);
         var reference = new ReferenceBooks();
         for (int i = 0; i < 1500; i++) {
+            if (seed % 2 == 0 && i % 25 == 24) {
+                Setting setting = flow.nextSetting();
+                books.rules().apply(setting);
+                reference.set(setting);
+            }
             Action action = flow.next();
             var expected = new ArrayList<String>();
             var result = new Result();
@@ -49,6 +55,9 @@ class MatchingPropertyTest {
         var result = new Result();
         var seen = new HashSet<Object>();
         for (int i = 0; i < 5000; i++) {
+            if (i % 25 == 24) {
+                books.rules().apply(flow.nextSetting());
+            }
             books.apply(flow.next(), result, fill -> {});
             seen.add(result.outcome);
             seen.add(result.change);

@@ -2,8 +2,11 @@ package halyard.book;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradingState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,6 +16,8 @@ import java.util.UUID;
 final class RandomFlow {
     static final int INSTRUMENTS = 3;
     static final int ACCOUNTS = 6;
+    /** Half of the actions are of these first firms. */
+    private static final int FIRMS = 3;
 
     private final SplittableRandom random;
     private final List<Action> orders = new ArrayList<>();
@@ -38,6 +43,9 @@ final class RandomFlow {
     Action next() {
         var action = new Action();
         action.session = random.nextInt(Integer.MAX_VALUE);
+        if (action.session % 2 == 0) {
+            action.session = SessionKey.of(1 + action.session / 2 % FIRMS, SessionKey.number(action.session));
+        }
         action.clientId.setText(nextId());
         action.quantity = 1 + random.nextLong(maxQuantity);
         action.reservation = random.nextInt(20) == 0;
@@ -47,6 +55,26 @@ final class RandomFlow {
             makeAmendment(action);
         }
         return action;
+    }
+
+    /** Mostly one that lifts a restriction, so that the books go on trading. */
+    Setting nextSetting() {
+        int instrument = 1 + random.nextInt(INSTRUMENTS);
+        boolean lifts = random.nextInt(3) > 0;
+        return switch (random.nextInt(3)) {
+            case 0 ->
+                new Setting.Trading(
+                        instrument, lifts ? TradingState.OPEN : TradingState.values()[random.nextInt(1, 3)]);
+            case 1 ->
+                lifts
+                        ? Setting.Limits.widest(instrument)
+                        : new Setting.Limits(
+                                instrument,
+                                1 + random.nextLong(maxQuantity),
+                                prices[random.nextInt(prices.length / 2)],
+                                prices[prices.length / 2]);
+            default -> new Setting.Block(1 + random.nextInt(FIRMS), !lifts);
+        };
     }
 
     private void makeNew(Action action) {

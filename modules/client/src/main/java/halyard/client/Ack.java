@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Outcome;
 import java.util.ArrayList;
@@ -20,11 +21,15 @@ public final class Ack {
     public int account;
     public int instrument;
     public ActionKind kind = ActionKind.NEW;
+    /** Empty for a cancel that the venue made. */
     public final ClientId clientId = new ClientId();
     /** Empty for a new order. */
     public final ClientId refId = new ClientId();
 
     public Outcome outcome = Outcome.RESTED;
+    /** Why the venue made this cancel, if it did. */
+    public CancelCause cancelCause = CancelCause.NONE;
+
     public long orderId;
     public long openQuantity;
     public long filledQuantity;
@@ -56,6 +61,7 @@ public final class Ack {
         fillCount = in.fillCount();
         repeat = in.repeatRaw() != 0;
         Wire.readId(in.buffer(), Wire.readId(in.buffer(), in.limit(), clientId), refId);
+        cancelCause = clientId.isEmpty() ? CancelCause.of(in.cancelCauseRaw()) : CancelCause.NONE;
         fillsHeld = 0;
     }
 

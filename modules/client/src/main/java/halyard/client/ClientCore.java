@@ -1,9 +1,12 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
+import halyard.clientprotocol.sbe.ListingDecoder;
+import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
@@ -12,7 +15,10 @@ import halyard.clientprotocol.sbe.UnknownDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeEncoder;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
@@ -39,6 +45,7 @@ public final class ClientCore implements Duty {
     /** Queries and subscriptions count down from -1, and attempts are positive. */
     private long lastRequest;
 
+    private int graceMs;
     private boolean closed;
 
     public ClientCore(Loop loop, ClientSettings settings, ClientListener listener) {
@@ -68,6 +75,29 @@ public final class ClientCore implements Duty {
     /** Like {@link #submit}, for an ID that may have been used before, so that no gateway sheds it unseen. */
     public boolean resubmit(Action action, long tag) {
         return submit(action, tag, true);
+    }
+
+    /**
+     * Cancels resting orders of the firm, and sends the request again until it is answered or its patience ends.
+     *
+     * @throws IllegalArgumentException if it is malformed
+     */
+    public void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
+        requireOpen();
+        requireNo(cancel.problem());
+        queries.massCancel(cancel, reply);
+    }
+
+    /**
+     * Has the venue cancel the session's orders once it has been connected nowhere for this long.
+     *
+     * @throws IllegalArgumentException unless that is 500 ms to an hour
+     */
+    public void cancelOnDisconnect(long graceMs) {
+        requireOpen();
+        requireNo(settings.session() == 0 ? "session 0 has no orders" : Setting.Guard.problem(graceMs));
+        this.graceMs = (int) graceMs;
+        requestGuard();
     }
 
     public void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {
@@ -149,7 +179,7 @@ public final class ClientCore implements Duty {
         return closed;
     }
 
-    /** Disconnects, and fails whatever is outstanding. Orders in the book stay there. */
+    /** Disconnects, and fails whatever is outstanding. Orders in the book stay there, but see {@link #cancelOnDisconnect}. */
     public void close() {
         if (!closed) {
             closed = true;
@@ -171,11 +201,21 @@ public final class ClientCore implements Duty {
 
     private boolean submit(Action action, long tag, boolean reused) {
         requireOpen();
-        String problem = settings.session() == 0 ? "session 0 can't submit actions" : action.problem();
+        requireNo(settings.session() == 0 ? "session 0 can't submit actions" : action.problem());
+        return submissions.submit(action, tag, reused);
+    }
+
+    private static void requireNo(@Nullable String problem) {
         if (problem != null) {
             throw new IllegalArgumentException(problem);
         }
-        return submissions.submit(action, tag, reused);
+    }
+
+    private void requestGuard() {
+        if (graceMs != 0 && connection != null) {
+            var out = new CancelOnDisconnectEncoder().wrapAndApplyHeader(connection.claim(0), 0, connection.header);
+            connection.commit(out.graceMs(graceMs).limit());
+        }
     }
 
     private void requireOpen() {
@@ -229,12 +269,13 @@ public final class ClientCore implements Duty {
                 accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
                 return;
             }
-            listing = latest;
+            learn(latest);
             connection = accepted;
+            requestGuard();
             submissions.onConnected(accepted);
             queries.onConnected(accepted);
             requestFeed();
-            listener.onConnected(accepted.gateway, latest);
+            listener.onConnected(accepted.gateway, Objects.requireNonNull(listing));
         }
 
         @Override
@@ -247,7 +288,9 @@ public final class ClientCore implements Duty {
                 case InvalidDecoder.TEMPLATE_ID -> onInvalid(frame);
                 case UnknownDecoder.TEMPLATE_ID -> onUnknown(frame);
                 case OrderStatusReplyDecoder.TEMPLATE_ID -> queries.onStatus(frame);
-                case OpenOrdersDecoder.TEMPLATE_ID -> queries.onOrders(frame, from.listing());
+                case OpenOrdersDecoder.TEMPLATE_ID -> queries.onOrders(frame, Objects.requireNonNull(listing));
+                case MassCancelledDecoder.TEMPLATE_ID -> queries.onMassCancelled(frame);
+                case ListingDecoder.TEMPLATE_ID -> listener.onListing(learn(from.listing()));
                 default -> {
                     if (feed != null) {
                         feed.onMessage(templateId, frame);
@@ -266,6 +309,12 @@ public final class ClientCore implements Duty {
                 close();
                 listener.onRefused(disconnect.reason());
             }
+        }
+
+        /** A gateway that has just started may not yet know of a listing that an earlier one named. */
+        private Listing learn(Listing latest) {
+            listing = listing == null ? latest : latest.with(listing.instrumentsBySymbol());
+            return listing;
         }
 
         private void onHeartbeat(DirectBuffer frame) {
@@ -306,7 +355,7 @@ public final class ClientCore implements Duty {
         private void onUnknown(DirectBuffer frame) {
             long request = unknown.wrapAndApplyHeader(frame, 0, header).request();
             if (request < 0) {
-                queries.onReject(request, RejectCause.UNREACHABLE, 0);
+                queries.onUnknown(request);
             } else {
                 submissions.onUnknown(request);
             }

@@ -12,13 +12,16 @@ public interface ClientListener {
 
     default void onFailed(long tag, Action action, Failure failure) {}
 
-    /** The next ack in the session's report stream, whoever submitted the action. Its fills follow. */
+    /** The next ack in the session's report stream, whoever submitted the action, the venue too. Its fills follow. */
     default void onReport(Ack ack) {}
 
     /** The next fill in the session's report stream, as maker or taker. Each comes exactly once. */
     default void onFill(FillReport fill) {}
 
     default void onConnected(GatewayAddress gateway, Listing listing) {}
+
+    /** An instrument has been listed since the logon. */
+    default void onListing(Listing listing) {}
 
     default void onDisconnected(GatewayAddress gateway, Disconnect disconnect) {}
 

@@ -13,8 +13,6 @@ import halyard.orders.MalformedDataException;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -193,17 +191,25 @@ final class Connection implements LinkHandler {
         } else if (listing != null) {
             if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
                 readHeartbeat(frame);
+            } else if (templateId == ListingDecoder.TEMPLATE_ID) {
+                listing = listing.with(readListing(frame));
             }
             owner.onMessage(this, templateId, frame);
         } else if (templateId == ListingDecoder.TEMPLATE_ID && !owner.isProbe()) {
-            for (var entry :
-                    new ListingDecoder().wrapAndApplyHeader(frame, 0, headerIn).instruments()) {
-                int instrument = entry.instrument();
-                instruments.put(entry.symbol(), instrument);
-            }
+            instruments.putAll(readListing(frame));
         } else if (templateId == LogonAcceptedDecoder.TEMPLATE_ID) {
             onAccepted(new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, headerIn));
         }
+    }
+
+    private Map<String, Integer> readListing(DirectBuffer frame) {
+        var listed = new LinkedHashMap<String, Integer>();
+        for (var entry :
+                new ListingDecoder().wrapAndApplyHeader(frame, 0, headerIn).instruments()) {
+            int instrument = entry.instrument();
+            listed.put(entry.symbol(), instrument);
+        }
+        return listed;
     }
 
     private void readHeartbeat(DirectBuffer frame) {
@@ -218,15 +224,8 @@ final class Connection implements LinkHandler {
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");
         }
-        var symbols = new HashMap<Integer, String>();
-        instruments.forEach((symbol, instrument) -> symbols.put(instrument, symbol));
-        listing = new Listing(
-                in.venueId(),
-                in.shardCount(),
-                in.firstAccount(),
-                in.lastAccount(),
-                Collections.unmodifiableMap(instruments),
-                Collections.unmodifiableMap(symbols));
+        listing = new Listing(in.venueId(), in.shardCount(), in.firstAccount(), in.lastAccount(), Map.of(), Map.of())
+                .with(instruments);
         owner.onAccepted(this);
     }
 

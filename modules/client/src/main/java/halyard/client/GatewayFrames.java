@@ -10,6 +10,7 @@ import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
+import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
@@ -27,7 +28,10 @@ final class GatewayFrames {
     private static final int ID_PREFIX = AckDecoder.clientIdHeaderLength();
     private static final int TEXT_PREFIX = CloseDecoder.reasonHeaderLength();
 
-    private static final Layout ACK = new Layout("Ack", AckDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
+    private static final Layout ACK = ack(AckDecoder.BLOCK_LENGTH);
+    private static final Layout ACK_WITHOUT_CAUSE = ack(AckDecoder.cancelCauseEncodingOffset());
+    private static final Layout MASS_CANCELLED = fixed(
+            "MassCancelled", MassCancelledDecoder.BLOCK_LENGTH, MassCancelledDecoder.ShardsDecoder.sbeBlockLength());
     private static final Layout FILL =
             new Layout("FillReport", FillReportDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout CLOSE = new Layout("Close", CloseDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
@@ -70,7 +74,9 @@ final class GatewayFrames {
     private static @Nullable Layout layoutOf(MessageHeaderDecoder header) {
         boolean hasEras = header.version() >= SnapshotPartDecoder.eraSinceVersion();
         return switch (header.templateId()) {
-            case AckDecoder.TEMPLATE_ID -> ACK;
+            case AckDecoder.TEMPLATE_ID ->
+                header.version() >= AckDecoder.cancelCauseSinceVersion() ? ACK : ACK_WITHOUT_CAUSE;
+            case MassCancelledDecoder.TEMPLATE_ID -> MASS_CANCELLED;
             case FillReportDecoder.TEMPLATE_ID -> FILL;
             case FeedUpdateDecoder.TEMPLATE_ID -> UPDATE;
             case HeartbeatDecoder.TEMPLATE_ID -> hasEras ? HEARTBEAT : HEARTBEAT_WITHOUT_ERAS;
@@ -87,6 +93,10 @@ final class GatewayFrames {
             case FeedHeartbeatDecoder.TEMPLATE_ID -> IDLE;
             default -> null; // A later version may say more.
         };
+    }
+
+    private static Layout ack(int blockLength) {
+        return new Layout("Ack", blockLength, List.of(), 2, ID_PREFIX);
     }
 
     private static Layout heartbeat(int entryLength) {

@@ -1,7 +1,11 @@
 package halyard.client;
 
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
 import halyard.runtime.NettyLoop;
 import java.time.Duration;
@@ -30,6 +34,7 @@ public final class HalyardClient implements AutoCloseable {
 
     private final ClientSettings settings;
     private final Consumer<Execution> onFill;
+    private final Consumer<Cancellation> onCancel;
     private final Consumer<String> onNotice;
     private final NettyLoop loop;
     private final ClientCore core;
@@ -45,12 +50,14 @@ public final class HalyardClient implements AutoCloseable {
     HalyardClient(ClientSettings settings, ClientBuilder builder) {
         this.settings = settings;
         onFill = builder.onFill;
+        onCancel = cancellation -> {};
         onNotice = builder.onNotice;
         windowFull = new Failure(
                 Failure.Kind.REJECTED,
                 RejectCause.OVERLOAD,
                 "the client's window of " + settings.window() + " is full");
         loop = new NettyLoop("halyard-client-" + settings.session(), 0, this::onCrash);
+        loop.secureWith(builder.security, builder::onFailedHandshake);
         core = new ClientCore(loop, settings, new Events());
     }
 
@@ -70,6 +77,21 @@ public final class HalyardClient implements AutoCloseable {
     /** Like {@link #submit}, for an ID that may have been used before: after a restart, or an unknown fate. */
     public CompletableFuture<Receipt> resubmit(Request request) {
         return submit(request, true);
+    }
+
+    /**
+     * Cancels resting orders of the firm. It covers those sequenced before it, so wait for it before sending orders that
+     * must stay. Sending it again with the same ID gives its first outcome.
+     *
+     * @throws IllegalArgumentException if it is malformed
+     */
+    public CompletableFuture<MassCancelResult> massCancel(MassCancel cancel) {
+        String problem = cancel.problem();
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        int limit = Submissions.limitFor(ActionKind.CANCEL, settings.window()) + 1;
+        return call(limit, (Call<MassCancelResult> call) -> core.massCancel(cancel, call));
     }
 
     /** What has become of the order whose new had this ID. */
@@ -101,7 +123,7 @@ public final class HalyardClient implements AutoCloseable {
     public void subscribe(List<String> symbols, Cursors from, MarketListener listener) {
         var subscription = new Subscription(
                 symbols.stream().map(listing()::instrumentOf).distinct().toList(), true, from);
-        var feed = new MarketFeed(listing(), subscription, listener);
+        var feed = new MarketFeed(this::listing, subscription, listener);
         tell(() -> core.subscribe(subscription, feed));
     }
 
@@ -282,6 +304,18 @@ public final class HalyardClient implements AutoCloseable {
         @Override
         public void onFill(FillReport fill) {
             onFill.accept(Execution.of(fill, listing()));
+        }
+
+        @Override
+        public void onReport(Ack ack) {
+            if (ack.cancelCause != CancelCause.NONE) {
+                onCancel.accept(Cancellation.of(ack, listing()));
+            }
+        }
+
+        @Override
+        public void onListing(Listing latest) {
+            listing = latest;
         }
 
         @Override

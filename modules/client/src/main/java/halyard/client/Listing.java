@@ -1,8 +1,11 @@
 package halyard.client;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** What a gateway says at logon: the venue, its instruments and the firm's accounts. */
+/** What gateways have said: the venue, its instruments and the firm's accounts. */
 public record Listing(
         long venueId,
         int shardCount,
@@ -20,9 +23,24 @@ public record Listing(
         return instrument;
     }
 
-    /** An instrument that was listed after the logon shows as {@code #} and its number. */
+    /** An instrument that no gateway has named yet shows as {@code #} and its number. */
     public String symbolOf(int instrument) {
         String symbol = symbolsByInstrument.get(instrument);
         return symbol == null ? "#" + instrument : symbol;
+    }
+
+    /** With more instruments, by symbol. */
+    Listing with(Map<String, Integer> more) {
+        var instruments = new LinkedHashMap<>(instrumentsBySymbol);
+        instruments.putAll(more);
+        var symbols = new HashMap<Integer, String>();
+        instruments.forEach((symbol, instrument) -> symbols.put(instrument, symbol));
+        return new Listing(
+                venueId,
+                shardCount,
+                firstAccount,
+                lastAccount,
+                Collections.unmodifiableMap(instruments),
+                Collections.unmodifiableMap(symbols));
     }
 }

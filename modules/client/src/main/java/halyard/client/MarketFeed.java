@@ -3,25 +3,25 @@ package halyard.client;
 import halyard.orders.Sharding;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Gives a {@link MarketListener} the feed as immutable records, with a snapshot of every instrument it asked for. */
 final class MarketFeed implements FeedListener {
-    private final Listing listing;
-    private final List<Integer> instruments;
+    private final Supplier<Listing> listings;
+    private final List<Integer> asked;
     private final MarketListener listener;
 
-    MarketFeed(Listing listing, Subscription subscription, MarketListener listener) {
-        this.listing = listing;
+    MarketFeed(Supplier<Listing> listings, Subscription subscription, MarketListener listener) {
+        this.listings = listings;
         this.listener = listener;
-        List<Integer> asked = subscription.instruments();
-        instruments =
-                asked.isEmpty() ? List.copyOf(listing.symbolsByInstrument().keySet()) : asked;
+        asked = subscription.instruments();
     }
 
     @Override
     public void onSnapshot(int shard, long position, List<BookSnapshot> books) {
+        Listing listing = listings.get();
         var all = new TreeMap<Integer, BookSnapshot>();
-        for (int instrument : instruments) {
+        for (int instrument : asked.isEmpty() ? listing.symbolsByInstrument().keySet() : asked) {
             if (Sharding.shardOf(instrument, listing.shardCount()) == shard) {
                 all.put(instrument, new BookSnapshot(instrument, 0, List.of(), List.of()));
             }
@@ -32,7 +32,7 @@ final class MarketFeed implements FeedListener {
 
     @Override
     public void onUpdate(FeedUpdate update) {
-        listener.onUpdate(MarketUpdate.of(update, listing));
+        listener.onUpdate(MarketUpdate.of(update, listings.get()));
     }
 
     @Override

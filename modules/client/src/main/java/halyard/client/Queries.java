@@ -1,11 +1,16 @@
 package halyard.client;
 
+import halyard.clientprotocol.sbe.MassCancelEncoder;
+import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestEncoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestEncoder;
+import halyard.clientprotocol.sbe.ScopeCode;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
 import halyard.runtime.Loop;
 import java.util.ArrayList;
@@ -15,7 +20,7 @@ import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Order status and open orders. A query changes nothing, so it is simply asked again until it is answered. */
+/** Order status, open orders and mass cancels. Each is safe to repeat, so it is simply asked until it is answered. */
 final class Queries {
     static final int MAX_OPEN = 1024;
 
@@ -42,13 +47,44 @@ final class Queries {
         start(new OrdersQuery(account, instrument, reply));
     }
 
+    /** It leaves at once, so that it stays ahead of the orders that are submitted after it. */
+    void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
+        var query = new MassCancelQuery(cancel, reply);
+        if (start(query) && connection != null) {
+            send(query, connection);
+        }
+    }
+
     void onConnected(Connection connection) {
         this.connection = connection;
     }
 
     void onDisconnected() {
         connection = null;
-        open.forEach(query -> query.request = 0);
+        for (Query<?> query : open) {
+            query.inDoubt |= query.request != 0;
+            query.request = 0;
+        }
+    }
+
+    void onMassCancelled(DirectBuffer frame) {
+        var in = new MassCancelledDecoder().wrapAndApplyHeader(frame, 0, header);
+        if (find(in.request()) instanceof MassCancelQuery query) {
+            var shards = new ArrayList<MassCancelResult.Shard>();
+            for (var part : in.shards()) {
+                shards.add(new MassCancelResult.Shard(
+                        part.shard(), part.start(), part.end(), part.epoch(), part.cancelled()));
+            }
+            query.answer(new MassCancelResult(shards, in.repeatRaw() != 0));
+        }
+    }
+
+    void onUnknown(long request) {
+        Query<?> query = find(request);
+        if (query != null) {
+            query.inDoubt = true;
+            onReject(request, RejectCause.UNREACHABLE, 0);
+        }
     }
 
     void onStatus(DirectBuffer frame) {
@@ -114,13 +150,12 @@ final class Queries {
         for (int i = 0; i < open.size(); i++) {
             Query<?> query = open.get(i);
             if (nowNs >= query.expiryNs) {
-                query.fail(Failure.rejected(query.lastCause));
+                query.fail(query.unanswered());
                 return nowNs;
             }
             if (query.request == 0 && connection != null) {
                 if (nowNs >= query.notBeforeNs) {
-                    query.request = requests.getAsLong();
-                    query.send(connection);
+                    send(query, connection);
                 } else {
                     dueNs = Math.min(dueNs, query.notBeforeNs);
                 }
@@ -131,17 +166,23 @@ final class Queries {
     }
 
     void failAll() {
-        List.copyOf(open).forEach(query -> query.fail(Failure.rejected(query.lastCause)));
+        List.copyOf(open).forEach(query -> query.fail(query.unanswered()));
     }
 
-    private void start(Query<?> query) {
+    private void send(Query<?> query, Connection to) {
+        query.request = requests.getAsLong();
+        query.send(to);
+    }
+
+    private boolean start(Query<?> query) {
         if (open.size() >= MAX_OPEN) {
             query.fail(
                     new Failure(Failure.Kind.REJECTED, RejectCause.OVERLOAD, MAX_OPEN + " queries are open already"));
-        } else {
-            open.add(query);
-            loop.wake();
+            return false;
         }
+        open.add(query);
+        loop.wake();
+        return true;
     }
 
     private @Nullable Query<?> find(long request) {
@@ -160,6 +201,7 @@ final class Queries {
         long request;
 
         long notBeforeNs;
+        boolean inDoubt;
         RejectCause lastCause = RejectCause.UNREACHABLE;
 
         Query(int account, int instrument, Reply<T> reply) {
@@ -169,6 +211,10 @@ final class Queries {
         }
 
         abstract void send(Connection to);
+
+        Failure unanswered() {
+            return Failure.rejected(lastCause);
+        }
 
         void answer(T answer) {
             open.remove(this);
@@ -197,6 +243,33 @@ final class Queries {
                     .instrument(instrument)
                     .clientId(clientId)
                     .limit());
+        }
+    }
+
+    private final class MassCancelQuery extends Query<MassCancelResult> {
+        final MassCancel cancel;
+
+        MassCancelQuery(MassCancel cancel, Reply<MassCancelResult> reply) {
+            super(0, cancel.instrument(), reply);
+            this.cancel = cancel;
+        }
+
+        @Override
+        void send(Connection to) {
+            var out = new MassCancelEncoder().wrapAndApplyHeader(to.claim(0), 0, to.header);
+            to.commit(out.request(request)
+                    .target(cancel.target())
+                    .instrument(instrument)
+                    .scope(ScopeCode.get((short) cancel.scope().ordinal()))
+                    .clientId(cancel.id().toString())
+                    .limit());
+        }
+
+        @Override
+        Failure unanswered() {
+            return inDoubt || request != 0
+                    ? new Failure(Failure.Kind.UNKNOWN, null, "the mass cancel may have been sequenced: send it again")
+                    : super.unanswered();
         }
     }
 

@@ -12,6 +12,8 @@ final class Attempt {
     int epoch;
 
     boolean resubmission;
+    /** Its session's grace period for cancel-on-disconnect, or 0. */
+    int graceMs;
     /** When it would have arrived if no buffer had held it up. */
     long arrivedNs;
 

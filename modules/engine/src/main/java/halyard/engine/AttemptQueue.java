@@ -49,6 +49,7 @@ final class AttemptQueue {
         out.writeWord(attempt.arrivedNs, Long.BYTES);
         out.writeWord(nowNs, Long.BYTES);
         out.writeByte(attempt.resubmission ? 1 : 0);
+        out.writeVarLong(attempt.graceMs);
         attempt.action.write(out);
         end = out.offset();
         senders.addLast(attempt.replies);
@@ -76,6 +77,7 @@ final class AttemptQueue {
             attempt.arrivedNs = in.readWord(Long.BYTES);
             attempt.queuedNs = in.readWord(Long.BYTES);
             attempt.resubmission = in.readByte() != 0;
+            attempt.graceMs = in.readVarInt();
             attempt.action.read(in);
             unpacked.addLast(attempt);
             unpacker.lookahead.add(attempt.action);

@@ -4,11 +4,16 @@ import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
+import halyard.orders.MassCancel;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.runtime.Role;
+import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
 import halyard.shardprotocol.sbe.EndQueryDecoder;
@@ -19,13 +24,17 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
+import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.QueryRulesDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.shardprotocol.sbe.SubmitDecoder;
+import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
 import halyard.venue.Venue;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +49,7 @@ final class Caller implements LinkHandler {
 
     private final ReplicaParts parts;
     private final Arrivals arrivals;
+    private final Controls controls;
     private final Link link;
     private final Replies replies;
     private final EventStream events;
@@ -57,7 +67,8 @@ final class Caller implements LinkHandler {
     private long maxSilenceNs = MAX_SILENCE_NS;
     private boolean statusDue;
 
-    Caller(ReplicaParts parts, Arrivals arrivals, Checkpoints checkpoints, Link link) {
+    Caller(ReplicaParts parts, Arrivals arrivals, Controls controls, Checkpoints checkpoints, Link link) {
+        this.controls = controls;
         this.parts = parts;
         this.arrivals = arrivals;
         this.link = link;
@@ -98,6 +109,9 @@ final class Caller implements LinkHandler {
 
     /** Sends new events. Returns the next deadline. */
     long publish(long nowNs, boolean serving) {
+        if (serving) {
+            queries.publishRules();
+        }
         return serving || (events.isCopy() && !parts.replication().isDiverged()) ? events.work(nowNs) : Long.MAX_VALUE;
     }
 
@@ -149,9 +163,15 @@ final class Caller implements LinkHandler {
             return false;
         }
         if (header.templateId() != SubmitDecoder.TEMPLATE_ID) {
+            if (header.templateId() == SubmitMassCancelDecoder.TEMPLATE_ID) {
+                requireGateway();
+                readMassCancel(open(new SubmitMassCancelDecoder(), frame), length);
+                return true;
+            }
             serve(frame, length);
             return false;
         }
+        requireGateway();
         submit.wrapAndApplyHeader(frame, 0, header);
         Attempt attempt = arrivals.next(replies);
         Action action = attempt.action;
@@ -167,11 +187,39 @@ final class Caller implements LinkHandler {
         attempt.resubmission = submit.resubmissionRaw() != 0;
         attempt.epoch = submit.epoch();
         attempt.arrivedNs = transit.unhinderedArrival(submit.sentNs(), heardNs);
+        attempt.graceMs = header.version() < SubmitDecoder.graceMsSinceVersion() ? 0 : submit.graceMs();
+        if (attempt.graceMs != 0) {
+            requireGuardable(action.session, attempt.graceMs);
+        }
         return true;
+    }
+
+    private static void requireGuardable(int session, int graceMs) {
+        if (SessionKey.number(session) == 0 || Setting.Guard.problem(graceMs) != null) {
+            throw new MalformedDataException("a session or its grace period is out of range");
+        }
+    }
+
+    private void readMassCancel(SubmitMassCancelDecoder message, int length) {
+        MassCancel request = MassCancel.read(wrapRest(message.buffer(), message.limit(), length));
+        int instrument = request.instrument();
+        if (message.session() < 0
+                || (instrument != 0
+                        && Sharding.shardOf(instrument, parts.venue().shardCount()) != parts.shard())) {
+            throw new MalformedDataException("a mass cancel has no session, or is for another shard");
+        }
+        Attempt attempt = arrivals.next(replies);
+        request.toStandIn(message.session(), attempt.action);
+        attempt.number = message.attempt();
+        attempt.resubmission = true;
+        attempt.epoch = message.epoch();
+        attempt.arrivedNs = transit.unhinderedArrival(message.sentNs(), heardNs);
+        attempt.graceMs = 0;
     }
 
     private void greet(DirectBuffer frame) {
         if (Replication.isPeerHello(frame)) {
+            require(Role.ENGINE);
             peer = parts.replication().accept(link, frame);
             return;
         }
@@ -199,8 +247,19 @@ final class Caller implements LinkHandler {
     private void serve(DirectBuffer frame, int length) {
         switch (header.templateId()) {
             case PingDecoder.TEMPLATE_ID -> maxSilenceNs = MAX_SILENCE_AFTER_PING_NS;
-            case FollowDecoder.TEMPLATE_ID ->
+            case FollowDecoder.TEMPLATE_ID -> {
                 events.follow(open(new FollowDecoder(), frame).historyOffset());
+                queries.watchRules();
+            }
+            case PresenceDecoder.TEMPLATE_ID -> {
+                requireGateway();
+                controls.onPresence(settingsIn(frame, length));
+            }
+            case ChangeRulesDecoder.TEMPLATE_ID -> {
+                require(Role.OPERATOR);
+                controls.onCommand(settingsIn(frame, length), replies);
+            }
+            case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
             case UnfollowDecoder.TEMPLATE_ID -> events.stop();
             case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(open(new ReadHistoryDecoder(), frame));
             case QueryOrdersDecoder.TEMPLATE_ID -> queries.openView(open(new QueryOrdersDecoder(), frame));
@@ -208,8 +267,10 @@ final class Caller implements LinkHandler {
                 queries.nextPage(open(new NextPageDecoder(), frame).request());
             case EndQueryDecoder.TEMPLATE_ID ->
                 queries.endView(open(new EndQueryDecoder(), frame).request());
-            case CopyCheckpointDecoder.TEMPLATE_ID ->
+            case CopyCheckpointDecoder.TEMPLATE_ID -> {
+                require(Role.ENGINE);
                 checkpoint.sendUpTo(open(new CopyCheckpointDecoder(), frame).upTo());
+            }
             case QueryOrderDecoder.TEMPLATE_ID -> {
                 QueryOrderDecoder query = open(new QueryOrderDecoder(), frame);
                 var id = new ClientId();
@@ -217,14 +278,17 @@ final class Caller implements LinkHandler {
                 queries.queryOrder(query.request(), query.account(), query.instrument(), id);
             }
             case CopyHistoryDecoder.TEMPLATE_ID -> {
+                require(Role.ENGINE);
                 CopyHistoryDecoder copy = open(new CopyHistoryDecoder(), frame);
                 events.copy(copy.historyOffset(), copy.upTo());
             }
             case HandoverDecoder.TEMPLATE_ID -> {
+                require(Role.OPERATOR);
                 Site to = Site.at(open(new HandoverDecoder(), frame).site());
                 replies.commandResult(parts.replication().handOver(to, heardNs));
             }
             case ResumeDecoder.TEMPLATE_ID -> {
+                require(Role.OPERATOR);
                 Site missing = Site.at(open(new ResumeDecoder(), frame).missingSite());
                 replies.commandResult(parts.replication().waive(missing, heardNs));
             }
@@ -232,9 +296,25 @@ final class Caller implements LinkHandler {
         }
     }
 
+    private void requireGateway() {
+        if (!link.isFrom(Role.GATEWAY)) {
+            require(Role.OPERATOR);
+        }
+    }
+
+    private void require(Role role) {
+        if (!link.isFrom(role)) {
+            throw new MalformedDataException("that needs the credentials of the role " + role);
+        }
+    }
+
     private <T extends MessageDecoderFlyweight> T open(T decoder, DirectBuffer frame) {
         decoder.wrap(frame, MessageHeaderDecoder.ENCODED_LENGTH, header.blockLength(), header.version());
         return decoder;
+    }
+
+    private List<Setting> settingsIn(DirectBuffer frame, int length) {
+        return Setting.readAll(wrapRest(frame, MessageHeaderDecoder.ENCODED_LENGTH + header.blockLength(), length));
     }
 
     /** The bytes of a message's only variable field. */

@@ -5,12 +5,17 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.MalformedDataException;
 import halyard.orders.OpenOrder;
+import halyard.orders.Rules;
+import halyard.orders.Setting;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -18,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The format of a checkpoint: chunks, each with a length and a checksum, that hold whole records. The first record is
- * the header and the last gives the books' hash.
+ * the header and the last gives the hash of the books, their rules and the sweeps.
  */
 final class CheckpointFile {
     static final String NAME = "checkpoint";
@@ -29,9 +34,13 @@ final class CheckpointFile {
     private static final int REPORTS = 3;
     private static final int ORDER = 4;
     private static final int END = 5;
+    private static final int SETTING = 6;
+    private static final int SWEEP = 7;
 
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
+    private final List<Setting> settings = new ArrayList<>();
+    private final List<Sweep> sweeps = new ArrayList<>();
     private final OpenOrder order = new OpenOrder();
     private final long[] header = new long[6];
 
@@ -54,6 +63,15 @@ final class CheckpointFile {
         }
         state.books.forEachSequence((instrument, sequence) -> writePair(out, SEQUENCE, instrument, sequence));
         state.reportNumbers.forEachLong((session, number) -> writePair(out, REPORTS, session, number));
+        Rules rules = state.books.rules();
+        Stream.concat(rules.forOperators().stream(), rules.guards().stream()).forEach(setting -> {
+            out.writeByte(SETTING);
+            setting.write(out);
+        });
+        for (Sweep sweep : state.sweeps.all()) {
+            out.writeByte(SWEEP);
+            sweep.write(out);
+        }
     }
 
     static void writeOrder(OpenOrder order, ByteWriter out) {
@@ -123,6 +141,8 @@ final class CheckpointFile {
                     order.read(in);
                     books.order(order);
                 }
+                case SETTING -> settings.add(Setting.read(in));
+                case SWEEP -> sweeps.add(Sweep.read(in));
                 case END -> {
                     return finish(in.readWord(Long.BYTES));
                 }
@@ -141,7 +161,9 @@ final class CheckpointFile {
 
     private MatchedState finish(long booksHash) {
         var state = new MatchedState(books.finish(), reportNumbers);
-        if (state.books.stateHash() != booksHash) {
+        settings.forEach(state.books.rules()::apply);
+        sweeps.forEach(state.sweeps::add);
+        if (state.books.stateHash() + state.controlsHash() != booksHash) {
             throw new MalformedDataException("the checkpoint's books are not the ones that it was made from");
         }
         state.journalOffset = header[0];

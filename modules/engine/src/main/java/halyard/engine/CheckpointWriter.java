@@ -39,7 +39,7 @@ final class CheckpointWriter {
         this.chunkBytes = chunkBytes;
         journalOffset = state.journalOffset;
         historyOffset = state.historyOffset;
-        booksHash = state.books.stateHash();
+        booksHash = state.books.stateHash() + state.controlsHash();
         CheckpointFile.writeStart(state, out.wrap(filling, CheckpointFile.CHUNK_HEADER_LENGTH));
         view = state.books.view(OrderFilter.ALL, order -> CheckpointFile.writeOrder(order, out));
     }

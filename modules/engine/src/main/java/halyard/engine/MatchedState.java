@@ -10,6 +10,8 @@ final class MatchedState {
     /** Each session's last report number. */
     final Long2LongHashMap reportNumbers;
 
+    final Sweeps sweeps = new Sweeps();
+
     long journalOffset;
     int journalChecksum;
     int journalEpoch;
@@ -27,12 +29,22 @@ final class MatchedState {
         return new MatchedState(new Books(hashSeed), new Long2LongHashMap(0));
     }
 
+    /** The event digest after one more block. */
+    static long digestAfter(long digest, int blockChecksum) {
+        return (digest ^ blockChecksum) * 0x9E3779B97F4A7C15L + 1;
+    }
+
     Anchor anchor() {
         return new Anchor(journalOffset, journalChecksum, journalEpoch);
     }
 
     long digest() {
-        return eventDigest ^ books.stateHash();
+        return eventDigest ^ (books.stateHash() + controlsHash());
+    }
+
+    /** Covers the rules and the sweeps. It is 0 when there are none, as in a release that had neither. */
+    long controlsHash() {
+        return books.rules().hash() + sweeps.hash();
     }
 
     long nextReportNumber(int session) {

@@ -4,6 +4,7 @@ import halyard.history.OrderEnding;
 import halyard.history.PageCallback;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
+import halyard.orders.Rules;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
@@ -27,6 +28,9 @@ final class Queries {
     private final OrderEnding ending = new OrderEnding();
     private long seenProgress;
     private int reads;
+    private boolean watchesRules;
+    private boolean rulesDue;
+    private long sentRules;
 
     Queries(ReplicaParts parts, Replies replies) {
         this.parts = parts;
@@ -72,6 +76,31 @@ final class Queries {
             return;
         }
         views.addLast(new PagedView(message, parts, replies));
+    }
+
+    void queryRules() {
+        MatchedState state = parts.matcher().state();
+        if (parts.isServing() && !replies.isBackedUp()) {
+            replies.rules(state.position, state.books.rules().forOperators());
+        } else {
+            replies.queryFailed(0);
+        }
+    }
+
+    /** From now on, the link hears the listings and rate limits whenever they change. */
+    void watchRules() {
+        watchesRules = true;
+        rulesDue = true;
+    }
+
+    void publishRules() {
+        MatchedState state = parts.matcher().state();
+        Rules rules = state.books.rules();
+        if (watchesRules && (rulesDue || sentRules != rules.gatewayHash()) && !replies.isBackedUp()) {
+            rulesDue = false;
+            sentRules = rules.gatewayHash();
+            replies.rules(state.position, rules.forGateways());
+        }
     }
 
     void nextPage(long request) {

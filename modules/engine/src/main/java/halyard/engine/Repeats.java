@@ -4,6 +4,7 @@ import halyard.history.History;
 import halyard.history.IdState;
 import halyard.history.StoredAction;
 import halyard.orders.Action;
+import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;
 
@@ -11,16 +12,21 @@ import java.util.ArrayDeque;
 final class Repeats {
     private static final int LOOKUPS_A_TURN = 256;
     private static final int MAX_PENDING_READS = 32;
+    private static final int MAX_AWAITING_SWEEP = 1024;
 
     private final History history;
+    private final ShardMatcher matcher;
     private final AttemptPool pool;
     private final ArrayDeque<Attempt> awaitingFinality = new ArrayDeque<>();
     private final ArrayDeque<Attempt> awaitingDisk = new ArrayDeque<>();
+    private final ArrayDeque<Attempt> awaitingSweep = new ArrayDeque<>();
     private final ArrayDeque<Attempt> ready = new ArrayDeque<>();
     private final StoredAction stored = new StoredAction();
     private long seenProgress;
+    private long seenSweepChanges;
 
-    Repeats(History history, int capacity) {
+    Repeats(History history, ShardMatcher matcher, int capacity) {
+        this.matcher = matcher;
         this.history = history;
         pool = new AttemptPool(capacity);
     }
@@ -46,6 +52,12 @@ final class Repeats {
         while (!awaitingFinality.isEmpty() && awaitingFinality.getFirst().awaitedBatch < matchedOffset) {
             ready.addLast(awaitingFinality.removeFirst());
         }
+        if (!awaitingSweep.isEmpty()
+                && seenSweepChanges != matcher.state().sweeps.changes()) {
+            seenSweepChanges = matcher.state().sweeps.changes();
+            ready.addAll(awaitingSweep);
+            awaitingSweep.clear();
+        }
         if (seenProgress != history.progress()) {
             seenProgress = history.progress();
             while (!awaitingDisk.isEmpty()) {
@@ -57,7 +69,9 @@ final class Repeats {
                 return true;
             }
             Attempt attempt = ready.removeFirst();
-            if (answer(attempt)) {
+            if (isBeingSwept(attempt)) {
+                awaitSweep(attempt);
+            } else if (answer(attempt)) {
                 pool.release(attempt);
             } else {
                 awaitingDisk.addLast(attempt);
@@ -75,6 +89,20 @@ final class Repeats {
         copy.missCause = missCause;
         copy.awaitedBatch = batchOffset;
         queue.addLast(copy);
+    }
+
+    /** A mass cancel has its outcome only once its sweep has ended. */
+    private boolean isBeingSwept(Attempt attempt) {
+        return MassCancel.isStandIn(attempt.action) && matcher.state().sweeps.has(attempt.action);
+    }
+
+    private void awaitSweep(Attempt attempt) {
+        if (awaitingSweep.size() < MAX_AWAITING_SWEEP) {
+            awaitingSweep.addLast(attempt);
+        } else {
+            attempt.reject(RejectCause.OVERLOAD);
+            pool.release(attempt);
+        }
     }
 
     private boolean answer(Attempt attempt) {

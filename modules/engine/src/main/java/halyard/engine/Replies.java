@@ -8,6 +8,7 @@ import halyard.orders.ByteWriter;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
+import halyard.orders.Setting;
 import halyard.runtime.Link;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CheckpointPartEncoder;
@@ -23,8 +24,10 @@ import halyard.shardprotocol.sbe.RefusalEncoder;
 import halyard.shardprotocol.sbe.RejectEncoder;
 import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
+import halyard.shardprotocol.sbe.ShardRulesEncoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -167,6 +170,15 @@ final class Replies {
                 .fileLength(fileLength)
                 .historyOffset(historyOffset)
                 .putBytes(bytes, 0, length)
+                .limit());
+    }
+
+    void rules(long position, List<Setting> settings) {
+        byte[] bytes = Setting.encode(settings);
+        link.commit(new ShardRulesEncoder()
+                .wrapAndApplyHeader(claim(bytes.length), 0, header)
+                .position(position)
+                .putSettings(bytes, 0, bytes.length)
                 .limit());
     }
 

@@ -9,7 +9,11 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.Control;
+import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Loop;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,6 +31,8 @@ final class Sequencer {
     private final Repeats repeats;
     private final InFlightIds inFlight;
     private final Lookahead lookahead;
+    private final Guards guards = new Guards();
+    private final SweepRoom sweepRoom;
     private final int maxInFlightBytes;
     private final UnsafeBuffer batch;
     private final ByteWriter out = new ByteWriter();
@@ -47,12 +53,21 @@ final class Sequencer {
         maxInFlightBytes = parts.settings().maxInFlightBytes();
         inFlight = new InFlightIds(maxInFlightBytes / 16, loop.random().nextLong());
         lookahead = new Lookahead(parts, inFlight);
+        sweepRoom = new SweepRoom(matcher);
         batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
         out.wrap(batch, Batch.HEADER_LENGTH);
     }
 
     Lookahead lookahead() {
         return lookahead;
+    }
+
+    Guards guards() {
+        return guards;
+    }
+
+    SweepRoom sweepRoom() {
+        return sweepRoom;
     }
 
     /** Whether it leads this epoch, and its lookups cover the whole journal. */
@@ -71,6 +86,7 @@ final class Sequencer {
         if (epoch == 0 && replication.isPrimary()) {
             epoch = replication.epoch();
             inFlight.clear();
+            sweepRoom.clear();
             idsKnownUpTo = 0;
         }
         inFlight.forgetBefore(matcher.offset());
@@ -102,6 +118,9 @@ final class Sequencer {
             repeats.lookUp(attempt, RejectCause.OVERLOAD);
             return true;
         }
+        if (MassCancel.isStandIn(action)) {
+            return offerMassCancel(attempt, own);
+        }
         IdState named = action.kind == ActionKind.CANCEL ? lookUpRef(action) : IdState.SEQUENCED;
         if (own == IdState.PENDING || named == IdState.PENDING) {
             return false;
@@ -109,12 +128,21 @@ final class Sequencer {
         action.reservation = action.kind == ActionKind.NEW
                 ? own == IdState.RESERVED || inFlight.isReserved(action, action.clientId)
                 : named != IdState.SEQUENCED;
-        if (out.offset() + Action.MAX_ENCODED_LENGTH > batch.capacity()) {
-            seal();
+        if (attempt.graceMs != 0 || !guards.isEmpty()) {
+            guard(attempt);
         }
+        makeRoomInBatch();
         action.write(out);
         inFlight.add(action, journal.end());
         return true;
+    }
+
+    /** Needs {@link #hasRoom}. Returns the offset of the control's batch. */
+    long append(Control control) {
+        makeRoomInBatch();
+        control.write(out);
+        note(control, journal.end());
+        return journal.end();
     }
 
     /** If the attempt's ID is in flight, has it answered as a repeat once that is final, and returns true. */
@@ -135,6 +163,45 @@ final class Sequencer {
         out.wrap(batch, Batch.HEADER_LENGTH);
     }
 
+    private void makeRoomInBatch() {
+        if (out.offset() + Action.MAX_ENCODED_LENGTH > batch.capacity()) {
+            seal();
+        }
+    }
+
+    /** The guard goes first, so that no order is ever final without it. Both fit in the room of the longest action. */
+    private void guard(Attempt attempt) {
+        Action action = attempt.action;
+        if (action.kind == ActionKind.NEW && !guards.hear(action.session, attempt.graceMs)) {
+            append(new Setting.Guard(action.session, attempt.graceMs));
+        }
+    }
+
+    private boolean offerMassCancel(Attempt attempt, IdState own) {
+        Action standIn = attempt.action;
+        if (own == IdState.PENDING) {
+            return false;
+        }
+        if (matcher.state().sweeps.has(standIn)) {
+            repeats.lookUp(attempt, RejectCause.OVERLOAD);
+        } else if (sweepRoom.admitsMassCancel(SessionKey.firm(standIn.session))) {
+            append(new Control.StartMassCancel(standIn.session, MassCancel.fromStandIn(standIn)));
+        } else {
+            attempt.reject(RejectCause.OVERLOAD);
+        }
+        return true;
+    }
+
+    private void note(Control control, long batchOffset) {
+        guards.note(control);
+        sweepRoom.note(control, batchOffset);
+        if (control instanceof Control.StartMassCancel start) {
+            var standIn = new Action();
+            start.request().toStandIn(start.session(), standIn);
+            inFlight.add(standIn, batchOffset);
+        }
+    }
+
     private boolean leadsStill() {
         return replication.isPrimary() && replication.epoch() == epoch;
     }
@@ -151,7 +218,10 @@ final class Sequencer {
         if (matcher.offset() < journal.knownFinal() || !matcher.hasWholeHistory()) {
             return;
         }
-        idsKnownUpTo = Math.max(idsKnownUpTo, matcher.offset());
+        if (idsKnownUpTo <= matcher.offset()) {
+            idsKnownUpTo = matcher.offset();
+            guards.reset(matcher.state().books.rules());
+        }
         while (idsKnownUpTo < journal.end()) {
             int at = tail.find(idsKnownUpTo);
             int length = at < 0 ? 0 : Batch.length(tail.buffer(), at);
@@ -160,8 +230,12 @@ final class Sequencer {
             }
             inherited.wrap(tail.buffer(), at + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
             while (inherited.hasMore()) {
-                inheritedAction.read(inherited);
-                inFlight.add(inheritedAction, idsKnownUpTo);
+                if (Control.isNext(inherited)) {
+                    note(Control.read(inherited), idsKnownUpTo);
+                } else {
+                    inheritedAction.read(inherited);
+                    inFlight.add(inheritedAction, idsKnownUpTo);
+                }
             }
             idsKnownUpTo += length;
         }

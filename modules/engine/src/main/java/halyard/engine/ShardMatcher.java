@@ -1,25 +1,16 @@
 package halyard.engine;
 
-import halyard.book.Books;
-import halyard.book.FillListener;
-import halyard.events.EventBlock;
-import halyard.events.EventWriter;
 import halyard.history.History;
-import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
 import halyard.orders.Action;
-import halyard.orders.ByteReader;
-import halyard.orders.ByteWriter;
 import halyard.orders.Fill;
 import halyard.orders.Result;
 import halyard.replication.Replication;
-import java.util.Arrays;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 
 /** Runs final batches through the books and appends the events to the history. It runs alike on all three replicas. */
-final class ShardMatcher {
+final class ShardMatcher implements BatchMatcher.Sink {
     private static final int BYTES_A_TURN = 8 << 10;
     private static final int MAX_BYTES_A_TURN = 128 << 10;
 
@@ -28,16 +19,7 @@ final class ShardMatcher {
     private final History history;
     private final Replication replication;
     private final int markEvery;
-    private final EventWriter events = new EventWriter(this::onBlock);
-    private final ByteReader entries = new ByteReader();
-    private final Action[] group = new Action[Books.PREFETCH_GROUP];
-    private final Result result = new Result();
-    // An ack goes before its fills, and is known only after them.
-    private final ExpandableArrayBuffer heldFills = new ExpandableArrayBuffer();
-    private final ByteWriter fillsOut = new ByteWriter();
-    private final ByteReader fillsIn = new ByteReader();
-    private final FillListener holdFill = made -> made.write(fillsOut);
-    private final Fill fill = new Fill();
+    private final BatchMatcher batches = new BatchMatcher(this);
     private MatchedState state;
 
     ShardMatcher(MatchedState state, Journal journal, History history, Replication replication, int markEvery) {
@@ -47,7 +29,6 @@ final class ShardMatcher {
         this.replication = replication;
         this.markEvery = markEvery;
         reader = journal.newReader();
-        Arrays.setAll(group, unused -> new Action());
     }
 
     MatchedState state() {
@@ -88,50 +69,26 @@ final class ShardMatcher {
         return false;
     }
 
+    @Override
+    public void note(Action action, Result result, int startInBlock) {
+        history.note(action, result, startInBlock);
+    }
+
+    @Override
+    public void note(Fill fill, int startInBlock) {
+        history.note(fill, startInBlock);
+    }
+
+    @Override
+    public void onBlock(DirectBuffer block, int length, long historyOffset) {
+        history.appendNoted(block, length, historyOffset);
+    }
+
     private void match(DirectBuffer buffer, int batch) {
         long before = state.position;
-        int length = Batch.length(buffer, batch);
-        events.begin(before + 1, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
-        if (Batch.isStartRecord(buffer, batch)) {
-            events.epochStart();
-            state.position++;
-        }
-        entries.wrap(buffer, batch + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
-        while (entries.hasMore()) {
-            int count = 0;
-            while (count < group.length && entries.hasMore()) {
-                group[count++].read(entries);
-            }
-            state.books.prefetch(group, count);
-            for (int i = 0; i < count; i++) {
-                matchAction(group[i]);
-            }
-            state.position += count;
-        }
-        events.flush();
-        state.journalOffset += length;
-        state.journalChecksum = Batch.checksum(buffer, batch);
-        state.journalEpoch = Batch.epoch(buffer, batch);
+        batches.match(state, buffer, batch);
         if (state.position / markEvery != before / markEvery) {
             replication.mark(state.position, state.digest());
         }
-    }
-
-    private void matchAction(Action action) {
-        fillsOut.wrap(heldFills, 0);
-        state.books.apply(action, result, holdFill);
-        history.note(action, result, events.action(action, result, state.nextReportNumber(action.session)));
-        fillsIn.wrap(heldFills, 0, fillsOut.offset());
-        while (fillsIn.hasMore()) {
-            fill.read(fillsIn);
-            long takerReport = state.nextReportNumber(action.session);
-            history.note(fill, events.fill(fill, takerReport, state.nextReportNumber(fill.makerSession)));
-        }
-    }
-
-    private void onBlock(DirectBuffer block, int length) {
-        history.appendNoted(block, length, state.historyOffset);
-        state.historyOffset += length;
-        state.eventDigest = (state.eventDigest ^ EventBlock.checksum(block, 0)) * 0x9E3779B97F4A7C15L + 1;
     }
 }

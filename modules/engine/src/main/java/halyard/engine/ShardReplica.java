@@ -31,6 +31,7 @@ public final class ShardReplica implements Duty {
     private final DiskSpace space;
     private final Admission admission;
     private final Arrivals arrivals;
+    private final Controls controls;
     private final Checkpoints checkpoints;
     private final Catchup catchup;
     private final List<Caller> callers = new ArrayList<>();
@@ -49,11 +50,12 @@ public final class ShardReplica implements Duty {
         replication = parts.replication();
         matcher = parts.matcher();
         Worker files = loop.worker("checkpoints");
-        repeats = new Repeats(parts.history(), settings.maxWaiting());
+        repeats = new Repeats(parts.history(), matcher, settings.maxWaiting());
         sequencer = new Sequencer(parts, repeats);
         space = new DiskSpace(parts, files);
         admission = new Admission(parts, sequencer, repeats, space);
         arrivals = new Arrivals(loop, admission, sequencer.lookahead());
+        controls = new Controls(parts, sequencer, admission);
         checkpoints = new Checkpoints(parts, files);
         catchup = new Catchup(parts, checkpoints);
         statusIntervalNs = venue.tuning().takeoverTimeoutNs() / 4;
@@ -68,6 +70,7 @@ public final class ShardReplica implements Duty {
         replication.decide(nowNs, matcher.offset());
         sequencer.work();
         long deadline = admission.work(nowNs);
+        deadline = Math.min(deadline, controls.work(nowNs));
         sequencer.seal();
         deadline = Math.min(deadline, replication.act(nowNs));
 
@@ -76,7 +79,9 @@ public final class ShardReplica implements Duty {
         more |= repeats.work(matcher.offset());
         // Matching frees room, and may be all that a new primary was waiting for.
         more |= matcher.offset() != matchedBefore
-                && ((replication.isPrimary() && admission.isHeldUp()) || !replication.hasCaughtUp());
+                && ((replication.isPrimary() && admission.isHeldUp())
+                        || !replication.hasCaughtUp()
+                        || controls.hasNews());
         deadline = Math.min(deadline, serveCallers(nowNs));
         deadline = Math.min(deadline, keepHouse(nowNs));
         lastTurnNs = nowNs;
@@ -86,6 +91,11 @@ public final class ShardReplica implements Duty {
     /** Passes the shard to a peer if this replica leads it and one is fit. */
     public void handOver() {
         replication.handOver(null, parts.loop().nanoTime());
+    }
+
+    /** See {@link halyard.history.History#flush}. */
+    public boolean flushHistory() {
+        return parts.history().flush();
     }
 
     public Phase phase() {
@@ -122,7 +132,7 @@ public final class ShardReplica implements Duty {
     }
 
     private LinkHandler accept(Link link) {
-        var caller = new Caller(parts, arrivals, checkpoints, link);
+        var caller = new Caller(parts, arrivals, controls, checkpoints, link);
         callers.add(caller);
         if (callers.size() > MAX_CALLERS) {
             link.close();

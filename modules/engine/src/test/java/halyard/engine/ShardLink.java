@@ -126,6 +126,7 @@ final class ShardLink implements LinkHandler {
                 .epoch(replica.epoch())
                 .sentNs(loop.nanoTime() - delayNs)
                 .resubmission(Bool.YES)
+                .graceMs(0)
                 .putAction(bytes, 0, writer.offset())
                 .limit());
         return attempts++;

@@ -8,10 +8,13 @@ public enum EventKind {
     EPOCH_START,
     /** An action and its result. Its {@code fillCount} fills follow, in the same group. */
     ACTION,
-    FILL;
+    FILL,
+    /** A control that cancelled no order. It is a group by itself, and has no sequence number. */
+    CONTROL;
 
     // An action's own first byte is its tag.
     static final int EPOCH_START_TAG = Action.FIRST_OTHER_TAG;
     static final int FILL_TAG = Action.FIRST_OTHER_TAG + 1;
     static final int LAST_FILL_TAG = Action.FIRST_OTHER_TAG + 2;
+    static final int VENUE_CANCEL_TAG = Action.FIRST_OTHER_TAG + 3;
 }

@@ -1,10 +1,16 @@
 package halyard.events;
 
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
+import halyard.orders.CancelCause;
+import halyard.orders.Control;
 import halyard.orders.Fill;
 import halyard.orders.Result;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Walks the events of one block, or of part of a group. Its fields hold the latest event of each kind. */
 public final class EventReader {
@@ -13,6 +19,11 @@ public final class EventReader {
     public final Fill fill = new Fill();
 
     public EventKind kind = EventKind.EPOCH_START;
+    /** Why the venue made the action, which is then a cancel without a client ID. */
+    public CancelCause cancelCause = CancelCause.NONE;
+    /** If it ends a mass cancel, {@link #action} becomes that one's stand-in, which holds its ID. */
+    public @Nullable Control control;
+
     public long position;
     public int epoch;
     public long timeMicros;
@@ -55,10 +66,10 @@ public final class EventReader {
             position++;
         }
         int tag = in.peekByte();
-        if (tag == EventKind.EPOCH_START_TAG) {
-            in.readByte();
-            kind = EventKind.EPOCH_START;
-            endsGroup = true;
+        if (tag < Action.FIRST_OTHER_TAG) {
+            cancelCause = CancelCause.NONE;
+            action.read(in);
+            readResult();
         } else if (tag == EventKind.FILL_TAG || tag == EventKind.LAST_FILL_TAG) {
             in.readByte();
             kind = EventKind.FILL;
@@ -67,12 +78,58 @@ public final class EventReader {
             makerReportNumber = in.readVarLong();
             endsGroup = tag == EventKind.LAST_FILL_TAG;
         } else {
-            kind = EventKind.ACTION;
-            action.read(in);
-            result.read(in);
-            reportNumber = in.readVarLong();
-            endsGroup = result.fillCount == 0;
+            readRare(tag);
         }
         return true;
+    }
+
+    /** The mass cancel that this event ends, if it ends one. */
+    public Control.@Nullable Swept endedMassCancel() {
+        return kind == EventKind.CONTROL
+                        && control instanceof Control.Swept swept
+                        && swept.cause() == CancelCause.MASS_CANCEL
+                ? swept
+                : null;
+    }
+
+    private void readResult() {
+        kind = EventKind.ACTION;
+        result.read(in);
+        reportNumber = in.readVarLong();
+        endsGroup = result.fillCount == 0;
+    }
+
+    private void readRare(int tag) {
+        endsGroup = true;
+        if (tag == EventKind.EPOCH_START_TAG) {
+            in.readByte();
+            kind = EventKind.EPOCH_START;
+        } else if (tag == EventKind.VENUE_CANCEL_TAG) {
+            readVenueCancel();
+        } else {
+            kind = EventKind.CONTROL;
+            control = Control.read(in);
+            Control.Swept ended = endedMassCancel();
+            if (ended != null) {
+                ended.request().toStandIn(ended.session(), action);
+            }
+        }
+    }
+
+    private void readVenueCancel() {
+        in.readByte();
+        cancelCause = CancelCause.of(in.readByte());
+        action.kind = ActionKind.CANCEL;
+        action.session = in.readVarInt();
+        action.account = in.readVarInt();
+        action.instrument = in.readVarInt();
+        action.clientId.clear();
+        action.refId.read(in);
+        action.side = Side.BUY;
+        action.timeInForce = TimeInForce.GTC;
+        action.price = 0;
+        action.quantity = 0;
+        action.reservation = false;
+        readResult();
     }
 }

@@ -2,6 +2,8 @@ package halyard.events;
 
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
+import halyard.orders.CancelCause;
+import halyard.orders.Control;
 import halyard.orders.Fill;
 import halyard.orders.Result;
 import org.agrona.DirectBuffer;
@@ -63,6 +65,31 @@ public final class EventWriter {
         fill.write(out);
         out.writeVarLong(takerReportNumber);
         out.writeVarLong(makerReportNumber);
+        endGroupIfDone();
+        return start;
+    }
+
+    /** A cancel that the venue made, which is read as an action. Returns where the event starts in its block. */
+    public int venueCancel(CancelCause cause, Action cancel, Result result, long reportNumber) {
+        makeRoom();
+        int start = out.offset();
+        out.writeByte(EventKind.VENUE_CANCEL_TAG);
+        out.writeByte(cause.ordinal());
+        out.writeVarLong(cancel.session);
+        out.writeVarLong(cancel.account);
+        out.writeVarLong(cancel.instrument);
+        cancel.refId.write(out);
+        result.write(out);
+        out.writeVarLong(reportNumber);
+        endGroupIfDone();
+        return start;
+    }
+
+    /** Returns where the event starts in its block. */
+    public int control(Control control) {
+        makeRoom();
+        int start = out.offset();
+        control.write(out);
         endGroupIfDone();
         return start;
     }

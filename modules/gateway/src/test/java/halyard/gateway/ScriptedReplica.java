@@ -33,6 +33,7 @@ import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import halyard.shardprotocol.sbe.RejectEncoder;
 import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
+import halyard.shardprotocol.sbe.ShardRulesEncoder;
 import halyard.shardprotocol.sbe.SubmitDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
@@ -154,9 +155,15 @@ final class ScriptedReplica implements Duty {
                     peers.add(this);
                     sendStatus();
                 }
-                case FollowDecoder.TEMPLATE_ID ->
+                case FollowDecoder.TEMPLATE_ID -> {
                     following = (int)
                             new FollowDecoder().wrapAndApplyHeader(frame, 0, in).historyOffset();
+                    send(rules -> new ShardRulesEncoder()
+                            .wrapAndApplyHeader(rules, 0, out)
+                            .position(matchedPosition)
+                            .putSettings(new byte[0], 0, 0)
+                            .limit());
+                }
                 case UnfollowDecoder.TEMPLATE_ID -> following = -1;
                 case SubmitDecoder.TEMPLATE_ID -> submit(new SubmitDecoder().wrapAndApplyHeader(frame, 0, in));
                 case ReadHistoryDecoder.TEMPLATE_ID -> read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in));

@@ -52,6 +52,12 @@ final class EntryScanner {
                 addAction(events.action, events.result, Place.of(blockOffset, start - block, 0));
             } else if (events.kind == EventKind.FILL) {
                 addFill(events.fill, Place.of(blockOffset, start - block, 0));
+            } else if (events.endedMassCancel() != null) {
+                add(
+                        events.action.account,
+                        events.action.clientId,
+                        Place.of(blockOffset, start - block, 0),
+                        Place.ACTION);
             }
         }
     }
@@ -64,7 +70,9 @@ final class EntryScanner {
 
     void addAction(Action action, Result result, long place) {
         resume(action.instrument);
-        add(action.account, action.clientId, place, Place.ACTION);
+        if (!action.isByVenue()) {
+            add(action.account, action.clientId, place, Place.ACTION);
+        }
         if (result.outcome == Outcome.RESERVED) {
             add(action.account, action.refId, place, Place.RESERVATION);
         } else if (result.filledQuantity > 0 && result.openQuantity == 0 && action.hasRef()) {

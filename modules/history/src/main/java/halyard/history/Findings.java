@@ -95,10 +95,9 @@ final class Findings {
 
     /** An order that rested and has no ending entry never filled, so it was cancelled. */
     private static OrderStatus statusOnceClosed(Outcome outcome) {
-        return switch (outcome) {
-            case TRADED -> OrderStatus.FILLED;
-            case REFUSED_WOULD_CROSS -> OrderStatus.REFUSED;
-            default -> OrderStatus.CANCELLED;
-        };
+        if (outcome == Outcome.TRADED) {
+            return OrderStatus.FILLED;
+        }
+        return outcome.isRefusal() ? OrderStatus.REFUSED : OrderStatus.CANCELLED;
     }
 }

@@ -37,6 +37,11 @@ public final class Action {
      */
     public boolean reservation;
 
+    /** Whether this is a cancel that the venue made. It has no ID of its own, and is only ever seen in events. */
+    public boolean isByVenue() {
+        return clientId.isEmpty();
+    }
+
     public boolean hasRef() {
         return kind != ActionKind.NEW;
     }

@@ -19,5 +19,25 @@ public enum Outcome {
     /** A post-only order, or its replace, would have crossed. */
     REFUSED_WOULD_CROSS,
     /** The named order is finished or was never made. */
-    REFUSED_NO_OPEN_ORDER
+    REFUSED_NO_OPEN_ORDER,
+    /** The instrument is halted. */
+    REFUSED_HALTED,
+    /** The instrument takes only cancels and reduces. */
+    REFUSED_CANCEL_ONLY,
+    /** The firm is blocked. */
+    REFUSED_BLOCKED,
+    /** The quantity is above the instrument's limit. */
+    REFUSED_TOO_LARGE,
+    /** The price is outside the instrument's band. */
+    REFUSED_PRICE_BAND;
+
+    /** Whether the action was turned down, and changed nothing. */
+    public boolean isRefusal() {
+        return compareTo(REFUSED_WOULD_CROSS) >= 0;
+    }
+
+    /** Whether it was one of an operator's {@link Rules} that turned the action down. */
+    public boolean isByRule() {
+        return compareTo(REFUSED_HALTED) >= 0;
+    }
 }

@@ -11,5 +11,7 @@ public enum RejectCause {
     /** This gateway can't reach the primary. */
     UNREACHABLE,
     /** The primary's disk is nearly full. Cancels are still taken. */
-    DISK_FULL
+    DISK_FULL,
+    /** The session is past its firm's rate limit. Cancels are still taken. */
+    RATE_LIMIT
 }

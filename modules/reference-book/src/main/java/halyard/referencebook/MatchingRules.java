@@ -22,8 +22,13 @@ public final class MatchingRules {
 
     /** Rules on an action. {@code named} is the open order that its ref ID names, if there is one. */
     public Ruling decide(Action action, long sequence, @Nullable RestingOrder named) {
+        return decide(action, sequence, named, null);
+    }
+
+    /** The same, when an operator's settings may call for a refusal. A reservation or a missing order goes first. */
+    public Ruling decide(Action action, long sequence, @Nullable RestingOrder named, @Nullable Outcome refusal) {
         if (action.kind == ActionKind.NEW) {
-            return place(action, sequence);
+            return place(action, sequence, refusal);
         }
         if (action.kind == ActionKind.CANCEL && action.reservation) {
             return Ruling.withoutTrades(Outcome.RESERVED, BookChange.NONE, null);
@@ -31,19 +36,25 @@ public final class MatchingRules {
         if (named == null) {
             return Ruling.withoutTrades(Outcome.REFUSED_NO_OPEN_ORDER, BookChange.NONE, null);
         }
+        if (refusal != null) {
+            return Ruling.withoutTrades(refusal, BookChange.NONE, named);
+        }
         if (action.kind == ActionKind.REPLACE) {
             return replace(named, action, sequence);
         }
         return shrink(named, action.kind == ActionKind.CANCEL ? 0 : named.open() - action.quantity);
     }
 
-    private Ruling place(Action action, long sequence) {
+    private Ruling place(Action action, long sequence, @Nullable Outcome refusal) {
         var owner = new RestingOrder.Owner(action.account, action.session, action.clientId.copy());
         boolean postOnly = action.timeInForce == TimeInForce.POST;
         var order =
                 new RestingOrder(sequence, sequence, owner, action.side, postOnly, action.price, action.quantity, 0);
         if (action.reservation) {
             return Ruling.withoutTrades(Outcome.CANCELLED_ON_ARRIVAL, BookChange.NONE, order.withOpen(0));
+        }
+        if (refusal != null) {
+            return Ruling.withoutTrades(refusal, BookChange.NONE, order.withOpen(0));
         }
         if (postOnly && wouldCross(order)) {
             return Ruling.withoutTrades(Outcome.REFUSED_WOULD_CROSS, BookChange.NONE, order.withOpen(0));

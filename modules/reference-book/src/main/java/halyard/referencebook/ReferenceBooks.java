@@ -4,6 +4,7 @@ import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.Fill;
 import halyard.orders.Result;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,12 @@ public final class ReferenceBooks {
 
     private final Map<Integer, Market> markets = new HashMap<>();
 
+    private final ReferenceRules settings = new ReferenceRules();
+
+    public void set(Setting setting) {
+        settings.set(setting);
+    }
+
     /** Matches a well-formed action with a new client ID, whose {@link Action#reservation} the caller has decided. */
     public void apply(Action action, Result result, Consumer<Fill> fills) {
         Market market = markets.computeIfAbsent(action.instrument, instrument -> new Market());
@@ -33,7 +40,7 @@ public final class ReferenceBooks {
             market.orderIds.put(new Name(action.account, action.clientId.copy()), sequence);
         }
         var rules = new MatchingRules(market.book, resting -> resting.owner().account() == action.account);
-        Ruling ruling = rules.decide(action, sequence, named);
+        Ruling ruling = rules.decide(action, sequence, named, settings.refusal(action));
         market.book.carryOut(ruling);
         describe(ruling, sequence, result);
         ruling.trades().forEach(trade -> fills.accept(fillOf(trade)));

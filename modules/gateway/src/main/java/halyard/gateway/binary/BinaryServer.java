@@ -32,8 +32,8 @@ public final class BinaryServer {
         this.core = core;
         this.settings = settings;
         shardCount = venue.shardCount();
-        sessions = new SessionWriter(venue, node.site());
-        loop.listen(node.address(), MAX_FRAME_LENGTH, this::accept);
+        sessions = new SessionWriter(venue, node.site(), core.instruments());
+        loop.listenForClients(node.address(), MAX_FRAME_LENGTH, this::accept);
     }
 
     public void closeLateStrangers() {

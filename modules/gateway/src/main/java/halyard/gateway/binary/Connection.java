@@ -11,12 +11,15 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
 import halyard.gateway.core.ViewPart;
+import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
+import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.venue.Instrument;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements LinkHandler, Client {
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
 
+    /** A client pings at least once a second. */
+    private static final long RESPONSIVE_NS = 1_500_000_000;
+
     private final BinaryServer server;
     private final Link link;
     private @Nullable Session session;
     private long heardNs;
     private boolean closed;
+    /** A client of an earlier version gets the nearest codes that it knows. */
+    private boolean knowsControls;
 
     Connection(BinaryServer server, Link link) {
         this.server = server;
@@ -106,7 +114,26 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        server.reports.ack(link, event, repeat);
+        Outcome outcome = event.result.outcome;
+        server.reports.ack(
+                link, event, knowsControls || !outcome.isByRule() ? outcome : Outcome.REFUSED_WOULD_CROSS, repeat);
+    }
+
+    @Override
+    public void onMassCancelled(long request, MassCancelResult result) {
+        server.reports.massCancelled(link, request, result);
+    }
+
+    @Override
+    public void onListed(Instrument instrument) {
+        if (knowsControls) {
+            server.sessions.listed(link, instrument);
+        }
+    }
+
+    @Override
+    public boolean isResponsive() {
+        return silenceNs() <= RESPONSIVE_NS;
     }
 
     @Override
@@ -116,7 +143,8 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
-        server.reports.reject(link, request, cause, retryAfterMs, trySite);
+        RejectCause known = knowsControls || cause != RejectCause.RATE_LIMIT ? cause : RejectCause.OVERLOAD;
+        server.reports.reject(link, request, known, retryAfterMs, trySite);
     }
 
     @Override
@@ -181,6 +209,7 @@ final class Connection implements LinkHandler, Client {
         } else if (server.core.isFull()) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else {
+            knowsControls = logon.knowsControls();
             server.forgetStranger(this);
             server.sessions.accept(link, login.firm());
             session = server.core.open(login, logon.session(), logon.cursors(), this);

@@ -1,10 +1,12 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.AckEncoder;
+import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.CauseCode;
 import halyard.clientprotocol.sbe.FillReportEncoder;
 import halyard.clientprotocol.sbe.InvalidEncoder;
 import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.MassCancelledEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OpenOrdersEncoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyEncoder;
@@ -17,8 +19,10 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.ViewPart;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
+import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
@@ -41,7 +45,7 @@ final class ReportWriter {
     private final OrderStatusReplyEncoder orderStatus = new OrderStatusReplyEncoder();
     private final OpenOrdersEncoder openOrders = new OpenOrdersEncoder();
 
-    void ack(Link link, EventReader event, boolean repeat) {
+    void ack(Link link, EventReader event, Outcome outcome, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
         MutableDirectBuffer frame = link.claim(Frames.ROOM);
@@ -58,8 +62,9 @@ final class ReportWriter {
                 .instrument(action.instrument)
                 .fillCount(result.fillCount)
                 .kind(KindCode.get((short) action.kind.ordinal()))
-                .outcome(OutcomeCode.get((short) result.outcome.ordinal()))
-                .repeat(Frames.bool(repeat));
+                .outcome(OutcomeCode.get((short) outcome.ordinal()))
+                .repeat(Frames.bool(repeat))
+                .cancelCause(CancelCauseCode.get((short) event.cancelCause.ordinal()));
         int refId = Frames.putId(frame, ack.limit(), action.clientId);
         link.commit(Frames.putId(frame, refId, action.refId));
     }
@@ -92,6 +97,24 @@ final class ReportWriter {
                 .cause(CauseCode.get((short) cause.ordinal()))
                 .trySite(Frames.site(trySite))
                 .limit());
+    }
+
+    void massCancelled(Link link, long request, MassCancelResult result) {
+        int room = Frames.ROOM + result.shards().size() * MassCancelledEncoder.ShardsEncoder.sbeBlockLength();
+        var message = new MassCancelledEncoder()
+                .wrapAndApplyHeader(link.claim(room), 0, header)
+                .request(request)
+                .repeat(Frames.bool(result.repeat()));
+        var shards = message.shardsCount(result.shards().size());
+        for (MassCancelResult.Shard part : result.shards()) {
+            shards.next()
+                    .start(part.start())
+                    .end(part.end())
+                    .cancelled(part.cancelled())
+                    .epoch(part.epoch())
+                    .shard(part.shard());
+        }
+        link.commit(message.limit());
     }
 
     void invalid(Link link, long request, String reason) {

@@ -1,9 +1,13 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.Layout;
+import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
+import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.LogonDecoder;
+import halyard.clientprotocol.sbe.MassCancelDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
@@ -16,6 +20,7 @@ import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import java.util.ArrayList;
@@ -27,11 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and decodes what clients send. */
 final class RequestReader {
-    record Logon(int session, List<Cursor> cursors, String key) {}
+    record Logon(int session, List<Cursor> cursors, String key, boolean knowsControls) {}
 
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
     private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
+    private static final MassCancel.Scope[] SCOPES = MassCancel.Scope.values();
     private static final int ID_PREFIX = SubmitDecoder.clientIdHeaderLength();
     private static final Layout LOGON = logonLayout(LogonDecoder.CursorsDecoder.sbeBlockLength());
     private static final Layout LOGON_WITHOUT_ERAS = logonLayout(LogonDecoder.CursorsDecoder.eraEncodingOffset());
@@ -44,6 +50,10 @@ final class RequestReader {
     private static final Layout SUBSCRIBE = subscribeLayout(SubscribeDecoder.CursorsDecoder.sbeBlockLength());
     private static final Layout SUBSCRIBE_WITHOUT_ERAS =
             subscribeLayout(SubscribeDecoder.CursorsDecoder.eraEncodingOffset());
+    private static final Layout MASS_CANCEL =
+            new Layout("MassCancel", MassCancelDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
+    private static final Layout CANCEL_ON_DISCONNECT =
+            new Layout("CancelOnDisconnect", CancelOnDisconnectDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout UNSUBSCRIBE =
             new Layout("Unsubscribe", UnsubscribeDecoder.BLOCK_LENGTH, List.of(), 0, 0);
 
@@ -71,6 +81,8 @@ final class RequestReader {
             case OpenOrdersRequestDecoder.TEMPLATE_ID -> OPEN_ORDERS;
             case SubscribeDecoder.TEMPLATE_ID -> hasEras() ? SUBSCRIBE : SUBSCRIBE_WITHOUT_ERAS;
             case UnsubscribeDecoder.TEMPLATE_ID -> UNSUBSCRIBE;
+            case MassCancelDecoder.TEMPLATE_ID -> MASS_CANCEL;
+            case CancelOnDisconnectDecoder.TEMPLATE_ID -> CANCEL_ON_DISCONNECT;
             default -> null;
         };
         return layout == null
@@ -93,7 +105,8 @@ final class RequestReader {
                     hasEras() ? cursor.era() : 0,
                     cursor.seen()));
         }
-        return new Logon(logon.session(), cursors, logon.key());
+        return new Logon(
+                logon.session(), cursors, logon.key(), header.version() >= AckDecoder.cancelCauseSinceVersion());
     }
 
     void dispatch(Session session, Connection connection) {
@@ -110,6 +123,16 @@ final class RequestReader {
             }
             case SubscribeDecoder.TEMPLATE_ID -> subscribe(session, connection);
             case UnsubscribeDecoder.TEMPLATE_ID -> session.unsubscribe();
+            case MassCancelDecoder.TEMPLATE_ID -> massCancel(session, connection);
+            case CancelOnDisconnectDecoder.TEMPLATE_ID -> {
+                String problem = session.cancelOnDisconnect(new CancelOnDisconnectDecoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .graceMs());
+                if (problem != null) {
+                    connection.close(
+                            CloseCode.MALFORMED, problem); // It must not trade on in the belief that it is safe.
+                }
+            }
             default -> {} // A Ping has done its work by arriving.
         }
     }
@@ -134,6 +157,18 @@ final class RequestReader {
             readId(refId, action.refId);
         }
         session.submit(submit.request(), action, submit.resubmission() == Bool.YES);
+    }
+
+    private void massCancel(Session session, Connection connection) {
+        var message = new MassCancelDecoder().wrapAndApplyHeader(frame, 0, header);
+        if (message.scopeRaw() >= SCOPES.length) {
+            connection.onInvalid(message.request(), "the scope must be 0 to 2");
+            return;
+        }
+        readId(message.limit(), action.clientId);
+        session.massCancel(
+                message.request(),
+                new MassCancel(SCOPES[message.scopeRaw()], message.target(), message.instrument(), action.clientId));
     }
 
     private @Nullable String codeProblem() {

@@ -7,6 +7,7 @@ import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Instruments;
 import halyard.gateway.core.Session;
 import halyard.orders.Site;
 import halyard.runtime.Link;
@@ -28,17 +29,19 @@ final class SessionWriter {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     private final List<DirectBuffer> listings = new ArrayList<>();
+    private final Instruments instruments;
+    private int listedVersion = -1;
 
-    SessionWriter(Venue venue, Site site) {
+    SessionWriter(Venue venue, Site site, Instruments instruments) {
         this.venue = venue;
         this.site = site;
-        List<Instrument> all = venue.instruments();
-        for (int from = 0; from < all.size(); from += INSTRUMENTS_PER_LISTING) {
-            listings.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING))));
-        }
+        this.instruments = instruments;
     }
 
     void accept(Link link, Firm firm) {
+        if (listedVersion != instruments.version()) {
+            encodeListings();
+        }
         listings.forEach(listing -> Frames.copy(link, listing, listing.capacity()));
         link.commit(new LogonAcceptedEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
@@ -48,6 +51,11 @@ final class SessionWriter {
                 .shardCount(venue.shardCount())
                 .site(Frames.site(site))
                 .limit());
+    }
+
+    void listed(Link link, Instrument instrument) {
+        DirectBuffer listing = listing(List.of(instrument));
+        Frames.copy(link, listing, listing.capacity());
     }
 
     void heartbeat(Link link, Session session, GatewayCore core, long silenceNs) {
@@ -82,12 +90,20 @@ final class SessionWriter {
                 .limit());
     }
 
-    private DirectBuffer listing(List<Instrument> instruments) {
+    private void encodeListings() {
+        listedVersion = instruments.version();
+        listings.clear();
+        List<Instrument> all = instruments.all();
+        for (int from = 0; from < all.size(); from += INSTRUMENTS_PER_LISTING) {
+            listings.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING))));
+        }
+    }
+
+    private DirectBuffer listing(List<Instrument> part) {
         var frame = new ExpandableArrayBuffer();
         var listing = new ListingEncoder().wrapAndApplyHeader(frame, 0, header);
-        var group = listing.instrumentsCount(instruments.size());
-        instruments.forEach(
-                instrument -> group.next().instrument(instrument.id()).symbol(instrument.symbol()));
+        var group = listing.instrumentsCount(part.size());
+        part.forEach(instrument -> group.next().instrument(instrument.id()).symbol(instrument.symbol()));
         return new UnsafeBuffer(frame, 0, listing.limit());
     }
 }

@@ -30,6 +30,8 @@ final class Attempt {
     int doubtfulEpoch;
 
     boolean resubmission;
+    /** Its session's grace period for cancel-on-disconnect, or 0. */
+    int graceMs;
     /** Why it was only looked up. */
     RejectCause lookupCause = RejectCause.OVERLOAD;
 

@@ -1,10 +1,12 @@
 package halyard.gateway.core;
 
 import halyard.events.EventReader;
+import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import halyard.venue.Instrument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +20,25 @@ public interface Client {
     /** Comes every 100 ms, for heartbeats. */
     void onTick();
 
-    /** The final answer to {@code event.action}. A repeat is outside the session's stream of reports. */
+    /**
+     * The final answer to {@code event.action}, or a cancel that the venue made, which has no client ID. A repeat is
+     * outside the session's stream of reports.
+     */
     void onAck(EventReader event, boolean repeat);
 
     /** One party's side of {@code event.fill}. */
     void onFill(EventReader event, OwnFill own, boolean repeat);
+
+    /** The final answer to {@link Session#massCancel}. Each order's cancel is an ack in its own session's reports. */
+    default void onMassCancelled(long request, MassCancelResult result) {}
+
+    /** An operator has listed an instrument. */
+    default void onListed(Instrument instrument) {}
+
+    /** Whether the client has shown signs of life lately. For cancel-on-disconnect, one that hasn't is away. */
+    default boolean isResponsive() {
+        return true;
+    }
 
     void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite);
 

@@ -6,4 +6,12 @@ import halyard.runtime.Loop;
 import halyard.venue.Venue;
 
 /** What every part of the core needs. */
-record Context(Venue venue, Site site, Loop loop, GatewaySettings settings, AwakeClock clock, Meters meters) {}
+record Context(
+        Venue venue,
+        Site site,
+        Loop loop,
+        GatewaySettings settings,
+        AwakeClock clock,
+        Meters meters,
+        Instruments instruments,
+        RateLimits rates) {}

@@ -1,11 +1,13 @@
 package halyard.gateway.core;
 
 import halyard.gateway.GatewaySettings;
+import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
+import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -21,6 +23,7 @@ public final class GatewayCore implements Duty {
 
     final Context context;
     final Shard[] shards;
+    final Presence presence;
 
     private Logins logins;
     private final Instruments instruments;
@@ -36,9 +39,10 @@ public final class GatewayCore implements Duty {
 
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings, Meters meters) {
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
-        context = new Context(venue, site, loop, settings, clock, meters);
+        instruments = new Instruments(venue.instruments(), this::announce);
+        context = new Context(venue, site, loop, settings, clock, meters, instruments, new RateLimits(clock));
+        presence = new Presence(context);
         logins = new Logins(venue);
-        instruments = new Instruments(venue.instruments());
         shards = new Shard[venue.shardCount()];
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update));
     }
@@ -126,11 +130,20 @@ public final class GatewayCore implements Duty {
             }
             waitNs = Math.min(waitNs, shards[i].work());
         }
+        presence.work(shards);
         return nowNs + (tickSessions() ? 0 : waitNs);
     }
 
     boolean isListed(int instrument) {
         return instruments.byId(instrument) != null;
+    }
+
+    /** Also true for one that may have been listed while this gateway was not in touch with its shard. */
+    boolean mayBeListed(int instrument) {
+        return isListed(instrument)
+                || (instrument >= 1
+                        && instrument <= Action.MAX_INSTRUMENT
+                        && !shardOf(instrument).knowsListings());
     }
 
     Shard shardOf(int instrument) {
@@ -147,8 +160,18 @@ public final class GatewayCore implements Duty {
 
     void onClosed(Session session) {
         named.remove(session.key);
+        presence.remove(session);
         sessionCount--;
         context.meters().addSessions(-1);
+    }
+
+    private void announce(Instrument instrument) {
+        context.loop().log("lists " + instrument.symbol() + " as instrument " + instrument.id());
+        for (Session session : byNextTick) {
+            if (session.isOpen()) {
+                session.client.onListed(instrument);
+            }
+        }
     }
 
     /** Clients log on again, so that one check of cursors serves them and those who were away alike. */

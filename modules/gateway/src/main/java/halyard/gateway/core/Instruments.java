@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,11 @@ public final class Instruments {
     private final List<Instrument> all = new ArrayList<>();
     private final Int2ObjectHashMap<Instrument> byId = new Int2ObjectHashMap<>();
     private final Map<String, Instrument> bySymbol = new HashMap<>();
-    private final Map<String, Instrument> byFoldedSymbol = new HashMap<>();
+    private final Consumer<Instrument> onListed;
+    private int version;
 
-    Instruments(List<Instrument> initial) {
+    Instruments(List<Instrument> initial, Consumer<Instrument> onListed) {
+        this.onListed = onListed;
         initial.forEach(this::add);
     }
 
@@ -25,10 +28,9 @@ public final class Instruments {
         return byId.get(id);
     }
 
-    /** In any letter case. An exact match goes first. */
+    /** In any letter case. */
     public @Nullable Instrument bySymbol(String symbol) {
-        Instrument exact = bySymbol.get(symbol);
-        return exact != null ? exact : byFoldedSymbol.get(folded(symbol));
+        return bySymbol.get(folded(symbol));
     }
 
     /** A live view, in the order in which they became known. */
@@ -36,16 +38,30 @@ public final class Instruments {
         return Collections.unmodifiableList(all);
     }
 
-    /** Returns false, changing nothing, if the ID is listed already. */
-    boolean add(Instrument instrument) {
-        if (byId.containsKey(instrument.id())) {
-            return false;
+    /** Goes up with each change. */
+    public int version() {
+        return version;
+    }
+
+    /** Takes a listing from a shard's journal. It wins over the venue file, since orders may rest under its terms. */
+    void list(Instrument instrument) {
+        Instrument before = byId.get(instrument.id());
+        if (instrument.equals(before)) {
+            return;
         }
+        if (before != null) {
+            all.remove(before);
+            bySymbol.remove(folded(before.symbol()), before);
+        }
+        add(instrument);
+        version++;
+        onListed.accept(instrument);
+    }
+
+    private void add(Instrument instrument) {
         all.add(instrument);
         byId.put(instrument.id(), instrument);
-        bySymbol.putIfAbsent(instrument.symbol(), instrument);
-        byFoldedSymbol.putIfAbsent(folded(instrument.symbol()), instrument);
-        return true;
+        bySymbol.put(folded(instrument.symbol()), instrument);
     }
 
     private static String folded(String symbol) {

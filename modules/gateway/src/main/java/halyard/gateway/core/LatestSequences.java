@@ -1,10 +1,12 @@
 package halyard.gateway.core;
 
+import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.venue.Instrument;
 import java.util.Arrays;
+import org.agrona.BitUtil;
 import org.agrona.collections.LongArrayList;
 
 /** Each instrument's last sequence number at the live stream's position, for the feed's heartbeats. */
@@ -13,26 +15,27 @@ final class LatestSequences {
 
     private final AwakeClock clock;
     private final Queries queries;
-    private final int[] listed;
+    private final Instruments instruments;
+    private final int shard;
+    private final int shardCount;
     private final Sequences idle = new Sequences();
     // By instrument.
-    private final long[] sequences;
-    private final long[] updatedNs;
+    private long[] sequences = {};
+    private long[] updatedNs = {};
     /** What a replica said of the time before the stream started. It is true once the stream reaches its position. */
     private final LongArrayList seed = new LongArrayList();
 
     private long seedPosition = Long.MAX_VALUE;
     private boolean complete;
+    private int[] listed = {};
+    private int listedVersion = -1;
 
     LatestSequences(Context context, int shard, Queries queries) {
         this.clock = context.clock();
         this.queries = queries;
-        listed = context.venue().instruments().stream()
-                .mapToInt(Instrument::id)
-                .filter(id -> Sharding.shardOf(id, context.venue().shardCount()) == shard)
-                .toArray();
-        sequences = new long[Arrays.stream(listed).max().orElse(0) + 1];
-        updatedNs = new long[sequences.length];
+        this.shard = shard;
+        shardCount = context.venue().shardCount();
+        instruments = context.instruments();
     }
 
     void start(long streamPosition) {
@@ -40,7 +43,7 @@ final class LatestSequences {
     }
 
     void onSequenced(int instrument, long sequence) {
-        if (instrument < sequences.length) {
+        if (hasRoomFor(instrument)) {
             sequences[instrument] = sequence;
             updatedNs[instrument] = clock.nowNs();
         }
@@ -51,7 +54,7 @@ final class LatestSequences {
             complete = true;
             for (int i = 0; i < seed.size(); i += 2) {
                 int instrument = (int) seed.getLong(i);
-                if (instrument < sequences.length) {
+                if (hasRoomFor(instrument)) {
                     sequences[instrument] = Math.max(sequences[instrument], seed.getLong(i + 1));
                 }
             }
@@ -63,8 +66,8 @@ final class LatestSequences {
         if (!complete) {
             return;
         }
-        for (int instrument : reader.instruments == null ? listed : reader.instruments) {
-            if (clock.since(updatedNs[instrument]) >= IDLE_NS) {
+        for (int instrument : reader.instruments == null ? listed() : reader.instruments) {
+            if (hasRoomFor(instrument) && clock.since(updatedNs[instrument]) >= IDLE_NS) {
                 idle.add(instrument, sequences[instrument]);
             }
             if (idle.isFull()) {
@@ -74,6 +77,26 @@ final class LatestSequences {
         if (idle.size() > 0) {
             flush(reader);
         }
+    }
+
+    private int[] listed() {
+        if (listedVersion != instruments.version()) {
+            listedVersion = instruments.version();
+            listed = instruments.all().stream()
+                    .mapToInt(Instrument::id)
+                    .filter(id -> Sharding.shardOf(id, shardCount) == shard)
+                    .toArray();
+        }
+        return listed;
+    }
+
+    /** Makes room for any instrument that can exist. */
+    private boolean hasRoomFor(int instrument) {
+        if (instrument >= sequences.length && instrument <= Action.MAX_INSTRUMENT) {
+            sequences = Arrays.copyOf(sequences, BitUtil.findNextPositivePowerOfTwo(instrument + 1));
+            updatedNs = Arrays.copyOf(updatedNs, sequences.length);
+        }
+        return instrument >= 0 && instrument < sequences.length;
     }
 
     private void flush(Reader reader) {

@@ -28,6 +28,9 @@ final class RepeatedGroup {
         event.wrapEvents(bytes, length, count, position);
         length += count;
         for (boolean ended = false; event.next(); ended = event.endsGroup, first = false) {
+            if (first && event.endedMassCancel() != null) {
+                continue;
+            }
             if (ended || event.kind != (first ? EventKind.ACTION : EventKind.FILL)) {
                 throw new MalformedDataException("a repeat is not one action and its fills");
             }
@@ -55,7 +58,7 @@ final class RepeatedGroup {
         while (group.next()) {
             if (event.kind == EventKind.ACTION) {
                 session.client.onAck(event, true);
-            } else {
+            } else if (event.kind == EventKind.FILL) {
                 session.client.onFill(event, group.taker(), true);
             }
         }

@@ -4,6 +4,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Link;
@@ -17,6 +18,8 @@ import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.ShardRulesDecoder;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -166,6 +169,7 @@ final class ReplicaLink implements LinkHandler {
                 shard.router.onFairRate(
                         this, fairRate.wrapAndApplyHeader(frame, 0, header).perSecond());
             case RepeatDecoder.TEMPLATE_ID -> onRepeat(frame);
+            case ShardRulesDecoder.TEMPLATE_ID -> onRules(new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, header));
             case RefusalDecoder.TEMPLATE_ID ->
                 drop(new RefusalDecoder().wrapAndApplyHeader(frame, 0, header).reason());
             default -> shard.queries.onAnswer(header, frame);
@@ -194,6 +198,14 @@ final class ReplicaLink implements LinkHandler {
         int start = events.limit() + EventsDecoder.blocksHeaderLength();
         if (answersClients()) {
             shard.onEvents(this, events.historyOffset(), frame, start, start + events.blocksLength());
+        }
+    }
+
+    private void onRules(ShardRulesDecoder rules) {
+        int start = rules.limit() + ShardRulesDecoder.settingsHeaderLength();
+        List<Setting> settings = Setting.readAll(new ByteReader().wrap(rules.buffer(), start, rules.settingsLength()));
+        if (answersClients()) {
+            shard.rules.onRules(rules.position(), settings);
         }
     }
 

@@ -3,6 +3,7 @@ package halyard.gateway.core;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import halyard.runtime.Link;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
@@ -11,10 +12,12 @@ import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.PingEncoder;
+import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.SubmitEncoder;
+import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.UnfollowEncoder;
 import halyard.venue.Venue;
 import java.nio.ByteOrder;
@@ -64,9 +67,29 @@ final class ReplicaRequests {
                 .attempt(attempt.number)
                 .epoch(attempt.epoch)
                 .sentNs(sentNs)
-                .resubmission(attempt.resubmission ? Bool.YES : Bool.NO);
+                .resubmission(attempt.resubmission ? Bool.YES : Bool.NO)
+                .graceMs(attempt.graceMs);
         attempt.action.write(out.wrap(frame, submit.limit() + LENGTH_PREFIX));
         commitWritten(frame, submit.limit());
+    }
+
+    void massCancel(long number, int epoch, long sentNs, int session, MassCancel request) {
+        MutableDirectBuffer frame = claim(ROOM);
+        var message = new SubmitMassCancelEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .attempt(number)
+                .epoch(epoch)
+                .sentNs(sentNs)
+                .session(session);
+        request.write(out.wrap(frame, message.limit() + LENGTH_PREFIX));
+        commitWritten(frame, message.limit());
+    }
+
+    void presence(byte[] guards) {
+        commit(new PresenceEncoder()
+                .wrapAndApplyHeader(claim(ROOM + guards.length), 0, header)
+                .putGuards(guards, 0, guards.length)
+                .limit());
     }
 
     void follow(long historyOffset) {

@@ -27,6 +27,7 @@ final class Router {
     private final Replicas replicas;
     private final Int2ObjectHashMap<Session> sessions;
     private final AttemptTable table;
+    private final ShardRules rules;
     private final Throttle throttle;
     /** The numbers of held cancels. Those that have been answered since are skipped. */
     private final LongArrayQueue held = new LongArrayQueue();
@@ -36,7 +37,8 @@ final class Router {
     private final RepeatedGroup copy = new RepeatedGroup();
     private int newestEpoch;
 
-    Router(Context context, int shard, Replicas replicas, Int2ObjectHashMap<Session> sessions) {
+    Router(Context context, int shard, Replicas replicas, ShardRules rules, Int2ObjectHashMap<Session> sessions) {
+        this.rules = rules;
         this.context = context;
         this.shard = shard;
         this.replicas = replicas;
@@ -50,15 +52,18 @@ final class Router {
 
     void submit(Session session, long request, Action action, boolean resubmission) {
         boolean urgent = action.kind.isUrgent();
-        boolean admitted = table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE) && throttle.passes(session, action);
+        boolean withinRate = urgent || rules.passes(session);
+        boolean admitted =
+                withinRate && table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE) && throttle.passes(session, action);
         if (!(admitted || (resubmission && table.admits(session, LOOKUPS_LEAVE)))
                 || table.isCrowded(action, MAX_ATTEMPTS_AT_ONE_ACTION)) {
-            session.reject(request, RejectCause.OVERLOAD, null);
+            session.reject(request, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT, null);
             return;
         }
         Attempt attempt = table.add(session, action);
         attempt.request = request;
         attempt.resubmission = resubmission;
+        attempt.graceMs = session.graceMs;
         attempt.doubtfulEpoch = 0;
         attempt.arrivedNs = context.clock().busyNs();
         attempt.receivedNs = context.loop().nanoTime();
@@ -67,7 +72,7 @@ final class Router {
         if (admitted && primary != null && hasRoom(primary, urgent || isQuiet(session)) && (urgent || held.isEmpty())) {
             send(attempt, primary, primary.epoch, attempt.receivedNs);
         } else if (resubmission && source != null && hasRoom(source, true)) {
-            attempt.lookupCause = ownCause();
+            attempt.lookupCause = withinRate ? ownCause() : RejectCause.RATE_LIMIT;
             send(attempt, source, Attempt.LOOKUP);
         } else {
             holdOrReject(attempt, ownCause());
@@ -181,10 +186,7 @@ final class Router {
             if (attempt.epoch <= Attempt.LOOKUP) {
                 reject(attempt, ownCause());
             } else {
-                if (attempt.owner().isOpen()) {
-                    context.meters().onUnknown();
-                    attempt.owner().client.onUnknown(attempt.request);
-                }
+                attempt.owner().unknown(attempt.request);
                 table.remove(attempt);
             }
         }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * catch-up go through this same code.
  */
 final class Scan {
-    /** Hears each action and fill, which lies in the buffer from {@code start}, after its reports have gone. */
+    /** Hears each action, fill and control, which lies in the buffer from {@code start}, after its reports have gone. */
     interface Observer {
         void onEvent(EventReader event, DirectBuffer buffer, int start);
     }
@@ -89,7 +89,9 @@ final class Scan {
     void read(DirectBuffer buffer, int block) {
         event.wrapBlock(buffer, block);
         for (int start = event.offset(); group.next(); start = event.offset()) {
-            if (event.kind != EventKind.EPOCH_START) {
+            if (event.kind == EventKind.CONTROL) {
+                observer.onEvent(event, buffer, start);
+            } else if (event.kind != EventKind.EPOCH_START) {
                 report();
                 observer.onEvent(event, buffer, start);
                 feed(event.offset() == block + EventBlock.length(buffer, block));

@@ -3,8 +3,10 @@ package halyard.gateway.core;
 import halyard.gateway.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.util.Arrays;
@@ -32,6 +34,12 @@ public final class Session {
     final long[] cancelsWholeNs;
 
     int pendingQueries;
+    int pendingMassCancels;
+    /** For cancel-on-disconnect, or 0. */
+    int graceMs;
+    /** Until its rate limit lets another order pass. */
+    int rateWaitMs;
+
     long nextTickNs;
 
     private final GatewayCore core;
@@ -68,25 +76,58 @@ public final class Session {
     /** Makes one attempt at an action, whose session is set here. */
     public void submit(long request, Action action, boolean resubmission) {
         String problem = isNamed() ? action.problem() : "session 0 can't send actions";
-        if (problem == null) {
-            problem = scopeProblem(action.account, action.instrument);
+        if (problem != null) {
+            client.onInvalid(request, problem);
+        } else if (admitAccount(request, action.account) && admitInstrument(request, action.instrument)) {
+            action.session = key;
+            action.reservation = false;
+            core.shardOf(action.instrument).router.submit(this, request, action, resubmission);
         }
+    }
+
+    /**
+     * Cancels resting orders of the firm. The answer is {@link Client#onMassCancelled}, or a reject, an invalid or an
+     * unknown. Sending it again is always safe. Session 0 may send it too.
+     */
+    public void massCancel(long request, MassCancel cancel) {
+        String problem = cancel.problem();
         if (problem != null) {
             client.onInvalid(request, problem);
             return;
         }
-        action.session = key;
-        action.reservation = false;
-        core.shardOf(action.instrument).router.submit(this, request, action, resubmission);
+        if ((cancel.scope() == MassCancel.Scope.ACCOUNT && !admitAccount(request, cancel.target()))
+                || (cancel.instrument() != 0 && !admitInstrument(request, cancel.instrument()))) {
+            return;
+        }
+        List<Shard> shards = shardsOf(cancel.instrument());
+        if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
+            var call = new MassCancelCall(
+                    this, request, cancel, shards.size(), core.context.clock().busyNs());
+            shards.forEach(shard -> shard.massCancels.submit(call));
+        } else {
+            reject(request, RejectCause.OVERLOAD, null);
+        }
+    }
+
+    /**
+     * Has the session's orders cancelled once it has been connected nowhere for this long. Call it before the first
+     * order. Returns why that can't be done, or null.
+     */
+    public @Nullable String cancelOnDisconnect(long graceMs) {
+        String problem = isNamed() ? Setting.Guard.problem(graceMs) : "session 0 has no orders to cancel on disconnect";
+        if (problem == null && open) {
+            this.graceMs = (int) graceMs;
+            core.presence.add(this);
+        }
+        return problem;
     }
 
     public void queryOrder(long request, int account, int instrument, ClientId id) {
-        String problem = id.isEmpty()
-                ? "the client ID must be 1 to 36 printable ASCII characters"
-                : scopeProblem(account, instrument);
-        if (problem != null) {
-            client.onInvalid(request, problem);
-        } else if (admitQuery(request, core.shardOf(instrument))) {
+        if (id.isEmpty()) {
+            client.onInvalid(request, "the client ID must be 1 to 36 printable ASCII characters");
+        } else if (admitAccount(request, account)
+                && admitInstrument(request, instrument)
+                && admitQuery(request, core.shardOf(instrument))) {
             core.shardOf(instrument).queries.start(new StatusQuery(this, request, account, instrument, id.copy()));
         }
     }
@@ -118,15 +159,11 @@ public final class Session {
 
     /** Account 0 means all of the firm's, and instrument 0 all instruments. */
     public void queryOpenOrders(long request, int account, int instrument) {
-        if (account != 0 && !firm.owns(account)) {
-            client.onInvalid(request, NOT_OWNED);
+        if ((account != 0 && !admitAccount(request, account))
+                || (instrument != 0 && !admitInstrument(request, instrument))) {
             return;
         }
-        if (instrument != 0 && !core.isListed(instrument)) {
-            client.onInvalid(request, NOT_LISTED);
-            return;
-        }
-        List<Shard> shards = instrument == 0 ? List.of(core.shards) : List.of(core.shardOf(instrument));
+        List<Shard> shards = shardsOf(instrument);
         var scope = new View.Scope(
                 account == 0 ? firm.firstAccount() : account,
                 account == 0 ? firm.lastAccount() : account,
@@ -143,7 +180,7 @@ public final class Session {
      * @param snapshot whether shards without a cursor start with a snapshot, or just from now
      */
     public void subscribe(long request, int[] instruments, List<Cursor> cursors, boolean snapshot) {
-        String problem = Arrays.stream(instruments).allMatch(core::isListed)
+        String problem = Arrays.stream(instruments).allMatch(core::mayBeListed)
                 ? Cursor.problem(cursors, core.shards.length)
                 : NOT_LISTED;
         if (problem != null) {
@@ -225,10 +262,18 @@ public final class Session {
             case OVERLOAD -> 10;
             case NO_PRIMARY, UNREACHABLE -> 20;
             case DISK_FULL -> 1000;
+            case RATE_LIMIT -> Math.max(1, rateWaitMs);
         };
         if (open) {
             core.context.meters().onReject(cause);
             client.onReject(request, cause, retryAfterMs, trySite);
+        }
+    }
+
+    void unknown(long request) {
+        if (open) {
+            core.context.meters().onUnknown();
+            client.onUnknown(request);
         }
     }
 
@@ -279,11 +324,27 @@ public final class Session {
         return SessionKey.number(key) != 0;
     }
 
-    private @Nullable String scopeProblem(int account, int instrument) {
+    private List<Shard> shardsOf(int instrumentOrAll) {
+        return instrumentOrAll == 0 ? List.of(core.shards) : List.of(core.shardOf(instrumentOrAll));
+    }
+
+    private boolean admitAccount(long request, int account) {
         if (!firm.owns(account)) {
-            return NOT_OWNED;
+            client.onInvalid(request, NOT_OWNED);
         }
-        return core.isListed(instrument) ? null : NOT_LISTED;
+        return firm.owns(account);
+    }
+
+    private boolean admitInstrument(long request, int instrument) {
+        if (core.isListed(instrument)) {
+            return true;
+        }
+        if (core.mayBeListed(instrument)) {
+            reject(request, core.shardOf(instrument).replicas.absenceCause(), null);
+        } else {
+            client.onInvalid(request, NOT_LISTED);
+        }
+        return false;
     }
 
     private boolean admitQuery(long request, Shard shard) {

@@ -1,6 +1,7 @@
 package halyard.gateway.core;
 
 import halyard.events.EventBlock;
+import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
@@ -14,6 +15,8 @@ final class Shard {
     final Queries queries;
     final Router router;
     final Lookups lookups;
+    final MassCancels massCancels;
+    final ShardRules rules;
     final Streams streams;
     final LatestSequences sequences;
     final CursorCheck cursors;
@@ -31,7 +34,9 @@ final class Shard {
         latestEra = era;
         replicas = new Replicas(context, this);
         queries = new Queries(context, index, replicas);
-        router = new Router(context, index, replicas, sessions);
+        rules = new ShardRules(context, index);
+        router = new Router(context, index, replicas, rules, sessions);
+        massCancels = new MassCancels(context, index, replicas);
         lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
         streams = new Streams(context, queries, update, this::onLiveEvent, router::onLateAck);
@@ -62,7 +67,7 @@ final class Shard {
         queries.work();
         sequences.work(streams.position());
         long waitNs = Math.min(cursors.work(), streams.work());
-        return Math.min(waitNs, queries.waitNs());
+        return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
     }
 
     /** A replica's link, phase or epoch may have changed. */
@@ -101,7 +106,9 @@ final class Shard {
     }
 
     void onReject(ReplicaLink from, long number, RejectCause cause) {
-        if (Lookups.owns(number)) {
+        if (MassCancels.owns(number)) {
+            massCancels.onReject(number);
+        } else if (Lookups.owns(number)) {
             lookups.onReject(number, cause);
         } else {
             router.onReject(from, number, cause);
@@ -109,11 +116,18 @@ final class Shard {
     }
 
     void onRepeat(long number, RepeatedGroup group) {
-        if (Lookups.owns(number)) {
+        if (MassCancels.owns(number)) {
+            massCancels.onRepeat(number, group.first());
+        } else if (Lookups.owns(number)) {
             lookups.onRepeat(number, group);
         } else {
             router.onRepeat(number, group);
         }
+    }
+
+    /** Whether this gateway would have heard of a listing that is not brand new. */
+    boolean knowsListings() {
+        return rules.isKnown() && replicas.primary() != null;
     }
 
     void log(String line) {
@@ -121,6 +135,10 @@ final class Shard {
     }
 
     private void onLiveEvent(EventReader event, DirectBuffer buffer, int start) {
+        if (event.kind == EventKind.CONTROL) {
+            massCancels.onEvent(event);
+            return;
+        }
         router.onEvent(event, buffer, start, streams);
         if (event.endsGroup) {
             sequences.onSequenced(event.action.instrument, event.result.sequence);

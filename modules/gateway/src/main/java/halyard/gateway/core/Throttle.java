@@ -2,6 +2,7 @@ package halyard.gateway.core;
 
 import halyard.orders.Action;
 import halyard.venue.Instrument;
+import java.util.Arrays;
 
 /**
  * Holds each session and each instrument to the fair rate that an overloaded primary asks for. A reject from here costs
@@ -19,7 +20,7 @@ final class Throttle {
 
     private final AwakeClock clock;
     private final int shard;
-    private final long[] instrumentsWholeNs;
+    private long[] instrumentsWholeNs;
     private long intervalNs;
     private long untilNs;
 
@@ -48,6 +49,9 @@ final class Throttle {
         }
         if (nowNs >= untilNs) {
             return true;
+        }
+        if (action.instrument >= instrumentsWholeNs.length) {
+            instrumentsWholeNs = Arrays.copyOf(instrumentsWholeNs, action.instrument + 1); // Listed since the start.
         }
         long spentNs = nowNs + Math.max(BURST_NS, LEAST_BURST * intervalNs);
         if (session.ordersWholeNs[shard] >= spentNs || instrumentsWholeNs[action.instrument] >= spentNs) {

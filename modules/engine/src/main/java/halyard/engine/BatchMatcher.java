@@ -1,0 +1,105 @@
+package halyard.engine;
+
+import halyard.book.Books;
+import halyard.book.FillListener;
+import halyard.events.EventBlock;
+import halyard.events.EventWriter;
+import halyard.journal.Batch;
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.Control;
+import halyard.orders.Fill;
+import halyard.orders.Result;
+import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a batch of the journal into blocks of events, and moves a state past it. It touches nothing else. */
+final class BatchMatcher {
+    /** Hears each event that names an ID, with its start in its block, and then that block. */
+    interface Sink {
+        default void note(Action action, Result result, int startInBlock) {}
+
+        default void note(Fill fill, int startInBlock) {}
+
+        void onBlock(DirectBuffer block, int length, long historyOffset);
+    }
+
+    private final Sink sink;
+    private final EventWriter events = new EventWriter(this::onBlock);
+    private final ControlMatcher controls;
+    private final ByteReader entries = new ByteReader();
+    private final Action[] group = new Action[Books.PREFETCH_GROUP];
+    private final Result result = new Result();
+    // An ack goes before its fills, and is known only after them.
+    private final ExpandableArrayBuffer heldFills = new ExpandableArrayBuffer();
+    private final ByteWriter fillsOut = new ByteWriter();
+    private final ByteReader fillsIn = new ByteReader();
+    private final FillListener holdFill = made -> made.write(fillsOut);
+    private final Fill fill = new Fill();
+    private @Nullable MatchedState current;
+
+    BatchMatcher(Sink sink) {
+        this.sink = sink;
+        controls = new ControlMatcher(events, sink);
+        Arrays.setAll(group, unused -> new Action());
+    }
+
+    void match(MatchedState state, DirectBuffer buffer, int batch) {
+        current = state;
+        int length = Batch.length(buffer, batch);
+        events.begin(state.position + 1, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
+        if (Batch.isStartRecord(buffer, batch)) {
+            events.epochStart();
+            state.position++;
+        }
+        entries.wrap(buffer, batch + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
+        while (entries.hasMore()) {
+            if (Control.isNext(entries)) {
+                state.position++;
+                controls.apply(Control.read(entries), state);
+            } else {
+                matchGroup(state);
+            }
+        }
+        events.flush();
+
+        state.journalOffset += length;
+        state.journalChecksum = Batch.checksum(buffer, batch);
+        state.journalEpoch = Batch.epoch(buffer, batch);
+    }
+
+    private void matchGroup(MatchedState state) {
+        int count = 0;
+        do {
+            group[count++].read(entries);
+        } while (count < group.length && entries.hasMore() && !Control.isNext(entries));
+        state.books.prefetch(group, count);
+        for (int i = 0; i < count; i++) {
+            matchAction(state, group[i]);
+        }
+        state.position += count;
+    }
+
+    private void matchAction(MatchedState state, Action action) {
+        fillsOut.wrap(heldFills, 0);
+        state.books.apply(action, result, holdFill);
+        sink.note(action, result, events.action(action, result, state.nextReportNumber(action.session)));
+        fillsIn.wrap(heldFills, 0, fillsOut.offset());
+        while (fillsIn.hasMore()) {
+            fill.read(fillsIn);
+            long takerReport = state.nextReportNumber(action.session);
+            sink.note(fill, events.fill(fill, takerReport, state.nextReportNumber(fill.makerSession)));
+        }
+    }
+
+    private void onBlock(DirectBuffer block, int length) {
+        MatchedState state = Objects.requireNonNull(current);
+        sink.onBlock(block, length, state.historyOffset);
+        state.historyOffset += length;
+        state.eventDigest = MatchedState.digestAfter(state.eventDigest, EventBlock.checksum(block, 0));
+    }
+}

@@ -1,0 +1,146 @@
+package halyard.engine;
+
+import halyard.orders.Control;
+import halyard.orders.MalformedDataException;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.orders.Sharding;
+import halyard.venue.Step;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** On the primary: journals all that is not an action. That is operators' settings, guards, disconnects and sweeps. */
+final class Controls {
+    private static final int MAX_COMMANDS = 64;
+    private static final int SETTINGS_A_TURN = 256;
+    private static final long RETRY_NS = 1_000_000;
+
+    private static final class Command {
+        final ArrayDeque<Setting> left;
+        final Replies replies;
+        long lastBatch;
+
+        Command(List<Setting> settings, Replies replies) {
+            left = new ArrayDeque<>(settings);
+            this.replies = replies;
+        }
+    }
+
+    private final ReplicaParts parts;
+    private final Sequencer sequencer;
+    private final Admission admission;
+    private final Guards guards;
+    private final Sweeper sweeper;
+    private final ArrayDeque<Command> commands = new ArrayDeque<>();
+    /** The epoch that the commands and the sweeper's rounds belong to, or 0. */
+    private int epoch;
+
+    Controls(ReplicaParts parts, Sequencer sequencer, Admission admission) {
+        this.parts = parts;
+        this.sequencer = sequencer;
+        this.admission = admission;
+        guards = sequencer.guards();
+        sweeper = new Sweeper(parts.matcher(), sequencer);
+    }
+
+    /** Answers once the settings are final. Throws {@link IllegalArgumentException} for one that can't be this shard's. */
+    void onCommand(List<Setting> settings, Replies replies) {
+        settings.forEach(this::requireValid);
+        if (!isOpen()) {
+            replies.commandResult("it is not the primary");
+        } else if (commands.size() == MAX_COMMANDS) {
+            replies.commandResult("too many commands are waiting");
+        } else {
+            commands.add(new Command(settings, replies));
+        }
+    }
+
+    /** A guard that finds no room is journaled when its session is next named. */
+    void onPresence(List<Setting> connected) {
+        for (Setting setting : connected) {
+            if (!(setting instanceof Setting.Guard guard)) {
+                throw new MalformedDataException("a presence holds only guards");
+            }
+            if (isOpen() && !guards.hear(guard.session(), guard.graceMs()) && sequencer.hasRoom(true)) {
+                sequencer.append(guard);
+            }
+        }
+    }
+
+    /** Whether what was just matched may have left work. */
+    boolean hasNews() {
+        return isOpen() && (sweeper.hasNews() || !commands.isEmpty());
+    }
+
+    /** Returns the next deadline. */
+    long work(long nowNs) {
+        if (epoch != 0 && !sequencer.isReadyIn(epoch)) {
+            epoch = 0;
+            sweeper.reset();
+            commands.forEach(command ->
+                    command.replies.commandResult("it stopped leading, and the change may or may not stand"));
+            commands.clear();
+        }
+        if (epoch == 0 && admission.isOpen()) {
+            epoch = parts.replication().epoch();
+        }
+        if (!isOpen()) {
+            guards.onClosed();
+            return Long.MAX_VALUE;
+        }
+        if (nowNs >= guards.nextLookNs()) {
+            disconnect(guards.look(nowNs));
+        }
+        long deadline = commands.isEmpty() ? Long.MAX_VALUE : serveCommand(nowNs);
+        return Math.min(Math.min(deadline, guards.nextLookNs()), sweeper.work(nowNs));
+    }
+
+    private boolean isOpen() {
+        return admission.isOpen() && sequencer.isReadyIn(epoch);
+    }
+
+    private void disconnect(int[] absent) {
+        int count = 0;
+        while (count < absent.length
+                && sequencer.hasRoom(true)
+                && sequencer.sweepRoom().admitsDisconnect()) {
+            sequencer.append(new Control.Disconnect(absent[count++]));
+        }
+        if (count > 0) {
+            String others = count == 1 ? "" : ", and of " + (count - 1) + " more sessions";
+            parts.loop()
+                    .log("cancels on disconnect the orders of firm %d's session %d%s"
+                            .formatted(SessionKey.firm(absent[0]), SessionKey.number(absent[0]), others));
+        }
+    }
+
+    private long serveCommand(long nowNs) {
+        Command command = commands.getFirst();
+        for (int i = 0; i < SETTINGS_A_TURN && !command.left.isEmpty() && hasRoomFor(command.left.getFirst()); i++) {
+            command.lastBatch = sequencer.append(command.left.removeFirst());
+        }
+        if (command.left.isEmpty() && command.lastBatch < parts.matcher().offset()) {
+            commands.removeFirst().replies.commandResult(null);
+        }
+        return nowNs + RETRY_NS;
+    }
+
+    private boolean hasRoomFor(Setting setting) {
+        return sequencer.hasRoom(true)
+                && (!(setting instanceof Setting.Block) || sequencer.sweepRoom().admitsBlock());
+    }
+
+    private void requireValid(Setting setting) {
+        if (setting instanceof Setting.Guard) {
+            throw new IllegalArgumentException("only a session itself asks for cancel-on-disconnect");
+        }
+        boolean ofFirm = setting instanceof Setting.Block || setting instanceof Setting.Rate;
+        if (!ofFirm && Sharding.shardOf(setting.subject(), parts.venue().shardCount()) != parts.shard()) {
+            throw new IllegalArgumentException("the instrument is in another shard");
+        }
+        if (setting instanceof Setting.Listing listing) {
+            Step.parse(listing.tick());
+            Step.parse(listing.lot());
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package halyard.engine;
+
+import halyard.book.Books;
+import halyard.book.OrderFilter;
+import halyard.book.OrderView;
+import halyard.orders.Control;
+import halyard.orders.OpenOrder;
+import halyard.orders.SessionKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** On the primary: one look through the books for some of a firm's sweeps, and the entries that carry them out. */
+final class SweepRound {
+    /** The scan rests while it is this far ahead of the journal. */
+    private static final int MAX_FOUND = 1024;
+
+    final int firm;
+    private final Books books;
+    private final OrderView view;
+    private final ArrayDeque<Sweep> unended;
+    private final ArrayDeque<Control.CancelOrder> found = new ArrayDeque<>();
+    private final Int2ObjectHashMap<List<Sweep>> byAccount = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<List<Sweep>> bySession = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<List<Sweep>> byFirm = new Int2ObjectHashMap<>();
+    private boolean scanned;
+
+    SweepRound(int firm, List<Sweep> sweeps, Books books) {
+        this.firm = firm;
+        this.books = books;
+        unended = new ArrayDeque<>(sweeps);
+        for (Sweep sweep : sweeps) {
+            var table = switch (sweep.request.scope()) {
+                case ACCOUNT -> byAccount;
+                case SESSION -> bySession;
+                case FIRM -> byFirm;
+            };
+            table.computeIfAbsent(sweep.request.owner(firm), (int owner) -> new ArrayList<>())
+                    .add(sweep);
+        }
+        int[] instruments =
+                sweeps.stream().mapToInt(sweep -> sweep.request.instrument()).toArray();
+        boolean everywhere = Arrays.stream(instruments).anyMatch(instrument -> instrument == 0);
+        view = books.view(new OrderFilter(this::isOwner, everywhere ? new int[0] : instruments), this::onOrder);
+    }
+
+    /** Returns whether there was anything to do. */
+    boolean scan(int orders) {
+        if (scanned || found.size() >= MAX_FOUND) {
+            return false;
+        }
+        scanned = view.advance(orders);
+        return true;
+    }
+
+    boolean hasEntry() {
+        return !found.isEmpty() || (scanned && !unended.isEmpty());
+    }
+
+    /** The next entry for the journal, or null if its order has gone by itself. The ends come after every cancel. */
+    @Nullable
+    Control takeEntry() {
+        Control.CancelOrder cancel = found.poll();
+        if (cancel == null) {
+            return new Control.EndSweep(unended.removeFirst().id);
+        }
+        return books.isOpen(cancel.account(), cancel.instrument(), cancel.id()) ? cancel : null;
+    }
+
+    boolean isDone() {
+        return unended.isEmpty();
+    }
+
+    void close() {
+        view.close();
+    }
+
+    private boolean isOwner(int account, int session) {
+        return byAccount.containsKey(account)
+                || bySession.containsKey(session)
+                || byFirm.containsKey(SessionKey.firm(session));
+    }
+
+    /** An order that several sweeps cover counts for the earliest. */
+    private void onOrder(OpenOrder order) {
+        long sweep = Math.min(
+                earliest(byAccount.get(order.account), order),
+                Math.min(
+                        earliest(bySession.get(order.session), order),
+                        earliest(byFirm.get(SessionKey.firm(order.session)), order)));
+        if (sweep != Long.MAX_VALUE) {
+            found.add(new Control.CancelOrder(sweep, order.account, order.instrument, order.clientId.copy()));
+        }
+    }
+
+    private static long earliest(@Nullable List<Sweep> sweeps, OpenOrder order) {
+        for (int i = 0; sweeps != null && i < sweeps.size(); i++) {
+            if (sweeps.get(i).covers(order)) {
+                return sweeps.get(i).id;
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,109 @@
+package halyard.engine;
+
+import halyard.orders.Control;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On the primary: turns each sweep into one journal entry for each order, a few at a time between the other actions. A
+ * new primary simply starts every unfinished sweep again.
+ */
+final class Sweeper {
+    private static final int SCAN_A_TURN = 2048;
+    private static final int ENTRIES_A_TURN = 256;
+    /** 200,000 entries a second, which leaves most of the shard to trading. */
+    private static final long ENTRY_NS = 5_000;
+
+    private static final long BURST_NS = 1024 * ENTRY_NS;
+    private static final long REST_NS = 200_000;
+    // Several at once, so that a small sweep doesn't wait for a huge one.
+    private static final int MAX_ROUNDS = 32;
+    private static final int MAX_ROUNDS_OF_A_FIRM = 4;
+
+    private final ShardMatcher matcher;
+    private final Sequencer sequencer;
+    private final ArrayDeque<SweepRound> rounds = new ArrayDeque<>();
+    /** The sweeps that have had a round in this epoch. */
+    private final Set<Long> begun = new HashSet<>();
+
+    private long seenChanges = -1;
+    /** When the allowance of entries would be whole again. */
+    private long wholeNs;
+
+    Sweeper(ShardMatcher matcher, Sequencer sequencer) {
+        this.matcher = matcher;
+        this.sequencer = sequencer;
+    }
+
+    void reset() {
+        rounds.forEach(SweepRound::close);
+        rounds.clear();
+        begun.clear();
+        seenChanges = -1;
+    }
+
+    /** Whether a sweep has started or ended since the last turn. */
+    boolean hasNews() {
+        return seenChanges != matcher.state().sweeps.changes();
+    }
+
+    /** Returns the next deadline. */
+    long work(long nowNs) {
+        if (hasNews()) {
+            beginRounds();
+        }
+        if (rounds.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        wholeNs = Math.max(wholeNs, nowNs);
+        boolean more = false;
+        int count = rounds.size();
+        for (SweepRound round : rounds) {
+            more |= round.scan(SCAN_A_TURN / count);
+            for (int left = ENTRIES_A_TURN / count; left > 0 && round.hasEntry() && mayAppend(nowNs); left--) {
+                append(round.takeEntry());
+            }
+        }
+        rounds.addLast(rounds.removeFirst());
+        if (rounds.removeIf(SweepRound::isDone)) {
+            beginRounds();
+        }
+        return more || mayAppend(nowNs - REST_NS) ? nowNs : nowNs + REST_NS;
+    }
+
+    private boolean mayAppend(long nowNs) {
+        return wholeNs - nowNs < BURST_NS && sequencer.hasRoom(true);
+    }
+
+    private void append(@Nullable Control entry) {
+        if (entry != null) {
+            sequencer.append(entry);
+            wholeNs += ENTRY_NS;
+        }
+    }
+
+    /** A sweep that finds no free round is looked at again when one is done. */
+    private void beginRounds() {
+        MatchedState state = matcher.state();
+        seenChanges = state.sweeps.changes();
+        begun.removeIf(id -> state.sweeps.find(id) == null);
+        var waiting = new LinkedHashMap<Integer, List<Sweep>>();
+        for (Sweep sweep : state.sweeps.all()) {
+            if (!begun.contains(sweep.id)) {
+                waiting.computeIfAbsent(sweep.firm(), firm -> new ArrayList<>()).add(sweep);
+            }
+        }
+        waiting.forEach((firm, sweeps) -> {
+            if (rounds.size() < MAX_ROUNDS
+                    && rounds.stream().filter(round -> round.firm == firm).count() < MAX_ROUNDS_OF_A_FIRM) {
+                rounds.add(new SweepRound(firm, sweeps, state.books));
+                sweeps.forEach(sweep -> begun.add(sweep.id));
+            }
+        });
+    }
+}

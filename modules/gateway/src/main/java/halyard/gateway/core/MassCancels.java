@@ -1,0 +1,163 @@
+package halyard.gateway.core;
+
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.Control;
+import halyard.orders.MassCancelResult;
+import halyard.orders.RejectCause;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes mass cancels to one shard. Each is sent again after a reject or a takeover until its time is up, which is safe
+ * because its ID is sequenced only once. It goes on if its session closes, as a client may cancel all and leave.
+ */
+final class MassCancels {
+    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
+    private static final long RETRY_NS = 20_000_000;
+    private static final int MAX_PENDING = 4096;
+    private static final int MAX_OF_A_SESSION = 256;
+    /** Its attempts' numbers count up from here, far below those of the {@link Lookups}. */
+    private static final long FIRST_NUMBER = Long.MIN_VALUE;
+
+    private static final class Part {
+        final MassCancelCall call;
+        final Action standIn = new Action();
+        long number;
+        /** Where it is waiting for an answer, if anywhere. */
+        @Nullable
+        ReplicaLink link;
+
+        int generation;
+        int epoch;
+        long notBeforeNs;
+
+        Part(MassCancelCall call) {
+            this.call = call;
+            call.cancel.toStandIn(call.session.key, standIn);
+        }
+
+        boolean isFor(Action ended) {
+            return standIn.account == ended.account
+                    && standIn.instrument == ended.instrument
+                    && standIn.clientId.equals(ended.clientId);
+        }
+    }
+
+    private final Context context;
+    private final int shard;
+    private final Replicas replicas;
+    private final List<Part> parts = new ArrayList<>();
+    private final Long2ObjectHashMap<Part> sent = new Long2ObjectHashMap<>();
+    private long lastNumber = FIRST_NUMBER;
+    private long nextLookNs;
+
+    MassCancels(Context context, int shard, Replicas replicas) {
+        this.context = context;
+        this.shard = shard;
+        this.replicas = replicas;
+    }
+
+    static boolean owns(long number) {
+        return number < FIRST_NUMBER / 2;
+    }
+
+    /** A session may have only as many as are still free. */
+    boolean admits(Session session) {
+        return session.pendingMassCancels < Math.min(MAX_OF_A_SESSION, MAX_PENDING - parts.size());
+    }
+
+    void submit(MassCancelCall call) {
+        var part = new Part(call);
+        parts.add(part);
+        send(part);
+    }
+
+    void onReject(long number) {
+        Part part = sent.remove(number);
+        if (part != null) {
+            part.call.unrefuted -= part.epoch == Attempt.LOOKUP ? 0 : 1;
+            part.link = null;
+            part.notBeforeNs =
+                    part.epoch == Attempt.LOOKUP ? 0 : context.clock().nowNs() + RETRY_NS;
+        }
+    }
+
+    void onRepeat(long number, EventReader event) {
+        Part part = sent.get(number);
+        Control.Swept swept = event.endedMassCancel();
+        if (part != null && swept != null && part.isFor(event.action)) {
+            parts.remove(part);
+            finish(part, swept, event, true);
+        }
+    }
+
+    /** Hears each control of the live stream. */
+    void onEvent(EventReader event) {
+        Control.Swept swept = event.endedMassCancel();
+        if (swept == null) {
+            return;
+        }
+        for (Iterator<Part> each = parts.iterator(); each.hasNext(); ) {
+            Part part = each.next();
+            if (part.isFor(event.action)) {
+                each.remove();
+                finish(part, swept, event, false);
+            }
+        }
+    }
+
+    /** Returns how long it can wait for its next turn. */
+    long work() {
+        if (parts.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (context.clock().nowNs() >= nextLookNs) {
+            nextLookNs = context.clock().nowNs() + Streams.POLL_NS;
+            parts.removeIf(this::endsNow);
+            parts.forEach(this::send);
+        }
+        return Streams.POLL_NS;
+    }
+
+    private boolean endsNow(Part part) {
+        if (context.clock().busyNs() - part.call.arrivedNs <= ANSWER_LIMIT_NS) {
+            return false;
+        }
+        RejectCause cause = replicas.primary() == null ? replicas.absenceCause() : RejectCause.OVERLOAD;
+        part.call.giveUp(cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
+        sent.remove(part.number);
+        return true;
+    }
+
+    /** Without a primary, one replica is asked whether an earlier sending has ended. */
+    private void send(Part part) {
+        ReplicaLink primary = replicas.primary();
+        ReplicaLink to = primary != null ? primary : part.number == 0 ? replicas.source() : null;
+        int epoch = primary != null ? primary.epoch : Attempt.LOOKUP;
+        if (to == null
+                || (to.equals(part.link) && to.generation == part.generation && epoch == part.epoch)
+                || context.clock().nowNs() < part.notBeforeNs
+                || to.requests.backlog() > 3L * context.settings().replicaBacklogBytes()) {
+            return;
+        }
+        sent.remove(part.number);
+        part.number = ++lastNumber;
+        part.link = to;
+        part.generation = to.generation;
+        part.epoch = epoch;
+        part.call.unrefuted += primary != null ? 1 : 0;
+        sent.put(part.number, part);
+        to.requests.massCancel(part.number, epoch, context.loop().nanoTime(), part.call.session.key, part.call.cancel);
+    }
+
+    private void finish(Part part, Control.Swept swept, EventReader event, boolean repeat) {
+        sent.remove(part.number);
+        part.call.onSwept(
+                new MassCancelResult.Shard(shard, swept.sweep(), event.position, event.epoch, swept.cancelled()),
+                repeat);
+    }
+}

@@ -1,0 +1,46 @@
+package halyard.gateway.core;
+
+import halyard.orders.Setting;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Keeps telling each primary which sessions with cancel-on-disconnect are here. Its silence is the disconnect. */
+final class Presence {
+    /** A sleeping loop may be late, and the primaries expect to hear every 100 ms. */
+    private static final long INTERVAL_NS = 80_000_000;
+
+    private final Context context;
+    private final Set<Session> guarded = new LinkedHashSet<>();
+    private long dueNs;
+
+    Presence(Context context) {
+        this.context = context;
+    }
+
+    void add(Session session) {
+        guarded.add(session);
+    }
+
+    void remove(Session session) {
+        guarded.remove(session);
+    }
+
+    void work(Shard[] shards) {
+        if (guarded.isEmpty() || context.clock().busyNs() < dueNs) {
+            return;
+        }
+        dueNs = context.clock().busyNs() + INTERVAL_NS;
+        byte[] guards = Setting.encode(guarded.stream()
+                .filter(session -> session.client.isResponsive())
+                .map(session -> new Setting.Guard(session.key, session.graceMs))
+                .toList());
+        for (Shard shard : shards) {
+            ReplicaLink primary = shard.replicas.primary();
+            // Beyond the room of every attempt, so that a flood of orders can't pass for a disconnect.
+            if (primary != null
+                    && primary.requests.backlog() < 4L * context.settings().replicaBacklogBytes()) {
+                primary.requests.presence(guards);
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package halyard.gateway.core;
+
+import halyard.orders.MalformedDataException;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.orders.Sharding;
+import halyard.venue.Instrument;
+import halyard.venue.Step;
+import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
+
+/** The listings and rate limits that one shard's replicas have told this gateway of. */
+final class ShardRules {
+    private static final long UNKNOWN = -1;
+
+    private final Context context;
+    private final int shard;
+    private final Int2IntHashMap ratesByFirm = new Int2IntHashMap(0);
+    private long position = UNKNOWN;
+
+    ShardRules(Context context, int shard) {
+        this.context = context;
+        this.shard = shard;
+    }
+
+    boolean isKnown() {
+        return position != UNKNOWN;
+    }
+
+    /** Counts a new order against the session's rate limit. If it doesn't pass, the session knows how long to wait. */
+    boolean passes(Session session) {
+        int perSecond = ratesByFirm.isEmpty() ? 0 : ratesByFirm.get(SessionKey.firm(session.key));
+        if (perSecond == 0) {
+            return true;
+        }
+        session.rateWaitMs = context.rates().take(session.key, perSecond);
+        return session.rateWaitMs == 0;
+    }
+
+    /** Throws {@link MalformedDataException} before it acts. A replica that lags is not believed. */
+    void onRules(long truePosition, List<Setting> settings) {
+        List<Instrument> listed = settings.stream()
+                .filter(Setting.Listing.class::isInstance)
+                .map(setting -> instrumentOf((Setting.Listing) setting))
+                .toList();
+        if (truePosition < Math.max(0, position)) {
+            return;
+        }
+        position = truePosition;
+        ratesByFirm.clear();
+        for (Setting setting : settings) {
+            if (setting instanceof Setting.Rate rate && !rate.isDefault()) {
+                ratesByFirm.put(rate.firm(), rate.perSecond());
+            }
+        }
+        listed.forEach(context.instruments()::list);
+    }
+
+    private Instrument instrumentOf(Setting.Listing listing) {
+        if (Sharding.shardOf(listing.instrument(), context.venue().shardCount()) != shard) {
+            throw new MalformedDataException("a listing is of another shard");
+        }
+        try {
+            return new Instrument(
+                    listing.instrument(), listing.symbol(), Step.parse(listing.tick()), Step.parse(listing.lot()));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedDataException("a listing has a bad tick or lot: " + e.getMessage());
+        }
+    }
+}

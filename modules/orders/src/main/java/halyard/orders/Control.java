@@ -1,0 +1,43 @@
+package halyard.orders;
+
+/**
+ * A journal entry that is not an action, or the event of one: a {@link Setting}, or a step of a sweep. A sweep cancels
+ * all that a mass cancel, a disconnect or a block covers, and is named by the position at which it started.
+ */
+public sealed interface Control
+        permits Setting,
+                Control.StartMassCancel,
+                Control.Disconnect,
+                Control.CancelOrder,
+                Control.EndSweep,
+                Control.Swept {
+    /** Starts a sweep for the session that asked. */
+    record StartMassCancel(int session, MassCancel request) implements Control {}
+
+    /** Starts a sweep of a session's orders if it has a {@link Setting.Guard}, and ends the guard. */
+    record Disconnect(int session) implements Control {}
+
+    /** Cancels one order if it is still open. Its event is then that of an ordinary cancel. */
+    record CancelOrder(long sweep, int account, int instrument, ClientId id) implements Control {}
+
+    /** Its event is {@link Swept}, unless the sweep has already ended. */
+    record EndSweep(long sweep) implements Control {}
+
+    /** Only an event. For a disconnect or a block, the request is one that the venue made up. */
+    record Swept(long sweep, CancelCause cause, int session, MassCancel request, long cancelled) implements Control {}
+
+    /** Whether the next entry or event is a control. */
+    static boolean isNext(ByteReader in) {
+        return in.peekByte() >= ControlCodec.FIRST_TAG;
+    }
+
+    /** Throws {@link MalformedDataException} unless it is well formed. */
+    static Control read(ByteReader in) {
+        return ControlCodec.read(in);
+    }
+
+    /** It needs no more room than an action. */
+    default void write(ByteWriter out) {
+        ControlCodec.write(this, out);
+    }
+}

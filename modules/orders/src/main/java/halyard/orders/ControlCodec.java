@@ -1,0 +1,117 @@
+package halyard.orders;
+
+/** The stored form of a {@link Control}: a tag, and then its fields. */
+final class ControlCodec {
+    /** Above the tags of actions and of the other events. */
+    static final int FIRST_TAG = 0x50;
+
+    private static final int LISTING = FIRST_TAG;
+    private static final int TRADING = FIRST_TAG + 1;
+    private static final int LIMITS = FIRST_TAG + 2;
+    private static final int BLOCK = FIRST_TAG + 3;
+    private static final int RATE = FIRST_TAG + 4;
+    private static final int GUARD = FIRST_TAG + 5;
+    private static final int START_MASS_CANCEL = FIRST_TAG + 6;
+    private static final int DISCONNECT = FIRST_TAG + 7;
+    private static final int CANCEL_ORDER = FIRST_TAG + 8;
+    private static final int END_SWEEP = FIRST_TAG + 9;
+    private static final int SWEPT = FIRST_TAG + 10;
+    private static final TradingState[] STATES = TradingState.values();
+
+    private ControlCodec() {}
+
+    static void write(Control control, ByteWriter out) {
+        if (control instanceof Control.CancelOrder cancel) {
+            write(out, CANCEL_ORDER, cancel.sweep(), cancel.account(), cancel.instrument());
+            cancel.id().write(out);
+        } else if (control instanceof Control.StartMassCancel start) {
+            write(out, START_MASS_CANCEL, start.session());
+            start.request().write(out);
+        } else if (control instanceof Control.Disconnect disconnect) {
+            write(out, DISCONNECT, disconnect.session());
+        } else if (control instanceof Control.EndSweep end) {
+            write(out, END_SWEEP, end.sweep());
+        } else if (control instanceof Control.Swept swept) {
+            write(out, SWEPT, swept.sweep(), swept.cause().ordinal(), swept.session());
+            swept.request().write(out);
+            out.writeVarLong(swept.cancelled());
+        } else {
+            writeSetting((Setting) control, out);
+        }
+    }
+
+    static Control read(ByteReader in) {
+        int tag = in.readByte();
+        try {
+            return switch (tag) {
+                case LISTING -> new Setting.Listing(in.readVarInt(), readText(in), readText(in), readText(in));
+                case TRADING -> new Setting.Trading(in.readVarInt(), ByteReader.constant(STATES, in.readVarInt()));
+                case LIMITS ->
+                    new Setting.Limits(in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readVarLong());
+                case BLOCK -> new Setting.Block(in.readVarInt(), in.readVarInt() != 0);
+                case RATE -> new Setting.Rate(in.readVarInt(), in.readVarInt());
+                case GUARD -> new Setting.Guard(in.readVarInt(), in.readVarInt());
+                case START_MASS_CANCEL -> new Control.StartMassCancel(in.readVarInt(), MassCancel.read(in));
+                case DISCONNECT -> new Control.Disconnect(in.readVarInt());
+                case CANCEL_ORDER ->
+                    new Control.CancelOrder(in.readVarLong(), in.readVarInt(), in.readVarInt(), readId(in));
+                case END_SWEEP -> new Control.EndSweep(in.readVarLong());
+                case SWEPT ->
+                    new Control.Swept(
+                            in.readVarLong(),
+                            CancelCause.of(in.readVarInt()),
+                            in.readVarInt(),
+                            MassCancel.read(in),
+                            in.readVarLong());
+                default -> throw new MalformedDataException("unknown record " + tag);
+            };
+        } catch (IllegalArgumentException e) {
+            throw new MalformedDataException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    static ClientId readId(ByteReader in) {
+        var id = new ClientId();
+        id.read(in);
+        return id;
+    }
+
+    private static void writeSetting(Setting setting, ByteWriter out) {
+        if (setting instanceof Setting.Listing listing) {
+            write(out, LISTING, listing.instrument());
+            writeText(listing.symbol(), out);
+            writeText(listing.tick(), out);
+            writeText(listing.lot(), out);
+        } else if (setting instanceof Setting.Trading trading) {
+            write(out, TRADING, trading.instrument(), trading.state().ordinal());
+        } else if (setting instanceof Setting.Limits limits) {
+            write(out, LIMITS, limits.instrument(), limits.maxQuantity(), limits.minPrice(), limits.maxPrice());
+        } else if (setting instanceof Setting.Block block) {
+            write(out, BLOCK, block.firm(), block.blocked() ? 1 : 0);
+        } else if (setting instanceof Setting.Rate rate) {
+            write(out, RATE, rate.firm(), rate.perSecond());
+        } else {
+            write(out, GUARD, setting.subject(), ((Setting.Guard) setting).graceMs());
+        }
+    }
+
+    private static void write(ByteWriter out, int tag, long... numbers) {
+        out.writeByte(tag);
+        for (long number : numbers) {
+            out.writeVarLong(number);
+        }
+    }
+
+    private static void writeText(String ascii, ByteWriter out) {
+        out.writeByte(ascii.length());
+        ascii.chars().forEach(out::writeByte);
+    }
+
+    private static String readText(ByteReader in) {
+        var text = new StringBuilder();
+        for (int left = in.readByte(); left > 0; left--) {
+            text.append((char) in.readByte());
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,111 @@
+package halyard.orders;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to cancel some of a firm's resting orders. Its ID belongs to its scope, target and instrument, and is apart
+ * from the IDs of actions.
+ *
+ * @param target the account, or the session's number within the firm; 0 for the whole firm
+ * @param instrument 0 means all
+ */
+public record MassCancel(Scope scope, int target, int instrument, ClientId id) {
+    /** The order of the constants is stored and sent. */
+    public enum Scope {
+        ACCOUNT,
+        SESSION,
+        FIRM
+    }
+
+    private static final Scope[] SCOPES = Scope.values();
+    /** A stand-in's scope lies above the bits of every instrument. */
+    private static final int SCOPE_SHIFT = 20;
+
+    public MassCancel {
+        id = id.copy();
+    }
+
+    public static MassCancel ofAccount(int account, int instrument, ClientId id) {
+        return new MassCancel(Scope.ACCOUNT, account, instrument, id);
+    }
+
+    /** The orders that a session sent, on any account. */
+    public static MassCancel ofSession(int number, int instrument, ClientId id) {
+        return new MassCancel(Scope.SESSION, number, instrument, id);
+    }
+
+    public static MassCancel ofFirm(int instrument, ClientId id) {
+        return new MassCancel(Scope.FIRM, 0, instrument, id);
+    }
+
+    /** Why it is malformed, or null. */
+    public @Nullable String problem() {
+        if (!id.hasValidText()) {
+            return "the client ID must be 1 to 36 printable ASCII characters";
+        }
+        if (instrument < 0 || instrument > Action.MAX_INSTRUMENT) {
+            return "there is no such instrument";
+        }
+        return switch (scope) {
+            case ACCOUNT -> target >= 1 ? null : "the account must be at least 1";
+            case SESSION -> target >= 1 && target <= SessionKey.MAX_NUMBER ? null : "the session must be 1 to 65535";
+            case FIRM -> target == 0 ? null : "a mass cancel of the whole firm has the target 0";
+        };
+    }
+
+    /** The account, {@link SessionKey} or firm whose orders it cancels. */
+    public int owner(int firm) {
+        return switch (scope) {
+            case ACCOUNT -> target;
+            case SESSION -> SessionKey.of(firm, target);
+            case FIRM -> firm;
+        };
+    }
+
+    /**
+     * Makes an action that stands in for it in the primary's queues and in the index of IDs. It is urgent and keeps its
+     * place in its session, as a reduce does, and its instrument is one that no real action has.
+     */
+    public void toStandIn(int session, Action action) {
+        action.kind = ActionKind.REDUCE;
+        action.session = session;
+        action.account = owner(SessionKey.firm(session));
+        action.instrument = (scope.ordinal() + 1) << SCOPE_SHIFT | instrument;
+        action.clientId.set(id);
+        action.refId.set(id);
+        action.quantity = 1;
+        action.reservation = false;
+    }
+
+    public static boolean isStandIn(Action action) {
+        return action.instrument > Action.MAX_INSTRUMENT;
+    }
+
+    public static MassCancel fromStandIn(Action action) {
+        Scope scope = SCOPES[(action.instrument >>> SCOPE_SHIFT) - 1];
+        int target = switch (scope) {
+            case ACCOUNT -> action.account;
+            case SESSION -> SessionKey.number(action.account);
+            case FIRM -> 0;
+        };
+        return new MassCancel(scope, target, action.instrument & ((1 << SCOPE_SHIFT) - 1), action.clientId);
+    }
+
+    public void write(ByteWriter out) {
+        out.writeByte(scope.ordinal());
+        out.writeVarLong(target);
+        out.writeVarLong(instrument);
+        id.write(out);
+    }
+
+    /** Throws {@link MalformedDataException} unless it is well formed. */
+    public static MassCancel read(ByteReader in) {
+        var request = new MassCancel(
+                ByteReader.constant(SCOPES, in.readByte()), in.readVarInt(), in.readVarInt(), ControlCodec.readId(in));
+        String problem = request.problem();
+        if (problem != null) {
+            throw new MalformedDataException(problem);
+        }
+        return request;
+    }
+}

@@ -1,0 +1,155 @@
+package halyard.orders;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The settings that are in force on one shard. */
+public final class Rules {
+    public static final int MAX_LISTINGS = 16_384;
+
+    // The key of each is its subject.
+    private final Int2ObjectHashMap<Setting> listings = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Setting> tradings = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Setting> limits = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Setting> blocks = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Setting> rates = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Setting> guards = new Int2ObjectHashMap<>();
+    private final Set<String> listedSymbols = new HashSet<>();
+    private boolean restricts;
+    private long hash;
+    private long gatewayHash;
+
+    /** Returns whether it changed anything. A listing is ignored if its ID or symbol is taken, or there are too many. */
+    public boolean apply(Setting setting) {
+        if (setting instanceof Setting.Listing listing && !admits(listing)) {
+            return false;
+        }
+        Int2ObjectHashMap<Setting> table = tableOf(setting);
+        Setting before = setting.isDefault() ? table.remove(setting.subject()) : table.put(setting.subject(), setting);
+        long change = hashOf(setting) - hashOf(before);
+        hash += change;
+        gatewayHash += setting instanceof Setting.Listing || setting instanceof Setting.Rate ? change : 0;
+        restricts = !(tradings.isEmpty() && limits.isEmpty() && blocks.isEmpty());
+        return before == null ? !setting.isDefault() : !before.equals(setting);
+    }
+
+    /** Why the rules turn the action down, or null. */
+    public @Nullable Outcome refusal(Action action) {
+        return restricts && !action.isByVenue() ? restriction(action) : null;
+    }
+
+    public TradingState stateOf(int instrument) {
+        return tradings.get(instrument) instanceof Setting.Trading trading ? trading.state() : TradingState.OPEN;
+    }
+
+    public Setting.Limits limitsOf(int instrument) {
+        return limits.get(instrument) instanceof Setting.Limits set ? set : Setting.Limits.widest(instrument);
+    }
+
+    public boolean isBlocked(int firm) {
+        return blocks.containsKey(firm);
+    }
+
+    /** 0 if there is no limit. */
+    public int rateOf(int firm) {
+        return rates.get(firm) instanceof Setting.Rate rate ? rate.perSecond() : 0;
+    }
+
+    /** By rising ID. */
+    public List<Setting.Listing> listings() {
+        return listings.values().stream()
+                .map(Setting.Listing.class::cast)
+                .sorted(Comparator.comparingInt(Setting::subject))
+                .toList();
+    }
+
+    public List<Setting.Guard> guards() {
+        return guards.values().stream().map(Setting.Guard.class::cast).toList();
+    }
+
+    /** The listings and rate limits, which gateways enforce. */
+    public List<Setting> forGateways() {
+        var settings = new ArrayList<Setting>(listings());
+        settings.addAll(rates.values());
+        return settings;
+    }
+
+    /** All but the guards. */
+    public List<Setting> forOperators() {
+        List<Setting> settings = forGateways();
+        Stream.of(tradings, limits, blocks).forEach(table -> settings.addAll(table.values()));
+        return settings;
+    }
+
+    /** Covers every setting, however they came about. It is 0 when there are none. */
+    public long hash() {
+        return hash;
+    }
+
+    /** The same, of {@link #forGateways}. */
+    public long gatewayHash() {
+        return gatewayHash;
+    }
+
+    private @Nullable Outcome restriction(Action action) {
+        boolean addsRisk = !action.kind.isUrgent();
+        if (addsRisk && isBlocked(SessionKey.firm(action.session))) {
+            return Outcome.REFUSED_BLOCKED;
+        }
+        TradingState state = stateOf(action.instrument);
+        if (state == TradingState.HALTED) {
+            return Outcome.REFUSED_HALTED;
+        }
+        if (addsRisk && state == TradingState.CANCEL_ONLY) {
+            return Outcome.REFUSED_CANCEL_ONLY;
+        }
+        if (!addsRisk || !(limits.get(action.instrument) instanceof Setting.Limits set)) {
+            return null;
+        }
+        if (action.quantity > set.maxQuantity()) {
+            return Outcome.REFUSED_TOO_LARGE;
+        }
+        boolean inBand = action.price >= set.minPrice() && action.price <= set.maxPrice();
+        return inBand || action.price == Action.MARKET_PRICE ? null : Outcome.REFUSED_PRICE_BAND;
+    }
+
+    private boolean admits(Setting.Listing listing) {
+        return listings.size() < MAX_LISTINGS
+                && !listings.containsKey(listing.instrument())
+                && listedSymbols.add(listing.symbol().toUpperCase(Locale.ROOT));
+    }
+
+    private Int2ObjectHashMap<Setting> tableOf(Setting setting) {
+        if (setting instanceof Setting.Guard) {
+            return guards;
+        }
+        if (setting instanceof Setting.Listing) {
+            return listings;
+        }
+        if (setting instanceof Setting.Trading) {
+            return tradings;
+        }
+        if (setting instanceof Setting.Limits) {
+            return limits;
+        }
+        return setting instanceof Setting.Block ? blocks : rates;
+    }
+
+    private static long hashOf(@Nullable Setting setting) {
+        if (setting == null || setting.isDefault()) {
+            return 0;
+        }
+        long hash = 0;
+        for (byte each : Setting.encode(List.of(setting))) {
+            hash = (hash ^ hash >>> 29 ^ (each & 0xFF)) * 0x9E3779B97F4A7C15L + 1;
+        }
+        return hash;
+    }
+}

@@ -1,0 +1,190 @@
+package halyard.orders;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of a shard's {@link Rules}. It replaces any earlier one of its kind and subject, so giving it twice does no harm.
+ * The constructors throw {@link IllegalArgumentException} for values that make no sense.
+ */
+public sealed interface Setting extends Control {
+    /** The instrument, firm or {@link SessionKey} that it is about. */
+    int subject();
+
+    /** Whether it says what holds when there is no setting. */
+    boolean isDefault();
+
+    /** An instrument beyond the venue file's. It is the one setting that can't be replaced. */
+    record Listing(int instrument, String symbol, String tick, String lot) implements Setting {
+        private static final Pattern SYMBOL = Pattern.compile("[!-~]{1,32}");
+        private static final Pattern DECIMAL = Pattern.compile("[0-9.]{1,16}");
+
+        public Listing {
+            requireInstrument(instrument);
+            require(SYMBOL.matcher(symbol).matches(), "a symbol is 1 to 32 printable ASCII characters, with no spaces");
+            require(
+                    DECIMAL.matcher(tick).matches() && DECIMAL.matcher(lot).matches(),
+                    "a tick or lot is a plain decimal");
+        }
+
+        @Override
+        public int subject() {
+            return instrument;
+        }
+
+        @Override
+        public boolean isDefault() {
+            return false;
+        }
+    }
+
+    /** What an instrument takes. */
+    record Trading(int instrument, TradingState state) implements Setting {
+        public Trading {
+            requireInstrument(instrument);
+        }
+
+        @Override
+        public int subject() {
+            return instrument;
+        }
+
+        @Override
+        public boolean isDefault() {
+            return state == TradingState.OPEN;
+        }
+    }
+
+    /** The largest order in lots, and the band of prices in ticks. Each end is allowed. */
+    record Limits(int instrument, long maxQuantity, long minPrice, long maxPrice) implements Setting {
+        public Limits {
+            requireInstrument(instrument);
+            require(maxQuantity >= 1 && maxQuantity <= Action.MAX_QUANTITY, "the size limit must be 1 to 10^12 lots");
+            require(minPrice >= 1 && maxPrice <= Action.MAX_PRICE, "a band must lie within 1 to 10^15 ticks");
+            require(minPrice <= maxPrice, "a band's lowest price can't be above its highest");
+        }
+
+        public static Limits widest(int instrument) {
+            return new Limits(instrument, Action.MAX_QUANTITY, 1, Action.MAX_PRICE);
+        }
+
+        @Override
+        public int subject() {
+            return instrument;
+        }
+
+        @Override
+        public boolean isDefault() {
+            return equals(widest(instrument));
+        }
+    }
+
+    /** Blocking a firm also starts a sweep of its orders. */
+    record Block(int firm, boolean blocked) implements Setting {
+        public Block {
+            requireFirm(firm);
+        }
+
+        @Override
+        public int subject() {
+            return firm;
+        }
+
+        @Override
+        public boolean isDefault() {
+            return !blocked;
+        }
+    }
+
+    /** The new orders and replaces that each of a firm's sessions may send in a second, or 0 for no limit. */
+    record Rate(int firm, int perSecond) implements Setting {
+        public static final int MAX_PER_SECOND = 1_000_000;
+
+        public Rate {
+            requireFirm(firm);
+            require(perSecond >= 0 && perSecond <= MAX_PER_SECOND, "a rate limit must be 1 to 1,000,000 a second");
+        }
+
+        @Override
+        public int subject() {
+            return firm;
+        }
+
+        @Override
+        public boolean isDefault() {
+            return perSecond == 0;
+        }
+    }
+
+    /** How long a session may be away before its orders are cancelled, or 0 for ever. */
+    record Guard(int session, int graceMs) implements Setting {
+        public static final int MIN_GRACE_MS = 500;
+        public static final int MAX_GRACE_MS = 3_600_000;
+
+        public Guard {
+            require(session > 0 && SessionKey.number(session) != 0, "there is no such session");
+            require(graceMs == 0 || problem(graceMs) == null, "a grace period is out of range");
+        }
+
+        /** Why a client can't ask for this grace period, or null. */
+        public static @Nullable String problem(long graceMs) {
+            return graceMs >= MIN_GRACE_MS && graceMs <= MAX_GRACE_MS
+                    ? null
+                    : "the grace period must be 500 to 3,600,000 ms";
+        }
+
+        @Override
+        public int subject() {
+            return session;
+        }
+
+        @Override
+        public boolean isDefault() {
+            return graceMs == 0;
+        }
+    }
+
+    /** Throws {@link MalformedDataException} for anything else. */
+    static Setting read(ByteReader in) {
+        if (Control.read(in) instanceof Setting setting) {
+            return setting;
+        }
+        throw new MalformedDataException("a setting was expected");
+    }
+
+    /** Reads settings up to the reader's limit, or throws {@link MalformedDataException}. */
+    static List<Setting> readAll(ByteReader in) {
+        var settings = new ArrayList<Setting>();
+        while (in.hasMore()) {
+            settings.add(read(in));
+        }
+        return settings;
+    }
+
+    /** What {@link #readAll} reads. */
+    static byte[] encode(Collection<? extends Setting> settings) {
+        var bytes = new ExpandableArrayBuffer();
+        var out = new ByteWriter().wrap(bytes, 0);
+        settings.forEach(setting -> setting.write(out));
+        return Arrays.copyOf(bytes.byteArray(), out.offset());
+    }
+
+    private static void requireInstrument(int instrument) {
+        require(instrument >= 1 && instrument <= Action.MAX_INSTRUMENT, "an instrument's ID is 1 to 1,000,000");
+    }
+
+    private static void requireFirm(int firm) {
+        require(firm >= 1 && firm <= SessionKey.MAX_FIRM, "there is no such firm");
+    }
+
+    private static void require(boolean holds, String rule) {
+        if (!holds) {
+            throw new IllegalArgumentException(rule);
+        }
+    }
+}
