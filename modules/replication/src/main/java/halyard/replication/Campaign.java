@@ -37,8 +37,8 @@ final class Campaign {
     private long lastReceived;
     private boolean asked;
 
-    /** The last journal that it proposed to go on from. One that failed is not proposed again. */
-    private Anchor proposed = Anchor.ORIGIN;
+    /** Where its last proposal began. One that failed is not tried again from there. */
+    private long proposedFrom;
 
     Campaign(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Loop loop, Site home) {
         this.self = self;
@@ -193,7 +193,8 @@ final class Campaign {
                 return timeouts.takeoverNs() / 2;
             }
         }
-        return 0;
+        // West's longer tail is on its way, and would allow a proposal.
+        return peers[1].follows(self.epoch) && peers[1].said.journalEnd() > journal.end() ? timeouts.heartbeatNs() : 0;
     }
 
     /** A named successor goes before all, and its request may have to come from West. */
@@ -240,11 +241,11 @@ final class Campaign {
                 && self.waived == Standing.NO_SITE
                 && far.said.journalEnd() <= journal.end()
                 && far.said.knownFinal() >= journal.start()
-                && !journal.tip().equals(proposed);
+                && journal.end() != proposedFrom;
     }
 
     private void propose(Peer voter) {
-        proposed = journal.tip();
+        proposedFrom = journal.end();
         journal.hold();
         appendStartRecord();
         self.proposedTo = voter;

@@ -60,10 +60,8 @@ final class Intake {
 
     /** Returns false if the batches belong to a history that this journal can't be part of. */
     boolean take(Peer from, EntriesDecoder entries, DirectBuffer frame) {
-        if (from != source || entries.streamRaw() != stream.value()) {
-            return true;
-        }
-        if (stream != Stream.FINAL && (entries.epoch() != epoch || epoch < self.promised())) {
+        boolean wanted = isWanted(from, entries);
+        if (!wanted && !isPassedOn(entries)) {
             return true;
         }
         long offset = entries.journalOffset();
@@ -74,17 +72,28 @@ final class Intake {
                 throw new MalformedDataException("a batch was damaged on its way");
             }
             int length = Batch.length(frame, at);
-            if (offset > received() || offset + length > journal.appendLimit()) {
-                rewinds += entries.rewinds() == rewinds ? 1 : 0;
+            long next = wanted ? received() : journal.end();
+            if (offset > next || offset + length > journal.appendLimit()) {
+                rewinds += wanted && entries.rewinds() == rewinds ? 1 : 0;
                 return true;
             }
-            if (offset == received() && !merge(frame, at, offset, length)) {
+            if (offset == next && !(wanted ? merge(frame, at, offset, length) : journal.merge(frame, at, offset))) {
                 return false;
             }
             offset += length;
             at += length;
         }
         return true;
+    }
+
+    private boolean isWanted(Peer from, EntriesDecoder entries) {
+        boolean ofAnotherEpoch = entries.epoch() != epoch || epoch < self.promised();
+        return from == source && entries.streamRaw() == stream.value() && (stream == Stream.FINAL || !ofAnotherEpoch);
+    }
+
+    /** The primary's own batches, from another backup. */
+    private boolean isPassedOn(EntriesDecoder entries) {
+        return entries.streamRaw() == Stream.LEAD.value() && entries.epoch() == self.epoch && self.isBacking();
     }
 
     private boolean merge(DirectBuffer frame, int batch, long offset, int length) {

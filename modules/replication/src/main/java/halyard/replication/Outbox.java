@@ -9,11 +9,13 @@ import halyard.runtime.Link;
 /** All that this replica sends to its peers in a turn: its status, and then whichever batches each is owed. */
 final class Outbox {
     private static final long BACKLOG_RETRY_NS = 500_000;
+    private static final long MAX_TAIL_BYTES = 1 << 20;
     /** A peer that finality isn't waiting for gets fewer, larger writes. */
     private static final long SPARED_SEND_INTERVAL_NS = 400_000;
 
     private final Standing self;
     private final Peer[] peers;
+    private final Timeouts timeouts;
     private final Intake intake;
     private final Ballot ballot;
     private final Campaign campaign;
@@ -32,6 +34,7 @@ final class Outbox {
             Leadership leadership) {
         this.self = self;
         this.peers = peers;
+        this.timeouts = timeouts;
         this.intake = intake;
         this.ballot = ballot;
         this.campaign = campaign;
@@ -86,6 +89,16 @@ final class Outbox {
         return self.role == Role.CANDIDATE && !campaign.hasAsked() ? Role.BACKUP : self.role;
     }
 
+    /** A silent primary's last batches may have reached only one backup. The other is about to need them. */
+    private boolean owesTail(Peer peer, long nowNs) {
+        long lacking = self.journal.end() - peer.said.journalEnd();
+        return self.isBacking()
+                && self.silenceNs(nowNs) >= timeouts.pollNs()
+                && peer.follows(self.epoch)
+                && lacking > 0
+                && lacking <= MAX_TAIL_BYTES;
+    }
+
     private long ship(Peer peer, Link link, long nowNs) {
         Shipper shipper = shippers[peer.site.ordinal()];
         Stream stream;
@@ -103,6 +116,10 @@ final class Outbox {
         } else if (peer.said.wanted() == Stream.FINAL) {
             stream = Stream.FINAL;
             limit = self.journal.knownFinal();
+        } else if (owesTail(peer, nowNs)) {
+            stream = Stream.LEAD;
+            epoch = self.epoch;
+            limit = self.journal.end();
         } else {
             shipper.stop();
             return Long.MAX_VALUE;

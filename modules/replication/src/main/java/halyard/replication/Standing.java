@@ -91,6 +91,11 @@ final class Standing {
         return epoch > 0 && journal.lastEpoch() == epoch;
     }
 
+    /** Whether it holds part of its epoch's journal, and has promised nothing since. */
+    boolean isBacking() {
+        return role == Role.BACKUP && epoch == promised() && holdsStartRecord();
+    }
+
     /** How much of the journal counts as a copy on disk in its epoch. */
     long countedSync() {
         return !recovering && holdsStartRecord() ? journal.synced() : 0;

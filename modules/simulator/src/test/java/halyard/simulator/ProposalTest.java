@@ -19,6 +19,17 @@ final class ProposalTest extends Scenario {
     }
 
     @Test
+    void westPassesOnWhatOnlyItGotSoThatSouthCanStillPropose() {
+        world.after(50 * MS, () -> cut(north, south));
+        world.after(60 * MS, () -> send(north, 3));
+        world.after(100 * MS, () -> venue.losePower(Site.NORTH));
+
+        assertThat(longestPauseWhileTrading(south, 600 * MS)).isLessThan(270 * MS);
+        assertThat(timesLogged("proposes epoch 4")).isEqualTo(1);
+        assertThat(timesLogged("fetches the better journal")).isZero();
+    }
+
+    @Test
     void aProposerWritesNothingUntilWestHasSyncedTheStartRecord() {
         slowSyncs(west, 100 * MS);
         venue.losePower(Site.NORTH);

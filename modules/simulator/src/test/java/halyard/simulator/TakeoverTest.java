@@ -60,10 +60,10 @@ final class TakeoverTest extends Scenario {
 
     @Test
     void anInheritedEntryIsNotFinalBeforeTheStartRecord() {
-        leaveWestAheadOfSouth();
+        spoilSouthsProposal();
         List<Action> stranded = strandOrdersInNorth(90);
         long position = north.replica().position();
-        runUntilLogged(south, "leads epoch 4");
+        runUntilLogged(south, "leads epoch 7");
         isolate(south); // Its start record is on no other disk, and would beat North's orders.
         north.loop().setSendWindow(1024);
         join(north, west);
@@ -97,7 +97,7 @@ final class TakeoverTest extends Scenario {
     void aVoterSyncsAllThatItTookBeforeItsPromiseCounts() {
         slowSyncs(west, 200 * MS);
         trade(north, 3);
-        leaveWestAheadOfSouth();
+        spoilSouthsProposal();
         venue.losePower(Site.NORTH);
 
         runUntilLogged(south, "fetches the better journal");
@@ -125,9 +125,7 @@ final class TakeoverTest extends Scenario {
         send(north, 2);
         world.runFor(5 * MS);
         long ownEnd = journal(south).end();
-        block(north, south);
-        send(north, 2);
-        world.runFor(40 * MS);
+        spoilSouthsProposal();
         venue.losePower(Site.NORTH);
         runUntilLogged(south, "fetches the better journal");
         block(west, south);
@@ -135,7 +133,7 @@ final class TakeoverTest extends Scenario {
         runUntilLogged(south, "the better journal did not arrive");
 
         assertThat(journal(south).end()).isGreaterThanOrEqualTo(ownEnd);
-        assertThat(timesLogged("leads epoch 4")).isZero();
+        assertThat(timesLogged("leads epoch 7")).isZero();
     }
 
     @Test
@@ -270,15 +268,14 @@ final class TakeoverTest extends Scenario {
                 .isEqualTo(first);
     }
 
-    /** Cuts North off with an order that only West has, and isn't final. South then asks for a vote, and proposes nothing. */
-    private void leaveWestAheadOfSouth() {
-        slowSyncs(north, 50 * MS);
-        block(north, south);
-        send(north, 1);
-        world.runFor(40 * MS);
+    /** Cuts North off, but lets one more order reach West just as South proposes. South must then ask for epoch 7. */
+    private void spoilSouthsProposal() {
         isolate(north);
-        slowSyncs(north, MS);
-        world.runFor(15 * MS);
-        assertThat(journal(west).end()).isGreaterThan(journal(south).end());
+        send(north, 1);
+        world.runFor(90 * MS);
+        network.unblock(Site.NORTH.ordinal(), Site.WEST.ordinal());
+        world.runFor(40 * MS);
+        block(north, west);
+        assertThat(journal(west).end()).isGreaterThan(journal(south).tip().offset());
     }
 }
