@@ -33,6 +33,7 @@ public final class Replication {
     private final Backing backing;
     private final Leadership leadership;
     private final Outbox outbox;
+    private final Chronicle chronicle;
     private final StateMarks marks = new StateMarks();
     private String divergence = "";
     private long lastTurnNs;
@@ -53,6 +54,7 @@ public final class Replication {
         backing = new Backing(self, peers, intake, timeouts, loop);
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
         outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
+        chronicle = new Chronicle(self, peers, timeouts, loop);
         var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, this::diverge);
         links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, loop, readers));
         lastTurnNs = loop.nanoTime();
@@ -166,7 +168,7 @@ public final class Replication {
         if (to != null && successor.isDiskLow() && !self.diskLow) {
             return to + "'s disk is nearly full";
         }
-        handOverTo(successor, to != null, nowNs);
+        handOverTo(successor, to != null, to == null ? "the node is stopping" : "an operator asked", nowNs);
         return null;
     }
 
@@ -216,6 +218,7 @@ public final class Replication {
             return;
         }
         links.work(nowNs);
+        chronicle.watchPeers(nowNs, backing.followed());
         if (self.proposedTo != null) {
             campaign.settleProposal(self.proposedTo, nowNs);
         }
@@ -276,6 +279,7 @@ public final class Replication {
 
     private void lead(long nowNs) {
         Finality.advanceAsPrimary(self, peers[0], peers[1]);
+        chronicle.watchFinality(nowNs);
         if (leadership.isUnanswered(nowNs)) {
             loop.log("stops leading epoch " + self.epoch + ": no backup answers");
             self.standDown();
@@ -283,13 +287,12 @@ public final class Replication {
         }
         Peer successor = leadership.work(nowNs, matched);
         if (successor != null) {
-            loop.log(leadership.reasonToLeave(successor, nowNs));
-            handOverTo(successor, false, nowNs);
+            handOverTo(successor, false, leadership.reasonToLeave(successor, nowNs), nowNs);
         }
     }
 
-    private void handOverTo(Peer successor, boolean pinned, long nowNs) {
-        loop.log("hands epoch " + self.epoch + " over to " + successor.site);
+    private void handOverTo(Peer successor, boolean pinned, String why, long nowNs) {
+        loop.log("hands epoch " + self.epoch + " over to " + successor.site + ": " + why);
         self.standDown();
         self.successor = successor.site.ordinal();
         self.pinned = pinned;
