@@ -6,12 +6,14 @@ import halyard.gateway.GatewayProcess;
 import halyard.relay.RelayProcess;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
+import halyard.runtime.Security;
 import halyard.testbed.ClusterPaths;
 import halyard.testbed.Machine;
 import halyard.testbed.NodeJvm;
 import halyard.testbed.NodeKind;
 import halyard.testbed.OwnerWatch;
 import halyard.testbed.SiteLink;
+import halyard.venue.Authority;
 import halyard.venue.EngineNode;
 import halyard.venue.GatewayNode;
 import halyard.venue.Service;
@@ -79,7 +81,8 @@ final class NodeCommand implements Runnable {
         Path folder = data == null ? paths.data(name) : data;
         for (EngineNode engine : venue.engines()) {
             runners.put(engine.name(), new Runner(NodeKind.ENGINE, () -> {
-                WarmUp.startBeside(venue, NodeKind.ENGINE); // A shard is short of a replica until this node serves.
+                // A shard is short of a replica until this node serves.
+                WarmUp.startBeside(venue, NodeKind.ENGINE, securityOf(watch));
                 // A shard needs this replica more than anyone needs its metrics.
                 startServices(
                         new Host(name, engine.site(), watch, failure -> log("has stopped a service: " + failure)),
@@ -89,7 +92,7 @@ final class NodeCommand implements Runnable {
         }
         for (GatewayNode gateway : venue.gateways()) {
             runners.put(gateway.name(), new Runner(NodeKind.GATEWAY, () -> {
-                WarmUp.run(venue, NodeKind.GATEWAY);
+                WarmUp.run(venue, NodeKind.GATEWAY, securityOf(watch));
                 var host = new Host(name, gateway.site(), watch, this::halt);
                 startServices(host, gateway.services());
                 GatewayProcess.run(watch, gateway, host.metersOf("binary"));
@@ -99,6 +102,14 @@ final class NodeCommand implements Runnable {
             runners.put(link.name(), new Runner(NodeKind.LINK, () -> RelayProcess.run(venue, link.relaySettings())));
         }
         return runners;
+    }
+
+    private Security securityOf(VenueWatch watch) {
+        if (watch.current().credentials().isEmpty()) {
+            throw new IllegalArgumentException(venueFile + " lists no credentials; make them with 'halyard credentials "
+                    + String.join(" ", Authority.lacking(watch.current())) + " --venue " + venueFile + "'");
+        }
+        return watch.securityOf(name);
     }
 
     private void startServices(Host host, Map<Service, Address> services) {

@@ -8,6 +8,7 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
 import halyard.runtime.NettyLoop;
+import halyard.runtime.Security;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
@@ -36,11 +37,13 @@ final class ScratchVenue implements AutoCloseable {
     private static final String FOLDER_PREFIX = "halyard-warm-up-";
 
     private final Venue venue;
+    private final Security security;
     private final Path folder;
     private final List<NettyLoop> loops = new ArrayList<>();
     private final List<Runnable> handovers = new ArrayList<>();
 
-    private ScratchVenue(Venue real) throws IOException {
+    private ScratchVenue(Venue real, Security security) throws IOException {
+        this.security = security;
         List<EngineNode> engines = new ArrayList<>();
         List<GatewayNode> gateways = new ArrayList<>();
         Address gateway = freeAddress();
@@ -57,8 +60,8 @@ final class ScratchVenue implements AutoCloseable {
         deleteLeftovers(Objects.requireNonNull(folder.getParent()));
     }
 
-    static ScratchVenue start(Venue real) throws IOException {
-        var scratch = new ScratchVenue(real);
+    static ScratchVenue start(Venue real, Security security) throws IOException {
+        var scratch = new ScratchVenue(real, security);
         try {
             for (Site site : Site.values()) {
                 scratch.startReplica(site);
@@ -102,6 +105,7 @@ final class ScratchVenue implements AutoCloseable {
 
     private NettyLoop newLoop() {
         var loop = new NettyLoop("warm-up", 0, failure -> System.out.println("the warm-up failed: " + failure));
+        loop.secureWith(security);
         loop.mute();
         loops.add(loop);
         return loop;

@@ -5,6 +5,7 @@ import halyard.flow.Phase;
 import halyard.flow.Profile;
 import halyard.load.LoadRun;
 import halyard.load.LoadSettings;
+import halyard.runtime.Security;
 import halyard.testbed.NodeKind;
 import halyard.venue.Venue;
 import java.io.IOException;
@@ -29,21 +30,21 @@ final class WarmUp {
 
     private WarmUp() {}
 
-    static void startBeside(Venue venue, NodeKind kind) {
-        var thread = new Thread(() -> run(venue, kind), "warm-up");
+    static void startBeside(Venue venue, NodeKind kind, Security security) {
+        var thread = new Thread(() -> run(venue, kind, security), "warm-up");
         thread.setDaemon(true);
         thread.start();
     }
 
     /** A warm-up that fails costs only speed, so it never stops the node. */
-    static void run(Venue venue, NodeKind kind) {
+    static void run(Venue venue, NodeKind kind, Security security) {
         long startNs = System.nanoTime();
         long endNs = startNs + TimeUnit.SECONDS.toNanos(venue.tuning().warmUpSeconds());
         if (endNs == startNs) {
             return;
         }
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        try (var scratch = ScratchVenue.start(venue)) {
+        try (var scratch = ScratchVenue.start(venue, security.forRehearsal())) {
             spareTheCompiler(kind, scratch.folder());
             long compiledMs;
             do {

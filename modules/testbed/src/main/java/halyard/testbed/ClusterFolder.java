@@ -1,7 +1,9 @@
 package halyard.testbed;
 
 import halyard.orders.Site;
+import halyard.venue.Authority;
 import halyard.venue.Firm;
+import halyard.venue.NewVenue;
 import halyard.venue.Service;
 import halyard.venue.Venue;
 import halyard.venue.VenueFile;
@@ -10,7 +12,6 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
@@ -43,6 +44,7 @@ public final class ClusterFolder {
         if (!paths.holdsCluster()) {
             create(paths, plan);
         }
+        addMissingCredentials(paths);
         ClusterFolder folder = new ClusterFolder(path);
         plan.requireFits(folder);
         return folder;
@@ -62,21 +64,21 @@ public final class ClusterFolder {
                 .filter(gateway -> gateway.services().containsKey(Service.MONITOR))
                 .min(Comparator.comparing(gateway -> gateway.site() != Site.SOUTH))
                 .map(gateway -> "Console: http://" + gateway.services().get(Service.MONITOR)
-                        + "/ (the operator's key is in " + paths.operatorKeyFile() + ")")
+                        + "/ (the operator's key is in " + paths.secrets().operatorKey() + ")")
                 .orElse("There is no console: no gateway in the venue file has a 'monitor' address.");
     }
 
     /** The secret that logs on as this firm. */
     public String keyOf(Firm firm) {
         Properties keys = new Properties();
-        try (Reader reader = Files.newBufferedReader(paths.keysFile())) {
+        try (Reader reader = Files.newBufferedReader(paths.secrets().firmKeys())) {
             keys.load(reader);
         } catch (IOException e) {
             throw new UncheckedIOException("can't read the firms' keys", e);
         }
         String key = keys.getProperty(firm.name());
         if (key == null) {
-            throw new ClusterException(paths.keysFile() + " has no key for " + firm.name());
+            throw new ClusterException(paths.secrets().firmKeys() + " has no key for " + firm.name());
         }
         return key;
     }
@@ -93,7 +95,7 @@ public final class ClusterFolder {
         Machine machine = Machine.here();
         Ports ports = plan.ports(machine);
         List<SiteLink> links = plan.links(ports);
-        DefaultVenue made = DefaultVenue.create(ports, machine);
+        NewVenue made = DefaultVenue.create(ports, machine);
         // Checked before anything is written, so that the same folder can be tried with other ports.
         Node.all(made.venue(), links).forEach(node -> node.requireFreePorts("choose another --base-port"));
         try {
@@ -103,28 +105,27 @@ public final class ClusterFolder {
         }
         paths.locked(() -> {
             if (!paths.holdsCluster()) {
-                writeSecret(
-                        paths.keysFile(),
-                        made.keysByFirm().entrySet().stream()
-                                .map(key -> key.getKey() + "=" + key.getValue())
-                                .toList());
-                writeSecret(paths.operatorKeyFile(), List.of(made.operatorKey()));
                 Json.write(paths.linksFile(), links);
-                // Last, because it is what makes the folder a cluster.
-                VenueFile.write(made.venue(), paths.venueFile());
+                made.writeTo(paths.secrets());
             }
         });
     }
 
-    private static void writeSecret(Path file, List<String> lines) {
-        if (Files.exists(file)) {
-            throw new ClusterException(file + " is there without its venue file; restore that, or use another --dir");
-        }
-        try {
-            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            Files.write(file, lines);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** For a node that was added to the venue file, and for a folder from before there were credentials. */
+    private static void addMissingCredentials(ClusterPaths paths) {
+        paths.locked(() -> {
+            Venue venue = VenueFile.read(paths.venueFile());
+            var processes = new NodeProcesses(paths);
+            if (venue.credentials().isEmpty()
+                    && processes.recordedNames().stream()
+                            .anyMatch(name -> processes.running(name).isPresent())) {
+                throw new ClusterException(
+                        "the nodes in " + paths.root() + " run without credentials; run 'halyard down' first");
+            }
+            List<String> lacking = Authority.lacking(venue);
+            if (!lacking.isEmpty()) {
+                Authority.renew(paths.venueFile(), lacking);
+            }
+        });
     }
 }

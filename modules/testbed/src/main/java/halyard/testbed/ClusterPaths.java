@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.venue.VenueFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -41,15 +42,11 @@ public record ClusterPaths(Path root) {
     }
 
     Path venueFile() {
-        return root.resolve("venue.toml");
+        return secrets().venueFile();
     }
 
-    Path operatorKeyFile() {
-        return root.resolve("operator.key");
-    }
-
-    Path keysFile() {
-        return root.resolve("keys.properties");
+    VenueFolder secrets() {
+        return new VenueFolder(root);
     }
 
     Path linksFile() {

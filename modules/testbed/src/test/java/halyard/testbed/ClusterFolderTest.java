@@ -50,7 +50,7 @@ class ClusterFolderTest {
         assertThat(firm.keyDigests()).containsExactly(Firm.digestOf(key));
         assertThat(folder.paths().venueFile()).content().doesNotContain(key);
         assertThat(PosixFilePermissions.toString(
-                        Files.getPosixFilePermissions(folder.paths().keysFile())))
+                        Files.getPosixFilePermissions(folder.paths().secrets().firmKeys())))
                 .isEqualTo("rw-------");
     }
 
