@@ -12,8 +12,8 @@ import java.util.List;
 final class Steady implements Scenario.Script {
     private static final int CYCLE_SECONDS = 30;
     private static final Duration PAUSE = Duration.ofMillis(80);
-    /** A site writes 75, and the rest is for the record and for merges of the index. */
-    private static final int DISK_BYTES_PER_ACTION = Site.COUNT * 90;
+    /** A site's history with room for merges, and then the record and the check's temporary files. */
+    private static final int DISK_BYTES_PER_ACTION = Site.COUNT * 90 + 150;
 
     private final Trial trial;
     private final ScenarioSize size;
