@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 /** An engine node: one {@link ShardReplica} for each of its shards, each on a thread of its own. */
 public final class EngineProcess {
     private static final long HANDOVER_WAIT_NS = 1_000_000_000;
+    private static final long FLUSH_WAIT_NS = 100_000_000;
     private static final long HANDOVER_POLL_NS = 5_000_000;
 
     private record Running(NettyLoop loop, ShardReplica replica) {}
@@ -30,7 +31,10 @@ public final class EngineProcess {
             List<Running> running = node.shards().parallelStream()
                     .map(shard -> start(venue, node, shard, disk.folder("shard-" + shard)))
                     .toList();
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(running)));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                handOver(running);
+                flushHistories(running);
+            }));
             PageReserve.keepFilled();
         } catch (RuntimeException e) {
             throw e;
@@ -68,6 +72,18 @@ public final class EngineProcess {
         while (!leading.isEmpty() && System.nanoTime() < giveUpNs) {
             LockSupport.parkNanos(HANDOVER_POLL_NS);
             leading.removeIf(each -> phaseAfterHandOver(each) == Phase.BACKUP);
+        }
+    }
+
+    /** A start would make the last events again, but 'halyard journal' can't always tell that they were final. */
+    private static void flushHistories(List<Running> running) {
+        long giveUpNs = System.nanoTime() + FLUSH_WAIT_NS;
+        var unflushed = new ArrayList<>(running);
+        while (!unflushed.isEmpty() && System.nanoTime() < giveUpNs) {
+            unflushed.removeIf(each -> CompletableFuture.supplyAsync(each.replica::flushHistory, each.loop::execute)
+                    .completeOnTimeout(false, giveUpNs - System.nanoTime(), TimeUnit.NANOSECONDS)
+                    .join());
+            LockSupport.parkNanos(HANDOVER_POLL_NS);
         }
     }
 
