@@ -8,13 +8,23 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>halyard-inspect</artifactId>
-  <description>Reads a replica's folder: verify, compare, trace and export.</description>
+  <description>Reads a replica's folder: verify, compare, trace, export and back up.</description>
 
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>
       <artifactId>halyard-engine</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-fake-runtime</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

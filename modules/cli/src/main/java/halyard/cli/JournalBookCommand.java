@@ -1,0 +1,33 @@
+package halyard.cli;
+
+import halyard.inspect.Names;
+import halyard.inspect.PastBook;
+import halyard.inspect.Replicas;
+import halyard.venue.Instrument;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+@Command(name = "book", description = "Prints an instrument's open orders as of a sequence number, as CSV.")
+final class JournalBookCommand extends JournalSubcommand {
+    @Option(names = "--instrument", paramLabel = "SYMBOL", required = true, description = "Whose book.")
+    String symbol = "";
+
+    @Option(names = "--sequence", paramLabel = "N", description = "The book after this action. Default: the latest.")
+    long sequence = PastBook.LATEST;
+
+    @Override
+    boolean run() throws IOException {
+        if (sequence < 0) {
+            throw new ParameterException(spec.commandLine(), "--sequence must be 0 or more");
+        }
+        Replicas replicas = source.replicas();
+        Names names = source.names(replicas);
+        Instrument instrument = names.instrument(symbol);
+        var book = new PastBook(replicas.best(names.shardOf(instrument)), instrument, sequence, this::note);
+        book.write(names, out());
+        note(book.toString());
+        return true;
+    }
+}

@@ -1,0 +1,85 @@
+package halyard.engine;
+
+import halyard.events.EventWriter;
+import halyard.journal.Anchor;
+import halyard.journal.Batch;
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.Control;
+import halyard.orders.Setting;
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.agrona.DirectBuffer;
+
+/** A checkpoint, read from outside its replica, and what further batches make of it. */
+public final class StoredState {
+    public static final String CHECKPOINT = CheckpointFile.NAME;
+
+    private final MatchedState state;
+    private final BatchMatcher matcher;
+    private final ByteReader entries = new ByteReader();
+    private final Action skipped = new Action();
+
+    private StoredState(MatchedState state, EventWriter.BlockSink sink) {
+        this.state = state;
+        matcher = new BatchMatcher((block, length, historyOffset) -> sink.onBlock(block, length));
+    }
+
+    /** The state before any batch if there is no checkpoint. Throws {@link MalformedDataException} for a damaged one. */
+    public static StoredState read(Disk disk, EventWriter.BlockSink sink) {
+        long hashSeed = new SplittableRandom().nextLong();
+        if (!disk.list().contains(CHECKPOINT)) {
+            return new StoredState(MatchedState.empty(hashSeed), sink);
+        }
+        try (DiskFile file = disk.open(CHECKPOINT)) {
+            return new StoredState(CheckpointFile.read(file, hashSeed), sink);
+        }
+    }
+
+    /** The digest of all events, once a block with this checksum has followed them. It starts at 0. */
+    public static long digestAfter(long digest, int blockChecksum) {
+        return MatchedState.digestAfter(digest, blockChecksum);
+    }
+
+    public Anchor anchor() {
+        return state.anchor();
+    }
+
+    public long position() {
+        return state.position;
+    }
+
+    public long historyOffset() {
+        return state.historyOffset;
+    }
+
+    public long eventDigest() {
+        return state.eventDigest;
+    }
+
+    /** The instruments of this shard that operators have listed beyond the venue file's. */
+    public List<Setting.Listing> listings() {
+        return state.books.rules().listings();
+    }
+
+    /** How many positions a batch takes. That is far quicker to find out than what it does. */
+    public int positionsIn(DirectBuffer buffer, int batch) {
+        int count = Batch.isStartRecord(buffer, batch) ? 1 : 0;
+        entries.wrap(buffer, batch + Batch.HEADER_LENGTH, Batch.length(buffer, batch) - Batch.HEADER_LENGTH);
+        for (; entries.hasMore(); count++) {
+            if (Control.isNext(entries)) {
+                Control.read(entries);
+            } else {
+                skipped.read(entries);
+            }
+        }
+        return count;
+    }
+
+    /** Matches the batch that follows {@link #anchor}, and gives its blocks to the sink. */
+    public void match(DirectBuffer buffer, int batch) {
+        matcher.match(state, buffer, batch);
+    }
+}

@@ -1,0 +1,155 @@
+package halyard.inspect;
+
+import halyard.engine.StoredState;
+import halyard.history.StoredHistory;
+import halyard.journal.StoredJournal;
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import halyard.runtime.FileDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.IoUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a replica, which may be running, into a folder that it can start on. A plain copy won't do: the replica reuses
+ * journal files meanwhile, a history that is copied later is ahead of the journal, and the state would call the copy whole.
+ */
+public final class Backup {
+    private static final int CHUNK = 1 << 20;
+    /** A large flush would delay the journals on the same disk. */
+    private static final int BYTES_A_SYNC = 4 * CHUNK;
+
+    private final Replica original;
+    private final Replica copy;
+    private final ReadOnlyDisk from;
+    private final Disk to;
+    private final ByteBuffer chunk;
+
+    private Backup(Replica original, ReadOnlyDisk from, Path folder) {
+        this.original = original;
+        this.from = from;
+        copy = new Replica(folder, original.owner());
+        to = new FileDisk(folder);
+        chunk = to.allocateAligned(CHUNK);
+    }
+
+    /**
+     * Makes a data folder, which gets its name only once it is whole, verified and on disk. Throws {@link
+     * DamageException} if a replica is not sound.
+     */
+    public static List<Verifier.Report> make(List<Replica> replicas, @Nullable Path venueFile, Path target)
+            throws IOException {
+        Path folder = target.toAbsolutePath().normalize();
+        if (Files.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
+            throw new IllegalArgumentException(target + " is there already; a backup goes into a new folder");
+        }
+        Path parent = Objects.requireNonNull(folder.getParent());
+        for (Replica replica : replicas) {
+            if (parent.toRealPath().startsWith(replica.folder().toRealPath())) {
+                throw new IllegalArgumentException(target + " is inside the folder that is to be copied");
+            }
+        }
+        Path draft = Files.createTempDirectory(parent, folder.getFileName() + ".unfinished-");
+        try {
+            List<Verifier.Report> reports =
+                    replicas.stream().map(replica -> copy(replica, draft)).toList();
+            if (venueFile != null) {
+                Files.write(
+                        draft.resolve("venue.toml"),
+                        Files.readAllBytes(venueFile),
+                        StandardOpenOption.CREATE_NEW,
+                        StandardOpenOption.SYNC);
+            }
+            new FileDisk(draft).syncFolder();
+            Files.move(draft, folder);
+            new FileDisk(parent).syncFolder();
+            return reports;
+        } finally {
+            IoUtil.delete(draft.toFile(), true);
+        }
+    }
+
+    private static Verifier.Report copy(Replica original, Path dataFolder) {
+        try (var from = new ReadOnlyDisk(original.folder())) {
+            var backup = new Backup(original, from, dataFolder.resolve("shard-" + original.shard()));
+            backup.copyHistory(Replay.retrying(backup::copyJournal));
+            Verifier.Report report = Verifier.verify(backup.copy);
+            if (!report.findings().isEmpty()) {
+                throw original.damage(report.findings().get(0));
+            }
+            return report;
+        }
+    }
+
+    /** Copies the checkpoint and the journal after it. Returns how much history they account for. */
+    private long copyJournal() {
+        Object stamp = original.checkpointStamp();
+        Disk journal = to.folder("journal");
+        journal.list().forEach(journal::delete);
+        if (from.list().contains(StoredState.CHECKPOINT)) {
+            copyFile(from, to, StoredState.CHECKPOINT, Long.MAX_VALUE);
+        }
+        try (var replay = new Replay(original)) {
+            StoredJournal stored = replay.journal;
+            long start = replay.state.anchor().offset();
+            for (long offset = start - start % stored.size(); offset < replay.end(); offset += stored.size()) {
+                copyIfThere(from.journal(), journal, stored.fileNameOf(offset));
+            }
+            stored.writeStateOfCopy(journal, replay.end());
+        }
+        try (var replay = new Replay(copy)) {
+            while (replay.next()) {}
+            return replay.state.historyOffset();
+        } catch (DamageException e) {
+            throw stamp.equals(original.checkpointStamp())
+                    ? original.damage(e.finding)
+                    : new Replay.OvertakenException(original);
+        }
+    }
+
+    private void copyHistory(long end) {
+        Disk history = to.folder("history");
+        try (var stored = new StoredHistory(from.history())) {
+            for (StoredHistory.Part part : stored.partsBefore(end)) {
+                copyFile(from.history(), history, part.name(), part.bytes());
+            }
+            // A start rebuilds what is missing from the index, and drops what lies past the log.
+            stored.indexFiles().forEach(name -> copyIfThere(from.history(), history, name));
+        }
+    }
+
+    private void copyIfThere(Disk source, Disk target, String name) {
+        try {
+            copyFile(source, target, name, Long.MAX_VALUE);
+        } catch (UncheckedIOException e) {
+            if (!ReadOnlyFile.isGone(e)) {
+                throw e;
+            }
+        }
+    }
+
+    private void copyFile(Disk source, Disk target, String name, long maxBytes) {
+        target.delete(name);
+        try (DiskFile in = source.open(name);
+                DiskFile out = target.open(name)) {
+            long size = Math.min(maxBytes, in.size());
+            for (long position = 0; position < size; position += CHUNK) {
+                int length = in.read(position, chunk.clear());
+                out.write(position, chunk.flip().limit((int) Math.min(length, size - position)));
+                if ((position + CHUNK) % BYTES_A_SYNC == 0) {
+                    out.sync();
+                }
+            }
+            out.sync();
+        }
+        target.syncFolder();
+    }
+}

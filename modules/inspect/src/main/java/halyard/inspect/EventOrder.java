@@ -1,0 +1,80 @@
+package halyard.inspect;
+
+import halyard.events.EventBlock;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/** Checks that positions and each instrument's sequence numbers have no gap or repeat, and that epochs never fall. */
+final class EventOrder {
+    private final Consumer<String> findings;
+    private final EventReader events = new EventReader();
+    private long[] sequences = new long[0];
+    private boolean skipped;
+    private boolean afterGap;
+    private long position;
+    private int epoch;
+    private long actions;
+    private long fills;
+
+    EventOrder(Consumer<String> findings) {
+        this.findings = findings;
+    }
+
+    /** The last position whose group is whole. */
+    long position() {
+        return position;
+    }
+
+    int epoch() {
+        return epoch;
+    }
+
+    long actions() {
+        return actions;
+    }
+
+    long fills() {
+        return fills;
+    }
+
+    /** Some blocks can't be read, so the numbers are taken up afresh. */
+    void skip() {
+        skipped = true;
+        afterGap = true;
+        Arrays.fill(sequences, 0);
+    }
+
+    void check(DirectBuffer buffer, int block) {
+        events.wrapBlock(buffer, block);
+        if (!afterGap && (events.position != position + 1 || events.epoch < epoch)) {
+            findings.accept("in the history, position " + events.position + " of epoch " + events.epoch
+                    + " follows position " + position + " of epoch " + epoch);
+        }
+        afterGap = false;
+        position = EventBlock.lastCompletePosition(buffer, block);
+        epoch = events.position <= position ? events.epoch : epoch;
+        while (events.next()) {
+            if (events.kind == EventKind.FILL) {
+                fills++;
+            } else if (events.kind == EventKind.ACTION) {
+                actions++;
+                checkSequence(events.action.instrument, events.result.sequence);
+            }
+        }
+    }
+
+    private void checkSequence(int instrument, long sequence) {
+        if (instrument >= sequences.length) {
+            sequences = Arrays.copyOf(sequences, 2 * instrument + 1);
+        }
+        long last = sequences[instrument];
+        if (sequence != last + 1 && !(skipped && last == 0)) {
+            findings.accept("at position " + events.position + ", instrument " + instrument + " goes from sequence "
+                    + last + " to " + sequence);
+        }
+        sequences[instrument] = sequence;
+    }
+}

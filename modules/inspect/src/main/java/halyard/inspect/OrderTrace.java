@@ -1,0 +1,168 @@
+package halyard.inspect;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.Fill;
+import halyard.orders.Outcome;
+import halyard.orders.Result;
+import halyard.orders.SessionKey;
+import halyard.venue.Instrument;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Every event about one order: the actions that name it, also those that came too early or too late, and its fills. */
+public final class OrderTrace {
+    /** An order keeps the account and the client ID of its new. */
+    public record Name(int account, ClientId id) {}
+
+    private static final String HEADER =
+            "time,epoch,position,sequence,event,client_id,firm,session,order,side,time_in_force,"
+                    + "price,quantity,outcome,open_quantity,filled_quantity,other_account,other_id";
+
+    private final Replica replica;
+    private final Instrument instrument;
+    private final Names names;
+    private final Consumer<String> notes;
+
+    public OrderTrace(Replica replica, Instrument instrument, Names names, Consumer<String> notes) {
+        this.replica = replica;
+        this.instrument = instrument;
+        this.names = names;
+        this.notes = notes;
+    }
+
+    /** The order with a public number, which is the sequence number of its new. */
+    public Name nameOf(long orderId) {
+        try (var events = new Events(replica, instrument.id(), notes)) {
+            EventReader event = events.event;
+            while (events.next() && event.result.sequence <= orderId) {
+                if (event.result.sequence == orderId && event.action.kind == ActionKind.NEW) {
+                    return new Name(event.action.account, event.action.clientId.copy());
+                }
+            }
+        }
+        throw new IllegalArgumentException(instrument.symbol() + " has no order " + orderId + " in " + replica);
+    }
+
+    /** The ID may also be that of a cancel, reduce or replace of the order. Throws if no action has it or names it. */
+    public void write(Name name, Writer out) throws IOException {
+        write(name, true, out);
+    }
+
+    private void write(Name name, boolean followsRef, Writer out) throws IOException {
+        CsvWriter csv = null;
+        try (var events = new Events(replica, instrument.id(), notes)) {
+            EventReader event = events.event;
+            Action action = event.action;
+            while (events.next()) {
+                boolean ownAccount = action.account == name.account;
+                if (csv == null && followsRef && ownAccount && action.hasRef() && action.clientId.equals(name.id)) {
+                    write(new Name(name.account, action.refId.copy()), false, out);
+                    return;
+                }
+                boolean acts = ownAccount && orderIdOf(action).equals(name.id);
+                boolean rests = event.kind == EventKind.FILL
+                        && event.fill.makerAccount == name.account
+                        && event.fill.makerId.equals(name.id);
+                if (acts || rests) {
+                    csv = csv == null ? Cells.writer(out, HEADER) : csv;
+                    csv.writeRecord(row(event, rests));
+                }
+            }
+        } finally {
+            if (csv != null) {
+                csv.flush();
+            }
+        }
+        if (csv == null) {
+            throw new IllegalArgumentException("no action of account " + name.account + " on " + instrument.symbol()
+                    + " has had or named the ID " + name.id + " in " + replica);
+        }
+    }
+
+    /** The client ID of the order that an action makes or changes. */
+    static ClientId orderIdOf(Action action) {
+        return action.hasRef() ? action.refId : action.clientId;
+    }
+
+    private List<String> row(EventReader event, boolean rests) {
+        List<String> row = new ArrayList<>(List.of(
+                Cells.time(event.timeMicros),
+                Integer.toString(event.epoch),
+                Long.toString(event.position),
+                Long.toString(event.result.sequence)));
+        row.addAll(event.kind != EventKind.FILL ? actionCells(event) : rests ? makerCells(event) : takerCells(event));
+        return row;
+    }
+
+    private List<String> actionCells(EventReader event) {
+        Action action = event.action;
+        Result result = event.result;
+        boolean hasOrder = result.orderId != 0;
+        return List.of(
+                Cells.word(action.isByVenue() ? event.cancelCause : action.kind),
+                Cells.text(action.clientId),
+                names.firmOf(action.session),
+                Integer.toString(SessionKey.number(action.session)),
+                hasOrder ? Long.toString(result.orderId) : "",
+                hasOrder ? Cells.word(result.side) : "",
+                action.kind == ActionKind.NEW ? Cells.word(action.timeInForce) : "",
+                action.price == Action.MARKET_PRICE ? "" : instrument.tick().format(action.price),
+                action.hasQuantity() ? lots(action.quantity) : "",
+                Cells.word(result.outcome),
+                hasOrder ? lots(result.openQuantity) : "",
+                hasOrder ? lots(result.filledQuantity) : "",
+                "",
+                "");
+    }
+
+    private List<String> makerCells(EventReader event) {
+        Fill fill = event.fill;
+        return List.of(
+                "maker_fill",
+                Cells.text(fill.makerId),
+                names.firmOf(fill.makerSession),
+                Integer.toString(SessionKey.number(fill.makerSession)),
+                Long.toString(fill.makerOrderId),
+                Cells.word(event.result.side.opposite()),
+                "",
+                instrument.tick().format(fill.price),
+                lots(fill.quantity),
+                Cells.word(fill.makerOpenQuantity == 0 ? Outcome.TRADED : Outcome.RESTED),
+                lots(fill.makerOpenQuantity),
+                lots(fill.makerFilledQuantity),
+                Integer.toString(event.action.account),
+                Cells.text(orderIdOf(event.action)));
+    }
+
+    /** The action's own row has the totals after all of its fills. */
+    private List<String> takerCells(EventReader event) {
+        Action action = event.action;
+        return List.of(
+                "taker_fill",
+                Cells.text(action.clientId),
+                names.firmOf(action.session),
+                Integer.toString(SessionKey.number(action.session)),
+                Long.toString(event.result.orderId),
+                Cells.word(event.result.side),
+                "",
+                instrument.tick().format(event.fill.price),
+                lots(event.fill.quantity),
+                "",
+                "",
+                "",
+                Integer.toString(event.fill.makerAccount),
+                Cells.text(event.fill.makerId));
+    }
+
+    private String lots(long quantity) {
+        return instrument.lot().format(quantity);
+    }
+}

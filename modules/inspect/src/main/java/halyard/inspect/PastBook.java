@@ -1,0 +1,131 @@
+package halyard.inspect;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.BookChange;
+import halyard.orders.OpenOrder;
+import halyard.orders.Result;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import halyard.venue.Instrument;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * One instrument's book as of a sequence number. It follows what the events say happened and matches nothing, so it
+ * shows an old book as it was even if the rules have changed since.
+ */
+public final class PastBook {
+    public static final long LATEST = Long.MAX_VALUE;
+
+    private static final Comparator<OpenOrder> BEST_FIRST = Comparator.<OpenOrder, Side>comparing(order -> order.side)
+            .thenComparingLong(order -> order.side == Side.BUY ? -order.price : order.price)
+            .thenComparingLong(order -> order.priority);
+
+    private final Instrument instrument;
+    private final Long2ObjectHashMap<OpenOrder> orders = new Long2ObjectHashMap<>();
+    private long sequence;
+    private String moment = "";
+
+    /** Throws if the replica has not reached the sequence number. */
+    public PastBook(Replica replica, Instrument instrument, long wanted, Consumer<String> notes) {
+        this.instrument = instrument;
+        long position = 0;
+        long timeMicros = 0;
+        try (var events = new Events(replica, instrument.id(), notes)) {
+            EventReader event = events.event;
+            for (boolean whole = true; (sequence < wanted || !whole) && events.next(); whole = event.endsGroup) {
+                apply(event);
+                position = event.position;
+                timeMicros = event.timeMicros;
+            }
+        }
+        if (sequence < wanted && wanted != LATEST) {
+            throw new IllegalArgumentException(
+                    instrument.symbol() + " has reached only sequence " + sequence + " in " + replica);
+        }
+        if (sequence > 0) {
+            moment = " (" + Cells.time(timeMicros) + ", position " + position + " of " + replica + ")";
+        }
+    }
+
+    /** Bids and then offers, each in the order in which they would trade. */
+    public void write(Names names, Writer out) throws IOException {
+        CsvWriter csv =
+                Cells.writer(out, "side,price,open_quantity,filled_quantity,order,priority,firm,account,client_id");
+        for (OpenOrder order : sorted()) {
+            csv.writeRecord(
+                    Cells.word(order.side),
+                    instrument.tick().format(order.price),
+                    instrument.lot().format(order.openQuantity),
+                    instrument.lot().format(order.filledQuantity),
+                    Long.toString(order.orderId),
+                    Long.toString(order.priority),
+                    names.firmOf(order.session),
+                    Integer.toString(order.account),
+                    Cells.text(order.clientId));
+        }
+        csv.flush();
+    }
+
+    List<OpenOrder> sorted() {
+        return orders.values().stream().sorted(BEST_FIRST).toList();
+    }
+
+    @Override
+    public String toString() {
+        return instrument.symbol() + " as of sequence " + sequence + moment + ": " + orders.size() + " open orders";
+    }
+
+    private void apply(EventReader event) {
+        Result result = event.result;
+        sequence = result.sequence;
+        if (event.kind == EventKind.FILL) {
+            resize(event.fill.makerOrderId, event.fill.makerOpenQuantity, event.fill.makerFilledQuantity);
+            return;
+        }
+        if (result.change == BookChange.ADDED) {
+            orders.put(result.orderId, orderOf(event.action, result));
+        }
+        if (result.change == BookChange.ADDED || result.change == BookChange.MOVED) {
+            OpenOrder order = open(result.orderId);
+            order.price = event.action.price;
+            order.priority = sequence;
+        }
+        if (result.change != BookChange.NONE) {
+            resize(result.orderId, result.openQuantity, result.filledQuantity);
+        }
+    }
+
+    private void resize(long orderId, long openQuantity, long filledQuantity) {
+        OpenOrder order = open(orderId);
+        order.openQuantity = openQuantity;
+        order.filledQuantity = filledQuantity;
+        if (openQuantity == 0) {
+            orders.remove(orderId);
+        }
+    }
+
+    private OpenOrder open(long orderId) {
+        return Objects.requireNonNull(orders.get(orderId), "an event names an order that is not open");
+    }
+
+    private static OpenOrder orderOf(Action action, Result result) {
+        var order = new OpenOrder();
+        order.instrument = action.instrument;
+        order.account = action.account;
+        order.session = action.session;
+        order.clientId.set(action.clientId);
+        order.orderId = result.orderId;
+        order.side = result.side;
+        order.postOnly = action.timeInForce == TimeInForce.POST;
+        return order;
+    }
+}

@@ -1,0 +1,141 @@
+package halyard.inspect;
+
+import halyard.engine.StoredState;
+import halyard.journal.Batch;
+import halyard.journal.StoredJournal;
+import halyard.orders.MalformedDataException;
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Makes the blocks of events that follow a replica's checkpoint, by matching its journal as a start would. */
+final class Replay implements AutoCloseable {
+    /** A running replica has reused a part of the journal before it was read. Its history has those events by now. */
+    static final class OvertakenException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        OvertakenException(Replica replica) {
+            super(replica + " keeps reusing its journal before it can be read; try again under less load");
+        }
+    }
+
+    private static final int TRIES = 5;
+
+    final StoredState state;
+    final StoredJournal journal;
+
+    private final Replica replica;
+    private final ReadOnlyDisk disk;
+    private final Object checkpointStamp;
+    private final ExpandableArrayBuffer blocks = new ExpandableArrayBuffer();
+    private int length;
+    private long knownFinal;
+    private long lastActionPosition;
+    private long end;
+
+    /** Throws {@link DamageException} for a damaged checkpoint, or a journal that ends before what was synced. */
+    Replay(Replica replica) {
+        this.replica = replica;
+        disk = new ReadOnlyDisk(replica.folder());
+        checkpointStamp = replica.checkpointStamp();
+        try {
+            state = StoredState.read(disk, this::keep);
+            journal = new StoredJournal(disk.journal(), replica.owner());
+            survey();
+        } catch (RuntimeException e) {
+            disk.close();
+            throw e instanceof MalformedDataException ? replica.damage(String.valueOf(e.getMessage())) : e;
+        }
+    }
+
+    /** Does something with a replay, again if the replica overtakes it. */
+    static <T> T retrying(Supplier<T> attempt) {
+        for (int tries = 1; ; tries++) {
+            try {
+                return attempt.get();
+            } catch (OvertakenException e) {
+                if (tries == TRIES) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Where the journal ended when it was opened. */
+    long end() {
+        return end;
+    }
+
+    /** Whether the next batch is final. A batch says so only of earlier ones, but only final ones reach the history. */
+    boolean isNextFinal(long historyEnd) {
+        long offset = state.anchor().offset();
+        return offset < end && (offset < knownFinal || state.historyOffset() < historyEnd);
+    }
+
+    /** The position of the journal's last entry that is not a start record, or else the checkpoint's. */
+    long lastActionPosition() {
+        return lastActionPosition;
+    }
+
+    /** Matches the next batch, if there is one. Its blocks are then the first {@link #length} bytes of {@link #blocks}. */
+    boolean next() {
+        length = 0;
+        if (state.anchor().offset() >= end) {
+            return false;
+        }
+        if (!readBatch()) {
+            throw new OvertakenException(replica); // It was there in the survey.
+        }
+        state.match(journal.buffer(), journal.batch());
+        return true;
+    }
+
+    DirectBuffer blocks() {
+        return blocks;
+    }
+
+    int length() {
+        return length;
+    }
+
+    @Override
+    public void close() {
+        disk.close();
+    }
+
+    private void survey() {
+        journal.seek(state.anchor());
+        end = state.anchor().offset();
+        lastActionPosition = state.position();
+        for (long position = state.position(); readBatch(); ) {
+            position += state.positionsIn(journal.buffer(), journal.batch());
+            knownFinal = Math.max(knownFinal, Batch.finalWhenStamped(journal.buffer(), journal.batch(), end));
+            end = journal.end().offset();
+            lastActionPosition = Batch.isStartRecord(journal.buffer(), journal.batch()) ? lastActionPosition : position;
+        }
+        if (end < journal.syncedAtLeast()) {
+            if (!checkpointStamp.equals(replica.checkpointStamp())) {
+                throw new OvertakenException(replica);
+            }
+            throw replica.damage(
+                    "journal/" + journal.fileNameOf(end) + " is damaged or missing: the journal ends at byte "
+                            + end + ", but was synced up to " + journal.syncedAtLeast()
+                            + (state.position() == 0 && end == 0 ? ", and there is no checkpoint" : ""));
+        }
+        journal.seek(state.anchor());
+    }
+
+    private boolean readBatch() {
+        try {
+            return journal.next();
+        } catch (UncheckedIOException e) {
+            throw ReadOnlyFile.isGone(e) ? new OvertakenException(replica) : e;
+        }
+    }
+
+    private void keep(DirectBuffer block, int blockLength) {
+        blocks.putBytes(length, block, 0, blockLength);
+        length += blockLength;
+    }
+}

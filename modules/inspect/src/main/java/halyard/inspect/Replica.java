@@ -1,0 +1,60 @@
+package halyard.inspect;
+
+import halyard.engine.StoredState;
+import halyard.journal.ReplicaIdentity;
+import halyard.journal.StoredJournal;
+import halyard.orders.Site;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.List;
+
+/** The folder of one shard in one site. */
+public record Replica(Path folder, ReplicaIdentity owner) {
+    /** Throws {@link DamageException} if the folder no longer says whose it is. */
+    static Replica at(Path folder) {
+        try (var disk = new ReadOnlyDisk(folder)) {
+            ReplicaIdentity owner = StoredJournal.ownerOf(disk.journal());
+            if (owner == null) {
+                throw new DamageException(
+                        folder, "journal/state is missing or damaged, so the folder's owner is unknown");
+            }
+            return new Replica(folder, owner);
+        } catch (IllegalStateException e) {
+            throw new IllegalArgumentException(folder + ": " + e.getMessage(), e);
+        }
+    }
+
+    public int shard() {
+        return owner.shard();
+    }
+
+    public Site site() {
+        return Site.at(owner.site());
+    }
+
+    /** Changes when a running replica puts a new checkpoint in place, after which it may reuse the older journal. */
+    Object checkpointStamp() {
+        try {
+            var file = Files.readAttributes(folder.resolve(StoredState.CHECKPOINT), BasicFileAttributes.class);
+            return Arrays.asList(file.fileKey(), file.lastModifiedTime());
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    DamageException damage(String finding) {
+        return new DamageException(folder, finding);
+    }
+
+    @Override
+    public String toString() {
+        return "shard " + shard() + " in " + site();
+    }
+}

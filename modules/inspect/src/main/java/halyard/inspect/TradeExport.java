@@ -1,0 +1,112 @@
+package halyard.inspect;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.Fill;
+import halyard.venue.Instrument;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.function.Consumer;
+
+/** Writes trades as CSV, one shard after another, each in the order in which they happened. */
+public final class TradeExport {
+    /** The trades stamped from {@code fromMicros} and before {@code toMicros}, on one instrument or, with 0, on all. */
+    public record Filter(long fromMicros, long toMicros, int instrument) {}
+
+    private static final String HEADER = "time,instrument,sequence,fill,price,quantity,taker_side,"
+            + "maker_firm,maker_account,maker_id,maker_order,taker_firm,taker_account,taker_id,taker_order,shard,epoch,position";
+
+    private final Names names;
+    private final Filter filter;
+    private final CsvWriter csv;
+    private final Consumer<String> notes;
+    private final EventReader event = new EventReader();
+    private int fillNumber;
+    private long count;
+
+    public TradeExport(Names names, Filter filter, Writer out, Consumer<String> notes) {
+        this.names = names;
+        this.filter = filter;
+        this.notes = notes;
+        csv = Cells.writer(out, HEADER);
+    }
+
+    /** Throws unless the replica has reached a mark, and has the same events there. */
+    public static void requireReached(Replica replica, Mark mark) {
+        try (var blocks = new Blocks(replica, mark.position(), unused -> {})) {
+            mark.seek(replica, blocks, () -> {});
+        }
+    }
+
+    public long count() {
+        return count;
+    }
+
+    /** Writes a shard's trades after a mark, and returns the mark at its end. */
+    public Mark write(Replica replica, Mark after) throws IOException {
+        Mark end = after;
+        try (var blocks = new Blocks(replica, after.position() + 1, notes)) {
+            long timeMicros = 0;
+            while (blocks.next()) {
+                timeMicros = blocks.timeMicros();
+                if (timeMicros >= filter.fromMicros && timeMicros < filter.toMicros) {
+                    writeBlock(blocks, after);
+                }
+                if (blocks.lastCompletePosition() > end.position()) {
+                    end = new Mark(replica.shard(), blocks.epoch(), blocks.lastCompletePosition());
+                }
+            }
+            if (event.kind != EventKind.EPOCH_START && !event.endsGroup) {
+                throw replica.damage(
+                        "it ends among the fills of position " + event.position + "; read another replica");
+            }
+            notes.accept(replica + ": read through position " + end.position()
+                    + (timeMicros == 0 ? "" : ", stamped " + Cells.time(timeMicros)));
+        } finally {
+            csv.flush();
+        }
+        return end;
+    }
+
+    private void writeBlock(Blocks blocks, Mark after) {
+        event.wrapBlock(blocks.buffer(), blocks.block());
+        String time = null;
+        while (event.next()) {
+            fillNumber = event.kind == EventKind.FILL ? fillNumber + 1 : 0;
+            if (fillNumber > 0
+                    && event.position > after.position()
+                    && (filter.instrument == 0 || filter.instrument == event.action.instrument)) {
+                time = time == null ? Cells.time(event.timeMicros) : time;
+                writeTrade(time, after.shard());
+            }
+        }
+    }
+
+    private void writeTrade(String time, int shard) {
+        Action action = event.action;
+        Fill fill = event.fill;
+        Instrument instrument = names.instrument(action.instrument);
+        csv.writeRecord(
+                time,
+                Cells.text(instrument.symbol()),
+                Long.toString(event.result.sequence),
+                Integer.toString(fillNumber),
+                instrument.tick().format(fill.price),
+                instrument.lot().format(fill.quantity),
+                Cells.word(event.result.side),
+                names.firmOf(fill.makerSession),
+                Integer.toString(fill.makerAccount),
+                Cells.text(fill.makerId),
+                Long.toString(fill.makerOrderId),
+                names.firmOf(action.session),
+                Integer.toString(action.account),
+                Cells.text(OrderTrace.orderIdOf(action)),
+                Long.toString(event.result.orderId),
+                Integer.toString(shard),
+                Integer.toString(event.epoch),
+                Long.toString(event.position));
+        count++;
+    }
+}

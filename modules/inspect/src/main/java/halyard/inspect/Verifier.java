@@ -1,0 +1,140 @@
+package halyard.inspect;
+
+import halyard.engine.StoredState;
+import halyard.events.EventBlock;
+import halyard.history.StoredHistory;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.agrona.DirectBuffer;
+
+/** Reads all that a replica needs of its folder, and checks that the parts agree with each other. */
+public final class Verifier {
+    /** What was found. {@code end} is the last whole group in the history. */
+    public record Report(
+            Replica replica,
+            Mark end,
+            long actions,
+            long fills,
+            long checkpointPosition,
+            long journalBytes,
+            boolean incomplete,
+            List<String> findings) {}
+
+    private record Checkpoint(long position, long historyOffset, long eventDigest) {}
+
+    private static final int MAX_FINDINGS = 20;
+
+    private final Replica replica;
+    private final StoredHistory history;
+    private final List<String> findings = new ArrayList<>();
+    private final EventOrder order = new EventOrder(this::report);
+    private Checkpoint checkpoint = new Checkpoint(0, 0, 0);
+    private long journalBytes;
+    private boolean incomplete;
+
+    private Verifier(Replica replica, StoredHistory history) {
+        this.replica = replica;
+        this.history = history;
+    }
+
+    public static Report verify(Replica replica) {
+        try (var disk = new ReadOnlyDisk(replica.folder());
+                var history = new StoredHistory(disk.history())) {
+            return new Verifier(replica, history).verify();
+        }
+    }
+
+    private Report verify() {
+        // The journal goes first, since a running replica soon reuses it.
+        try {
+            Replay.retrying(this::checkJournal).ifPresent(this::report);
+        } catch (DamageException e) {
+            report(e.finding);
+        }
+        checkHistory();
+        history.badHeaders().forEach(name -> report("history/" + name + " has a damaged header"));
+        history.indexFiles().forEach(this::checkIndexFile);
+        return new Report(
+                replica,
+                new Mark(replica.shard(), order.epoch(), order.position()),
+                order.actions(),
+                order.fills(),
+                checkpoint.position,
+                journalBytes,
+                incomplete,
+                findings);
+    }
+
+    /** Matching the journal from the checkpoint must give the very bytes that the history has. */
+    private Optional<String> checkJournal() {
+        try (var replay = new Replay(replica)) {
+            StoredState state = replay.state;
+            checkpoint = new Checkpoint(state.position(), state.historyOffset(), state.eventDigest());
+            journalBytes = replay.end() - state.anchor().offset();
+            incomplete = replay.journal.isIncomplete();
+            history.refresh();
+            while (replay.isNextFinal(history.end()) && replay.next()) {
+                DirectBuffer made = replay.blocks();
+                long start = state.historyOffset() - replay.length();
+                for (int block = 0; block < replay.length(); block += EventBlock.length(made, block)) {
+                    int stored = start + block < history.end() ? history.find(start + block) : -1;
+                    if (stored >= 0
+                            && EventBlock.checksum(history.buffer(), stored) != EventBlock.checksum(made, block)) {
+                        return Optional.of("the journal and the history disagree from position "
+                                + EventBlock.position(made, block));
+                    }
+                }
+            }
+            return Optional.empty();
+        }
+    }
+
+    private void checkHistory() {
+        long digest = 0;
+        boolean whole = true;
+        long offset = 0;
+        while (offset < Math.max(history.end(), checkpoint.historyOffset)) {
+            int block = history.find(offset);
+            if (block >= 0) {
+                order.check(history.buffer(), block);
+                digest = StoredState.digestAfter(digest, EventBlock.checksum(history.buffer(), block));
+                long start = offset;
+                offset += EventBlock.length(history.buffer(), block);
+                boolean atCheckpoint = start < checkpoint.historyOffset && offset >= checkpoint.historyOffset;
+                if (whole && atCheckpoint && digest != checkpoint.eventDigest) {
+                    report("the history is not the one that the checkpoint was made from");
+                }
+            } else if (offset >= checkpoint.historyOffset && history.endsWithinBlock(offset)) {
+                return;
+            } else {
+                report(Blocks.describeDamage(history, offset) + ", after position " + order.position());
+                whole = false;
+                order.skip();
+                offset = history.nextFileAfter(offset);
+                if (offset >= history.end()) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private void checkIndexFile(String name) {
+        try {
+            if (!history.isIndexFileIntact(name)) {
+                report("history/" + name + " is damaged");
+            }
+        } catch (UncheckedIOException e) {
+            if (!ReadOnlyFile.isGone(e)) {
+                throw e;
+            }
+        }
+    }
+
+    private void report(String finding) {
+        if (findings.size() <= MAX_FINDINGS) {
+            findings.add(findings.size() < MAX_FINDINGS ? finding : "and more");
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package halyard.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.orders.Action;
+import halyard.orders.Site;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+    @TempDir
+    Path root = Path.of("");
+
+    @Test
+    void aReplicaCanBeReadAndCopiedWhileItTradesAndReusesItsFiles() throws IOException {
+        List<Action> flow = Flow.random(6, 4000);
+        var shard = new TradingShard(root.resolve("live")).trade(flow.subList(0, 100));
+        Replica replica = shard.replica(Site.NORTH);
+        var trading = CompletableFuture.runAsync(() -> shard.trade(flow.subList(100, flow.size())));
+
+        int copies = 0;
+        for (boolean done = false; !done; ) {
+            done = trading.isDone();
+            try {
+                assertThat(Verifier.verify(replica).findings()).isEmpty();
+                Path target = root.resolve("backup-" + copies);
+                Backup.make(List.of(replica), null, target);
+                copies++;
+                assertThat(Comparison.of(List.of(replica, Replica.at(target.resolve("shard-0"))))
+                                .difference())
+                        .isNull();
+            } catch (Replay.OvertakenException e) {
+                assertThat(done).as("only a running replica can overtake").isFalse();
+            }
+        }
+        trading.join();
+        assertThat(copies).isPositive();
+    }
+
+    @Test
+    void aRestoredBackupCatchesUpFromItsPeers() throws IOException {
+        List<Action> flow = Flow.random(7, 900);
+        var shard = new TradingShard(root).trade(flow.subList(0, 300));
+        Backup.make(List.of(shard.replica(Site.WEST)), null, root.resolve("backup"));
+        shard.trade(flow.subList(300, 600)).rest();
+        restore(Site.WEST);
+
+        var restarted = new TradingShard(root).trade(flow.subList(600, 900)).rest();
+
+        Comparison comparison = Comparison.of(List.of(restarted.replica(Site.NORTH), restarted.replica(Site.WEST)));
+        assertThat(comparison.difference()).isNull();
+        assertThat(Verifier.verify(restarted.replica(Site.WEST)).actions()).isEqualTo(900);
+    }
+
+    @Test
+    void aBackupCannotVouchForWhatWasAckedAfterIt() throws IOException {
+        List<Action> flow = Flow.random(8, 100);
+        var shard = new TradingShard(root).trade(flow.subList(0, 50));
+        Backup.make(List.of(shard.replica(Site.NORTH)), null, root.resolve("backup"));
+        shard.trade(flow.subList(50, 100)).rest();
+        restore(Site.NORTH);
+        IoUtil.delete(root.resolve("south").toFile(), false);
+
+        var restarted = new TradingShard(root).rest();
+
+        assertThat(restarted.hasPrimary()).isFalse();
+        assertThat(restarted.world.logs()).anyMatch(line -> line.text().contains("halted: two folders"));
+    }
+
+    @Test
+    void aDamagedReplicaLeavesNoBackupAndNothingIsOverwritten() throws IOException {
+        Replica replica = new TradingShard(root.resolve("live"))
+                .trade(Flow.random(9, 100))
+                .rest()
+                .replica(Site.NORTH);
+        Path backups = Files.createDirectory(root.resolve("backups"));
+        assertThatThrownBy(() -> Backup.make(List.of(replica), null, backups)).hasMessageContaining("is there already");
+        FileTree.flip(FileTree.files(replica.folder(), "history/events-").get(0), 200);
+
+        assertThatThrownBy(() -> Backup.make(List.of(replica), null, backups.resolve("new")))
+                .isInstanceOf(DamageException.class)
+                .hasMessageContaining(replica.folder() + ": history/events-");
+        assertThat(backups).isEmptyDirectory();
+    }
+
+    private void restore(Site site) throws IOException {
+        IoUtil.delete(root.resolve(site.toString()).toFile(), false);
+        Files.move(root.resolve("backup"), root.resolve(site.toString()));
+    }
+}

@@ -1,0 +1,58 @@
+package halyard.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.Setting;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.orders.TradingState;
+import halyard.venue.Instrument;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What operators do to a running venue shows in what is read from its folders. */
+class ControlsTest {
+    @TempDir
+    Path root = Path.of("");
+
+    @Test
+    void anInstrumentThatWasListedLaterHasItsOwnStepsAndTheVenuesCancelsEndItsOrders() throws IOException {
+        List<Action> orders = List.of(Flow.order(1, "bid", Side.BUY, 30, 7), Flow.order(2, "hit", Side.SELL, 10, 7));
+        orders.forEach(order -> order.instrument = 3);
+        Replica replica = new TradingShard(root)
+                .change(new Setting.Listing(3, "ZINC", "0.5", "0.1"))
+                .trade(orders)
+                .change(new Setting.Trading(3, TradingState.HALTED))
+                .change(new Setting.Block(1, true))
+                .replica(Site.SOUTH);
+
+        var trades = new StringWriter();
+        var all = new TradeExport.Filter(0, Long.MAX_VALUE, 0);
+        new TradeExport(names(replica), all, trades, note -> {}).write(replica, new Mark(0, 0, 0));
+        assertThat(trades.toString()).hasLineCount(2).contains(",ZINC,2,1,3.5,1.0,sell,acme,1,bid,1,acme,2,hit,2,");
+
+        Names names = names(replica);
+        Instrument zinc = names.instrument("zinc");
+        var life = new StringWriter();
+        new OrderTrace(replica, zinc, names, note -> {}).write(new OrderTrace.Name(1, ClientId.of("bid")), life);
+        assertThat(life.toString()).hasLineCount(4).endsWith(",3,block,,acme,9,1,buy,,,,cancelled,0.0,1.0,,\n");
+
+        assertThat(new PastBook(replica, zinc, 2, note -> {}).sorted()).hasSize(1);
+        assertThat(new PastBook(replica, zinc, PastBook.LATEST, note -> {}).sorted())
+                .isEmpty();
+        assertThat(Verifier.verify(replica).findings()).isEmpty();
+    }
+
+    private static Names names(Replica replica) {
+        var replicas = new Replicas(TradingShard.VENUE, Set.of(), null);
+        replicas.add(replica.folder());
+        return new Names(TradingShard.VENUE, replicas);
+    }
+}

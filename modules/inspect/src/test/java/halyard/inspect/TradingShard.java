@@ -1,0 +1,174 @@
+package halyard.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.engine.ReplicaSettings;
+import halyard.engine.ShardReplica;
+import halyard.fakeruntime.FakeLoop;
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Action;
+import halyard.orders.ByteWriter;
+import halyard.orders.Setting;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.FileDisk;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.ChangeRulesEncoder;
+import halyard.shardprotocol.sbe.HelloEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.SubmitEncoder;
+import halyard.venue.EngineNode;
+import halyard.venue.Firm;
+import halyard.venue.Instrument;
+import halyard.venue.Step;
+import halyard.venue.Tuning;
+import halyard.venue.Venue;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The three real replicas of a shard, on a fake clock and network, with real folders whose files are tiny. */
+final class TradingShard implements LinkHandler {
+    static final long MS = 1_000_000;
+    static final Instrument GOLD = new Instrument(1, "GOLD", Step.parse("0.25"), Step.parse("0.001"));
+    static final Instrument TIN = new Instrument(2, "TIN", Step.parse("5"), Step.ONE);
+    static final Venue VENUE = venue(7);
+    static final Names NAMES = new Names(VENUE, new Replicas(VENUE, Set.of(), null));
+
+    final FakeWorld world = new FakeWorld(1);
+
+    private final Path root;
+    private final List<ShardReplica> replicas = new ArrayList<>();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final FakeLoop caller = world.newLoop("caller", 0);
+    private @Nullable Link link;
+    private long attempts;
+
+    /** Starts on whatever the sites' folders under {@code root} hold. */
+    TradingShard(Path root) {
+        this.root = root;
+        caller.start(unused -> nowNs -> Long.MAX_VALUE);
+        for (Site site : Site.values()) {
+            world.newLoop(site.toString(), site.ordinal()).start(loop -> {
+                replicas.add(
+                        new ShardReplica(VENUE, site, 0, loop, FileDisk.scratch(folder(site)), ReplicaSettings.tiny()));
+                return replicas.get(site.ordinal());
+            });
+        }
+    }
+
+    static Venue venue(long id) {
+        return new Venue(
+                id,
+                1,
+                Stream.of(Site.values())
+                        .map(site -> new EngineNode(site.toString(), site, new Address(site.toString(), 1), List.of(0)))
+                        .toList(),
+                List.of(),
+                List.of(GOLD, TIN),
+                List.of(new Firm(1, "acme", 1, 100, List.of())),
+                Map.of(),
+                Tuning.DEFAULT);
+    }
+
+    static Path folder(Path root, Site site) {
+        return root.resolve(site.toString()).resolve("shard-0");
+    }
+
+    Path folder(Site site) {
+        return folder(root, site);
+    }
+
+    Replica replica(Site site) {
+        return Replica.at(folder(site));
+    }
+
+    boolean hasPrimary() {
+        return replicas.stream().anyMatch(replica -> replica.phase() == Phase.PRIMARY);
+    }
+
+    /** Returns once every replica has matched the actions, which is before all are in the history's files. */
+    TradingShard trade(List<Action> actions) {
+        await(() -> hasPrimary()
+                && replicas.get(1).phase() == Phase.BACKUP
+                && replicas.get(2).phase() == Phase.BACKUP);
+        ShardReplica primary = replicas.get(0);
+        Link open = link();
+        for (int from = 0; from < actions.size(); from += 10) {
+            List<Action> some = actions.subList(from, Math.min(actions.size(), from + 10));
+            long reached = primary.position() + some.size();
+            some.forEach(action -> submit(open, action, primary.epoch()));
+            await(() -> primary.position() == reached);
+        }
+        await(() -> replicas.stream().allMatch(each -> each.position() == primary.position()));
+        return this;
+    }
+
+    /** As an operator would. */
+    TradingShard change(Setting setting) {
+        trade(List.of());
+        byte[] bytes = Setting.encode(List.of(setting));
+        link().commit(new ChangeRulesEncoder()
+                .wrapAndApplyHeader(link().claim(256), 0, header)
+                .putSettings(bytes, 0, bytes.length)
+                .limit());
+        return rest();
+    }
+
+    /** Lets the background writes finish. */
+    TradingShard rest() {
+        world.runFor(2500 * MS);
+        return this;
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer frame, int length) {}
+
+    @Override
+    public void onClosed(Link from) {}
+
+    private Link link() {
+        if (link == null) {
+            link = caller.connect(VENUE.replicaAddress(0, Site.NORTH), 1 << 20, this);
+            await(link::isOpen);
+            link.commit(new HelloEncoder()
+                    .wrapAndApplyHeader(link.claim(256), 0, header)
+                    .venueId(VENUE.id())
+                    .shardCount(1)
+                    .shard(0)
+                    .limit());
+        }
+        return link;
+    }
+
+    private void submit(Link to, Action action, int epoch) {
+        var bytes = new ExpandableArrayBuffer();
+        var writer = new ByteWriter().wrap(bytes, 0);
+        action.write(writer);
+        to.commit(new SubmitEncoder()
+                .wrapAndApplyHeader(to.claim(256), 0, header)
+                .attempt(attempts++)
+                .epoch(epoch)
+                .sentNs(caller.nanoTime())
+                .resubmission(Bool.NO)
+                .graceMs(0)
+                .putAction(bytes, 0, writer.offset())
+                .limit());
+    }
+
+    private void await(BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, 30_000 * MS))
+                .as(() -> world.logs().toString())
+                .isTrue();
+    }
+}
