@@ -1,0 +1,157 @@
+package halyard.fix;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Outbox;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import halyard.runtime.Sockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One client's socket. It takes the Logon, and hands every later message to its {@link FixSession}. */
+final class Connection extends ByteToMessageDecoder {
+    private static final int MAX_GARBLED_BYTES = 64 << 10;
+    private static final int MAX_BYTES_BEHIND_LOGON = 256 << 10;
+
+    final long acceptedNs;
+    final Outbox outbox;
+
+    private final FixServer server;
+    private final SocketChannel channel;
+    private @Nullable Sender sender;
+    private @Nullable FixSession session;
+    private int garbledBytes;
+    private boolean closed;
+
+    Connection(FixServer server, SocketChannel channel) {
+        this.server = server;
+        this.channel = channel;
+        acceptedNs = server.loop.nanoTime();
+        outbox = new Outbox(channel, server::flushSoon);
+        // A loud client gets no more of a turn than this.
+        channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(32 << 10).maxMessagesPerRead(3));
+        channel.pipeline().addLast(this);
+    }
+
+    Sender sender() {
+        return Objects.requireNonNull(sender);
+    }
+
+    /** Reads what came behind the Logon, which has now been answered. */
+    void readOn() {
+        channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+    }
+
+    void logOut(String reason) {
+        if (!closed) {
+            if (sender == null) {
+                sender = Logon.senderTo(null, server, outbox);
+            }
+            sender.begin(MsgType.LOGOUT).put(Tag.TEXT, reason);
+            sender.send();
+            close();
+        }
+    }
+
+    void close() {
+        if (!closed) {
+            closed = true;
+            server.forget(this);
+            if (session != null) {
+                session.onClosed();
+            }
+            outbox.handOver();
+            Sockets.closeGently(channel);
+        }
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> nothing) {
+        try {
+            boolean more = true;
+            while (more && !closed && !isLoggingOn()) {
+                more = readMessage(input);
+            }
+            if (isLoggingOn() && input.readableBytes() > MAX_BYTES_BEHIND_LOGON) {
+                logOut("too much came before the Logon was answered");
+            }
+        } catch (IOException overLimit) {
+            logOut(String.valueOf(overLimit.getMessage()));
+        }
+        if (closed) {
+            input.skipBytes(input.readableBytes());
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        close();
+        super.channelInactive(context);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof Error) {
+            server.loop.fail(cause);
+        } else if (!(cause instanceof IOException)) {
+            server.loop.log("closed a FIX connection: " + cause);
+        }
+        close();
+    }
+
+    private boolean isLoggingOn() {
+        return sender != null && (session == null || !session.isLoggedOn());
+    }
+
+    private boolean readMessage(ByteBuf input) throws IOException {
+        FIXMessage message = server.reader.next(input);
+        garbledBytes += server.reader.garbledBytes();
+        if (session == null && garbledBytes > 0) {
+            logOut("the first message must be a FIX.4.4 Logon, with the right BodyLength and CheckSum");
+        } else if (garbledBytes > MAX_GARBLED_BYTES) {
+            logOut("over " + MAX_GARBLED_BYTES + " bytes were garbled");
+        } else if (message != null && session != null) {
+            session.onMessage(message);
+        } else if (message != null) {
+            onFirstMessage(message);
+        }
+        return message != null;
+    }
+
+    private void onFirstMessage(FIXMessage message) {
+        sender = Logon.senderTo(message, server, outbox);
+        try {
+            Logon logon = Logon.read(message);
+            if (server.cores.authenticate(logon.key()) == null) {
+                logOut("no firm has this key");
+            } else {
+                server.cores.use(core -> open(logon, core));
+            }
+        } catch (Malformed e) {
+            logOut(e.text);
+        }
+    }
+
+    private void open(Logon logon, GatewayCore core) {
+        Login login = core.authenticate(logon.key());
+        if (closed || login == null) {
+            logOut("no firm has this key");
+        } else if (!server.admit(this, core)) {
+            logOut("this gateway has all the FIX sessions it can take");
+        } else {
+            session = new FixSession(server, this, core, login, logon);
+        }
+    }
+}

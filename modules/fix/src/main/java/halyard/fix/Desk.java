@@ -1,0 +1,190 @@
+package halyard.fix;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.events.EventReader;
+import halyard.fix.ReportWriter.Delivery;
+import halyard.fix.wire.MsgType;
+import halyard.gateway.core.Client;
+import halyard.gateway.core.EndCause;
+import halyard.gateway.core.FeedUpdate;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.Sequences;
+import halyard.gateway.core.Session;
+import halyard.gateway.core.ViewPart;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A session's business. It turns requests into calls on the core, and the core's answers into messages. */
+final class Desk implements Client {
+    final Refusals refusals;
+    final Marks marks;
+    final Requests requests;
+
+    private final Seat seat;
+    private final Runnable onTick;
+    private final Session session;
+    private final Orders orders;
+    private final RequestReader reader;
+    private final ReportWriter writer;
+    private final Reports reports;
+
+    Desk(Seat seat, Runnable onTick) {
+        this.seat = seat;
+        this.onTick = onTick;
+        int number = seat.logon().dropCopy() ? 0 : seat.logon().session();
+        session = seat.core().open(seat.login(), number, List.of(), this);
+        refusals = new Refusals(seat);
+        orders = new Orders(seat);
+        marks = new Marks(seat, session, orders);
+        requests = new Requests(seat, session, orders, marks, refusals);
+        reader = new RequestReader(seat, orders);
+        writer = new ReportWriter(seat);
+        reports = new Reports(seat, orders, writer);
+    }
+
+    void onRequest(FIXMessage message, long number) {
+        if (seat.logon().dropCopy()) {
+            refusals.unsupported(message, number, "a drop copy takes no requests");
+            return;
+        }
+        try {
+            switch (MsgType.of(message)) {
+                case MsgType.NEW_ORDER, MsgType.CANCEL, MsgType.REPLACE, MsgType.STATUS_REQUEST ->
+                    requests.add(reader.read(message, number));
+                default -> refusals.unsupported(message, number, "the venue has no such request");
+            }
+        } catch (Refusals.Invalid e) {
+            refusals.invalid(message, number, e);
+        }
+    }
+
+    void close() {
+        session.close();
+        orders.clear();
+    }
+
+    @Override
+    public int backlog() {
+        return seat.connection().outbox.backlog();
+    }
+
+    @Override
+    public void onTick() {
+        onTick.run();
+    }
+
+    @Override
+    public void onAck(EventReader event, boolean repeat) {
+        if (prepare(event, repeat)) {
+            Request request = writer.delivery == Delivery.NONE ? null : requests.take(event.action);
+            boolean sameOrder = request != null && request.action.refId.equals(event.action.refId);
+            reports.onAck(event, repeat, request != null && sameOrder ? request.namedId : null);
+        }
+    }
+
+    @Override
+    public void onFill(EventReader event, OwnFill own, boolean repeat) {
+        if (prepare(event, repeat)) {
+            reports.onFill(event, own, repeat);
+        }
+    }
+
+    @Override
+    public void onReject(long number, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        Request request = requests.take(number);
+        if (request != null) {
+            refusals.retry(request, cause, retryAfterMs, trySite);
+        }
+    }
+
+    @Override
+    public void onInvalid(long number, String reason) {
+        Request request = requests.take(number);
+        if (request != null) {
+            refusals.invalid(request, reason);
+        }
+    }
+
+    @Override
+    public void onUnknown(long number) {
+        Request request = requests.take(number);
+        if (request != null) {
+            refusals.inDoubt(request);
+        }
+    }
+
+    @Override
+    public void onOrderStatus(long number, long position, OrderStatus status, OpenOrder state) {
+        Request request = requests.take(number);
+        if (request == null) {
+            return;
+        }
+        Name name = seat.server().memory.name(request.action.account, request.action.instrument, request.firstId());
+        Order seen = orders.anyNamed(name);
+        var side = status == OrderStatus.OPEN ? state.side : (seen == null ? request.action.side : seen.side);
+        var order = new Order(name, state.orderId, side, position);
+        order.latestId = request.action.clientId;
+        switch (status) {
+            case OPEN -> {
+                order.price = state.price;
+                order.setQuantities(state.filledQuantity, state.openQuantity);
+            }
+            case FILLED -> order.setQuantities(state.filledQuantity, 0);
+            case CANCELLED -> order.end(Order.CANCELLED, state.filledQuantity);
+            default -> order.end(Order.REJECTED, 0);
+        }
+        writer.status(request, order, seen, position);
+    }
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        if (cause == EndCause.OUTDATED) {
+            seat.server().memory.forgetRecent();
+        }
+        seat.connection()
+                .logOut(
+                        switch (cause) {
+                            case TOO_SLOW -> "the client is not reading; log on again, and the reports are replayed";
+                            case OUTDATED -> "an operator has resumed a shard; log on again";
+                            default -> reason;
+                        });
+    }
+
+    // FIX asks for neither lists of orders nor the public feed.
+
+    @Override
+    public void onOpenOrders(long request, ViewPart part, boolean last) {}
+
+    @Override
+    public void onSubscribed(long request) {}
+
+    @Override
+    public void onSnapshot(ViewPart part) {}
+
+    @Override
+    public void onFeedUpdate(FeedUpdate update) {}
+
+    @Override
+    public void onFeedHeartbeat(Sequences idle) {}
+
+    /** Says how the event's reports go out. Returns false for one that comes before the replay has begun. */
+    private boolean prepare(EventReader event, boolean repeat) {
+        Progress shard = marks.of(event.action.instrument);
+        if (!shard.isStarted()) {
+            return false;
+        }
+        if (repeat) {
+            shard.onRepeat(event.position);
+            writer.delivery = Delivery.REPEAT;
+        } else if (shard.takes(event.position)) {
+            writer.delivery = shard.mayRepeat(event.position) ? Delivery.REPLAY : Delivery.FIRST;
+        } else {
+            writer.delivery = Delivery.NONE;
+        }
+        return true;
+    }
+}

@@ -1,0 +1,29 @@
+package halyard.fix;
+
+import halyard.adapter.Adapter;
+import halyard.adapter.Host;
+import halyard.runtime.Address;
+import halyard.runtime.NettyLoop;
+import halyard.venue.Service;
+
+/** Serves FIX 4.4, as docs/fix.md describes it. */
+public final class FixAdapter implements Adapter {
+    @Override
+    public Service service() {
+        return Service.FIX;
+    }
+
+    @Override
+    public void start(Host host, Address address) {
+        serve(host, address);
+    }
+
+    /** Closing the loop ends the service. */
+    static NettyLoop serve(Host host, Address address) {
+        NettyLoop loop = host.newLoop(Service.FIX);
+        loop.setBeat(host.venue().current().tuning().beatNs(host.site()));
+        loop.wakePromptly();
+        loop.start(started -> new FixServer(host, loop, address));
+        return loop;
+    }
+}

@@ -1,0 +1,154 @@
+package halyard.fix;
+
+import halyard.adapter.Host;
+import halyard.adapter.OnDemandCore;
+import halyard.fix.wire.Draft;
+import halyard.fix.wire.MessageReader;
+import halyard.fix.wire.Outbox;
+import halyard.gateway.core.GatewayCore;
+import halyard.runtime.Address;
+import halyard.runtime.Duty;
+import halyard.runtime.NettyLoop;
+import halyard.venue.Service;
+import halyard.venue.Venue;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's FIX connections, and what they share. All of it runs on one loop. */
+final class FixServer implements Duty {
+    static final int MAX_STRANGERS = 1024;
+    static final int MAX_SESSIONS = 1024;
+
+    private static final long LOGON_LIMIT_NS = 5_000_000_000L;
+    /** Longer than any takeover. */
+    private static final long CUT_OFF_NS = 2_500_000_000L;
+
+    private static final long TICK_NS = 100_000_000;
+    private static final long POLL_NS = 1_000_000;
+
+    final NettyLoop loop;
+    final OnDemandCore cores;
+    final MessageReader reader = new MessageReader();
+    final MessageReader sentReader = new MessageReader();
+    final Draft draft = new Draft();
+    final Memory memory;
+
+    private final Host host;
+    private final Address address;
+    /** Connections that have not shown a key, oldest first. */
+    private final Set<Connection> strangers = new LinkedHashSet<>();
+
+    private final Set<Connection> members = new LinkedHashSet<>();
+    private final ArrayDeque<FixSession> stirred = new ArrayDeque<>();
+    private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
+    private @Nullable Channel listener;
+    private boolean withdrawn;
+    private long reachedNs;
+    private long nextTickNs;
+
+    FixServer(Host host, NettyLoop loop, Address address) {
+        this.host = host;
+        this.loop = loop;
+        this.address = address;
+        cores = new OnDemandCore(host, Service.FIX, loop);
+        memory = new Memory(loop.random().nextLong());
+        loop.sockets().listenForClients(address, this::accept);
+    }
+
+    Venue venue() {
+        return host.venue().current();
+    }
+
+    /** Returns false if there is no room for another session. */
+    boolean admit(Connection connection, GatewayCore core) {
+        if (members.isEmpty()) {
+            reachedNs = core.awakeNs();
+        }
+        strangers.remove(connection);
+        return members.size() < MAX_SESSIONS && members.add(connection);
+    }
+
+    void forget(Connection connection) {
+        strangers.remove(connection);
+        members.remove(connection);
+    }
+
+    /** Has the session advanced at the end of this turn, when it may call the core. */
+    void stir(FixSession session) {
+        stirred.add(session);
+    }
+
+    void flushSoon(Outbox outbox) {
+        unflushed.add(outbox);
+    }
+
+    @Override
+    public long work(long nowNs) {
+        long dueNs = cores.work(nowNs);
+        if (nowNs >= nextTickNs) {
+            nextTickNs = nowNs + TICK_NS;
+            tick(nowNs);
+        }
+        for (int due = stirred.size(); due > 0; due--) {
+            stirred.remove().advance();
+        }
+        while (!unflushed.isEmpty()) {
+            unflushed.remove().flush();
+        }
+        boolean idle = strangers.isEmpty() && members.isEmpty() && !withdrawn;
+        return Math.min(dueNs, stirred.isEmpty() ? (idle ? dueNs : nextTickNs) : nowNs + POLL_NS);
+    }
+
+    private void accept(SocketChannel channel) {
+        listener = channel.parent();
+        // The oldest gives way, so that idle connections can't lock clients out.
+        if (strangers.size() >= MAX_STRANGERS) {
+            strangers.iterator().next().close();
+        }
+        strangers.add(new Connection(this, channel));
+    }
+
+    private void tick(long nowNs) {
+        while (!strangers.isEmpty() && nowNs - strangers.iterator().next().acceptedNs > LOGON_LIMIT_NS) {
+            strangers.iterator().next().close();
+        }
+        if (withdrawn || !members.isEmpty()) {
+            cores.use(this::watchReach);
+        }
+    }
+
+    /** A stock initiator tries its next host only when a connection is refused, never when a Logon is. */
+    @SuppressWarnings("FutureReturnValueIgnored") // On the loop's own thread it is closed at once.
+    private void watchReach(GatewayCore core) {
+        if (IntStream.range(0, venue().shardCount()).anyMatch(core::canReach)) {
+            reachedNs = core.awakeNs();
+            if (withdrawn) {
+                listenAgain();
+            }
+        } else if (core.awakeNs() - reachedNs > CUT_OFF_NS) {
+            if (listener != null && listener.isOpen()) {
+                loop.log("refuses FIX connections until it reaches a primary");
+                listener.close();
+                withdrawn = true;
+            }
+            List.copyOf(members).forEach(member -> member.logOut("this gateway reaches no shard; use another"));
+        }
+    }
+
+    private void listenAgain() {
+        try {
+            loop.sockets().listenForClients(address, this::accept);
+            withdrawn = false;
+            loop.log("takes FIX connections again");
+        } catch (UncheckedIOException e) {
+            loop.log(String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package halyard.fix;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXValue;
+import halyard.fix.wire.Draft;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import java.util.concurrent.TimeUnit;
+
+/** A connection's life from a good key on: the answer to its Logon, heartbeats, and its Logout. */
+final class FixSession {
+    /** A shard that is slower than this doesn't hold up the others. */
+    private static final long SHARDS_LIMIT_NS = 1_000_000_000;
+
+    private static final long LOGOUT_LIMIT_NS = 1_000_000_000;
+
+    private enum State {
+        LOGGING_ON,
+        LOGGED_ON,
+        LOGGING_OUT,
+        CLOSED
+    }
+
+    private final FixServer server;
+    private final Connection connection;
+    private final GatewayCore core;
+    private final Logon logon;
+    private final Sender sender;
+    private final Sequencing sequencing;
+    private final Desk desk;
+    private final long heartbeatNs;
+    private State state = State.LOGGING_ON;
+    private long stateNs;
+    private long heardNs;
+    private long spokeNs;
+    private long numberAtTick;
+    private boolean testing;
+    private boolean stirred;
+
+    FixSession(FixServer server, Connection connection, GatewayCore core, Login login, Logon logon) {
+        this.server = server;
+        this.connection = connection;
+        this.core = core;
+        this.logon = logon;
+        sender = connection.sender();
+        sequencing = new Sequencing(connection, server);
+        heartbeatNs = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
+        stateNs = core.awakeNs();
+        desk = new Desk(new Seat(server, connection, core, login, logon, this::stir), this::tick);
+        stir();
+    }
+
+    boolean isLoggedOn() {
+        return state != State.LOGGING_ON;
+    }
+
+    void onMessage(FIXMessage message) {
+        heardNs = core.awakeNs();
+        testing = false;
+        FIXValue numberText = message.valueOf(Tag.MSG_SEQ_NUM);
+        long number = numberText == null ? -1 : Fields.numberOrNegative(numberText);
+        if (number < 1) {
+            connection.logOut("tag 34 (MsgSeqNum) must be a number from 1 up");
+            return;
+        }
+        try {
+            requireCompId(message, Tag.SENDER_COMP_ID, logon.senderCompId());
+            requireCompId(message, Tag.TARGET_COMP_ID, logon.targetCompId());
+            if (sequencing.admits(message, number, heardNs)) {
+                dispatch(message, number);
+            }
+        } catch (Malformed e) {
+            desk.refusals.malformed(message, number, e);
+            if (e.reason == Malformed.WRONG_COMP_ID) {
+                connection.logOut(e.text);
+            }
+        }
+    }
+
+    /** Does what had to wait for an answer from a replica, or until the core could be called. */
+    void advance() {
+        stirred = false;
+        if (state == State.CLOSED) {
+            return;
+        }
+        desk.marks.advance(isLoggedOn());
+        boolean late = core.awakeNs() - stateNs > (state == State.LOGGING_ON ? SHARDS_LIMIT_NS : LOGOUT_LIMIT_NS);
+        if (state == State.LOGGING_ON && desk.marks.areFound(late)) {
+            acceptLogon();
+        } else if (state == State.LOGGING_OUT && (late || isSettled())) {
+            connection.logOut("logged out");
+        }
+        if (state != State.CLOSED && (desk.requests.release() || state != State.LOGGED_ON)) {
+            stir();
+        }
+    }
+
+    void onClosed() {
+        state = State.CLOSED;
+        desk.close();
+    }
+
+    private void stir() {
+        if (!stirred) {
+            stirred = true;
+            server.stir(this);
+        }
+    }
+
+    private void dispatch(FIXMessage message, long number) {
+        switch (MsgType.of(message)) {
+            case MsgType.HEARTBEAT -> {
+                if (Fields.has(message, Tag.TEST_REQ_ID)) {
+                    desk.marks.onTestAnswered(Fields.required(message, Tag.TEST_REQ_ID));
+                    stir();
+                }
+            }
+            case MsgType.TEST_REQUEST -> {
+                FIXValue id = Fields.required(message, Tag.TEST_REQ_ID);
+                sender.begin(MsgType.HEARTBEAT).put(Tag.TEST_REQ_ID, id);
+                sender.send();
+            }
+            case MsgType.LOGOUT -> {
+                if (state == State.LOGGED_ON) {
+                    enter(State.LOGGING_OUT);
+                    stir();
+                }
+            }
+            case MsgType.LOGON -> connection.logOut("a connection takes only one Logon");
+            case MsgType.REJECT, MsgType.BUSINESS_REJECT -> {} // Nothing can be taken back, and an answer could loop.
+            default -> desk.onRequest(message, number);
+        }
+    }
+
+    private void acceptLogon() {
+        enter(State.LOGGED_ON);
+        heardNs = stateNs;
+        sequencing.start(desk.marks.firstUnanswered(), logon.number(), stateNs);
+        Draft answer = sender.begin(MsgType.LOGON)
+                .put(Tag.ENCRYPT_METHOD, 0)
+                .put(Tag.HEART_BT_INT, logon.heartbeatSeconds())
+                .putFlag(Tag.RESET_SEQ_NUM_FLAG, logon.resets());
+        if (logon.saysNextExpected()) {
+            answer.put(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, sequencing.expected());
+        }
+        answer.putFlag(Tag.HISTORY_CHANGED, desk.marks.areOfAnEarlierEra());
+        sender.send();
+        desk.marks.advance(true);
+        connection.readOn();
+    }
+
+    /** A session that logs out with everything confirmed gets no repeats at its next logon. */
+    private boolean isSettled() {
+        if (!desk.requests.isEmpty()) {
+            return false;
+        }
+        desk.marks.askForReceipt(sequencing.expected(), true);
+        return desk.marks.areSettled();
+    }
+
+    private void tick() {
+        long nowNs = core.awakeNs();
+        if (desk.marks.hasWork()) {
+            stir();
+        }
+        if (state != State.LOGGED_ON) {
+            return;
+        }
+        // The allowance on top of the interval is for the way, and for a client whose timer ticks once a second.
+        long patienceNs = heartbeatNs + Math.max(heartbeatNs / 5, TimeUnit.MILLISECONDS.toNanos(1200));
+        if (nowNs - heardNs > 2 * patienceNs) {
+            connection.logOut("nothing came in answer to a TestRequest");
+            return;
+        }
+        desk.marks.askForReceipt(desk.requests.firstUnanswered(sequencing.expected()), false);
+        if (nowNs - heardNs > patienceNs && !testing) {
+            testing = true;
+            sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, "silent");
+            sender.send();
+        }
+        if (sender.nextNumber() == numberAtTick && nowNs - spokeNs >= heartbeatNs - heartbeatNs / 10) {
+            sender.begin(MsgType.HEARTBEAT);
+            sender.send();
+        }
+        if (sender.nextNumber() != numberAtTick) {
+            numberAtTick = sender.nextNumber();
+            spokeNs = nowNs;
+        }
+    }
+
+    private void enter(State next) {
+        state = next;
+        stateNs = core.awakeNs();
+    }
+
+    private static void requireCompId(FIXMessage message, int tag, String expected) {
+        FIXValue value = message.valueOf(tag);
+        if (value == null || !value.contentEquals(expected)) {
+            throw new Malformed(tag, Malformed.WRONG_COMP_ID, "must be " + expected + ", as in the Logon");
+        }
+    }
+}

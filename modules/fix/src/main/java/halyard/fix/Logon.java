@@ -1,0 +1,107 @@
+package halyard.fix;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXValue;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Outbox;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.Tag;
+import halyard.orders.SessionKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client's Logon asks for.
+ *
+ * @param number its MsgSeqNum
+ * @param saysNextExpected whether it has NextExpectedMsgSeqNum, so that its answer must too
+ */
+record Logon(
+        String key,
+        String senderCompId,
+        int session,
+        boolean dropCopy,
+        int heartbeatSeconds,
+        long number,
+        boolean resets,
+        boolean saysNextExpected,
+        boolean replaysAll) {
+    static final String ORDERS = "HALYARD";
+    static final String DROP_COPY = "HALYARD-COPY";
+
+    private static final int MAX_HEARTBEAT_SECONDS = 300;
+    private static final int MAX_COMP_ID_LENGTH = 64;
+
+    static Logon read(FIXMessage message) {
+        require(MsgType.of(message) == MsgType.LOGON, Tag.MSG_TYPE, "must be A (Logon) in the first message");
+        FIXValue target = Fields.required(message, Tag.TARGET_COMP_ID);
+        require(
+                target.contentEquals(ORDERS) || target.contentEquals(DROP_COPY),
+                Tag.TARGET_COMP_ID,
+                "(TargetCompID) must be " + ORDERS + ", or " + DROP_COPY + " for a drop copy");
+        FIXValue sender = Fields.required(message, Tag.SENDER_COMP_ID);
+        long session = Fields.numberOrNegative(sender);
+        require(
+                session >= 1 && session <= SessionKey.MAX_NUMBER,
+                Tag.SENDER_COMP_ID,
+                "(SenderCompID) must be the session's number, from 1 to " + SessionKey.MAX_NUMBER);
+        Fields.oneOf(message, Tag.ENCRYPT_METHOD, "0");
+        long heartbeat = Fields.number(message, Tag.HEART_BT_INT);
+        require(
+                heartbeat >= 1 && heartbeat <= MAX_HEARTBEAT_SECONDS,
+                Tag.HEART_BT_INT,
+                "(HeartBtInt) must be 1 to " + MAX_HEARTBEAT_SECONDS);
+        long number = Fields.number(message, Tag.MSG_SEQ_NUM);
+        boolean resets = Fields.flag(message, Tag.RESET_SEQ_NUM_FLAG);
+        boolean saysNextExpected = Fields.has(message, Tag.NEXT_EXPECTED_MSG_SEQ_NUM);
+        require(
+                !saysNextExpected || Fields.number(message, Tag.NEXT_EXPECTED_MSG_SEQ_NUM) > 0,
+                Tag.NEXT_EXPECTED_MSG_SEQ_NUM,
+                "(NextExpectedMsgSeqNum) must be at least 1");
+        require(
+                number == 1 || (number > 1 && saysNextExpected && !resets),
+                Tag.MSG_SEQ_NUM,
+                "(MsgSeqNum) must be 1, unless the Logon has NextExpectedMsgSeqNum (789) and no ResetSeqNumFlag");
+        require(Fields.has(message, Tag.PASSWORD), Tag.PASSWORD, "(Password) must hold the firm's key");
+        return new Logon(
+                Fields.required(message, Tag.PASSWORD).toString(),
+                sender.toString(),
+                (int) session,
+                target.contentEquals(DROP_COPY),
+                (int) heartbeat,
+                number,
+                resets,
+                saysNextExpected,
+                Fields.flag(message, Tag.REPLAY_ALL));
+    }
+
+    /** Uses the names and the number that the client expects, as far as they can be told, so that it reads a refusal. */
+    static Sender senderTo(@Nullable FIXMessage message, FixServer server, Outbox outbox) {
+        FIXValue expected = message == null ? null : message.valueOf(Tag.NEXT_EXPECTED_MSG_SEQ_NUM);
+        return new Sender(
+                server.loop,
+                server.draft,
+                outbox,
+                compId(message, Tag.TARGET_COMP_ID, ORDERS),
+                compId(message, Tag.SENDER_COMP_ID, "UNKNOWN"),
+                expected == null ? 1 : Math.max(1, Fields.numberOrNegative(expected)));
+    }
+
+    String targetCompId() {
+        return dropCopy ? DROP_COPY : ORDERS;
+    }
+
+    private static String compId(@Nullable FIXMessage message, int tag, String otherwise) {
+        FIXValue value = message == null ? null : message.valueOf(tag);
+        return value == null || value.length() == 0 || value.length() > MAX_COMP_ID_LENGTH
+                ? otherwise
+                : value.toString();
+    }
+
+    private static void require(boolean holds, int tag, String problem) {
+        if (!holds) {
+            throw new Malformed(tag, Malformed.WRONG_VALUE, problem);
+        }
+    }
+}

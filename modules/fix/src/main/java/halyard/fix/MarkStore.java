@@ -1,0 +1,141 @@
+package halyard.fix;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.Lookup;
+import halyard.gateway.core.Session;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Era;
+import halyard.orders.RejectCause;
+import halyard.venue.Firm;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session's marks on one shard. Each is a cancel of nothing, whose own ID counts the marks from 1 with no gap, and
+ * whose other ID is the mark's text. So the latest is found by a search over IDs, and no engine knows of marks.
+ */
+final class MarkStore {
+    private static final int PROBES = 16;
+    private static final long UNBOUNDED = Long.MAX_VALUE;
+    private static final long RETRY_NS = 20_000_000;
+    private static final Mark FROM_THE_START = new Mark(0, 0, 1);
+
+    private final Seat seat;
+    private final Session session;
+    private final Action action = new Action();
+    private final String stem;
+    private long latestNumber;
+    private long firstMissing = UNBOUNDED;
+    private @Nullable Mark latest;
+    private int latestEra;
+    private long writtenAt = Session.NO_POSITION;
+    private int asked;
+    private long retryNs;
+
+    MarkStore(Seat seat, Session session, int instrument) {
+        this.seat = seat;
+        this.session = session;
+        Firm firm = seat.login().firm();
+        stem = "~fix." + firm.id() + (seat.logon().dropCopy() ? ".c" : ".")
+                + seat.logon().session() + ".";
+        action.kind = ActionKind.CANCEL;
+        action.instrument = instrument;
+        // An account that is nobody's keeps the marks out of every client's reach.
+        boolean taken = seat.server().venue().firms().stream().anyMatch(any -> any.owns(Integer.MAX_VALUE));
+        action.account = taken ? firm.firstAccount() : Integer.MAX_VALUE;
+    }
+
+    /** Searches on if it must. Returns whether {@link #latest} is known, so that {@link #write} may be called. */
+    boolean isReady() {
+        if (asked > 0 || seat.core().awakeNs() < retryNs) {
+            return false;
+        }
+        if (firstMissing == latestNumber + 1) {
+            return true;
+        }
+        long from = latestNumber;
+        long to = firstMissing;
+        long stride = Math.max(1, (to - from) / PROBES);
+        for (int i = 1; i <= PROBES; i++) {
+            long number = from + (to == UNBOUNDED ? 1L << (2 * (i - 1)) : i * stride);
+            if (number < to) {
+                session.lookUp(named(number, FROM_THE_START), new Answer(number, null));
+            }
+        }
+        return false;
+    }
+
+    @Nullable
+    Mark latest() {
+        return latest;
+    }
+
+    int latestEra() {
+        return latestEra;
+    }
+
+    /** The position of the last mark that this object has written, or {@link Session#NO_POSITION}. */
+    long writtenAt() {
+        return writtenAt;
+    }
+
+    /** If another connection has written meanwhile, this comes to nothing, and the search goes on from there. */
+    void write(Mark mark) {
+        session.keep(named(latestNumber + 1, mark), new Answer(latestNumber + 1, mark));
+    }
+
+    private Action named(long number, Mark mark) {
+        action.clientId.setText(stem + number);
+        action.refId.setText(mark.text());
+        return action;
+    }
+
+    private final class Answer implements Lookup {
+        private final long number;
+        private final @Nullable Mark written;
+
+        Answer(long number, @Nullable Mark written) {
+            this.number = number;
+            this.written = written;
+            asked++;
+        }
+
+        @Override
+        public void onFound(EventReader event) {
+            String text = event.action.refId.toString();
+            boolean ours = written != null && written.text().equals(text);
+            if (number > latestNumber) {
+                latestNumber = number;
+                latest = Objects.requireNonNullElse(Mark.parse(text), FROM_THE_START);
+                latestEra = Era.of(event.epoch);
+            }
+            if (ours) {
+                writtenAt = event.position;
+                firstMissing = number + 1;
+            } else if (firstMissing <= number) {
+                firstMissing = UNBOUNDED;
+            }
+            done();
+        }
+
+        @Override
+        public void onMissing() {
+            if (number > latestNumber) {
+                firstMissing = Math.min(firstMissing, number);
+            }
+            done();
+        }
+
+        @Override
+        public void onFailed(RejectCause cause) {
+            retryNs = seat.core().awakeNs() + RETRY_NS;
+            done();
+        }
+
+        private void done() {
+            asked--;
+            seat.stir().run();
+        }
+    }
+}

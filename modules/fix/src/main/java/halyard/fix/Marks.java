@@ -1,0 +1,103 @@
+package halyard.fix;
+
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.Session;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a session's cursors for it, since a stock initiator has none. The Heartbeat that answers a TestRequest is a
+ * receipt for all that was sent before, and earns a mark on each shard that had anything to say.
+ */
+final class Marks {
+    private static final long PERIOD_NS = 1_000_000_000;
+    private static final long ASK_AGAIN_NS = 5_000_000_000L;
+
+    private final Seat seat;
+    private final Orders orders;
+    private final List<Progress> shards;
+    private long receipts;
+    private boolean awaitsReceipt;
+    private long askedNs;
+
+    Marks(Seat seat, Session session, Orders orders) {
+        this.seat = seat;
+        this.orders = orders;
+        shards = IntStream.range(0, seat.shardCount())
+                .mapToObj(shard -> new Progress(seat, session, shard))
+                .toList();
+        askedNs = seat.core().awakeNs();
+    }
+
+    Progress of(int instrument) {
+        return shards.get(seat.shardOf(instrument));
+    }
+
+    void advance(boolean loggedOn) {
+        for (int i = 0; i < shards.size(); i++) {
+            if (shards.get(i).hasWork()) {
+                shards.get(i).advance(loggedOn);
+            }
+        }
+    }
+
+    boolean hasWork() {
+        return shards.stream().anyMatch(Progress::hasWork);
+    }
+
+    /** Whether every shard's last mark is known or, when it is late, any one's. */
+    boolean areFound(boolean late) {
+        return shards.stream().allMatch(shard -> shard.isUnused() || shard.atLogon() != null)
+                || (late && shards.stream().anyMatch(shard -> shard.atLogon() != null));
+    }
+
+    boolean areOfAnEarlierEra() {
+        return shards.stream().anyMatch(Progress::isOfAnEarlierEra);
+    }
+
+    boolean areSettled() {
+        return !awaitsReceipt && shards.stream().allMatch(Progress::isSettled);
+    }
+
+    /** The first of the client's messages whose answer an earlier connection may have lost. */
+    long firstUnanswered() {
+        return shards.stream()
+                .map(Progress::atLogon)
+                .filter(Objects::nonNull)
+                .mapToLong(Mark::firstUnanswered)
+                .reduce(1, Math::max);
+    }
+
+    /** Asks if there is anything to confirm, and no more than once a second unless it is {@code urgent}. */
+    void askForReceipt(long firstUnanswered, boolean urgent) {
+        long waitedNs = seat.core().awakeNs() - askedNs;
+        if (awaitsReceipt ? waitedNs < ASK_AGAIN_NS : waitedNs < PERIOD_NS && !urgent) {
+            return;
+        }
+        if (!awaitsReceipt) {
+            for (int i = 0; i < shards.size(); i++) {
+                awaitsReceipt |= shards.get(i).prepareMark(orders.oldestPosition(i), firstUnanswered);
+            }
+        }
+        if (awaitsReceipt) {
+            askedNs = seat.core().awakeNs();
+            seat.sender().begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, receiptId());
+            seat.sender().send();
+        }
+    }
+
+    void onTestAnswered(CharSequence id) {
+        if (awaitsReceipt && receiptId().contentEquals(id)) {
+            awaitsReceipt = false;
+            receipts++;
+            shards.forEach(Progress::onReceipt);
+        }
+    }
+
+    /** It names the connection too, so that an answer which was meant for an earlier one confirms nothing. */
+    private String receiptId() {
+        return "receipt-" + Long.toString(seat.connection().acceptedNs, Character.MAX_RADIX) + "-" + receipts;
+    }
+}

@@ -1,0 +1,53 @@
+package halyard.fix;
+
+import halyard.orders.ClientId;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds what all of a gateway's FIX sessions remember of orders, and keeps the names that were used lately. */
+final class Memory {
+    // An order takes about 400 bytes, so the two hold an eighth of the heap at most.
+    private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
+    private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
+
+    private final long seed;
+    /** The IDs of amendments and of finished orders. It only spares lookups: the history has them all. */
+    private final Map<Name, Order> recent = new LinkedHashMap<>() {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<Name, Order> eldest) {
+            return size() > MAX_RECENT_NAMES;
+        }
+    };
+
+    private int openOrders;
+
+    Memory(long seed) {
+        this.seed = seed;
+    }
+
+    Name name(int account, int instrument, ClientId id) {
+        return new Name(seed, account, instrument, id);
+    }
+
+    void remember(Name name, Order order) {
+        recent.put(name, order);
+    }
+
+    @Nullable
+    Order recall(Name name) {
+        return recent.get(name);
+    }
+
+    void forgetRecent() {
+        recent.clear();
+    }
+
+    void addOpenOrders(int change) {
+        openOrders += change;
+    }
+
+    boolean isOverfull() {
+        return openOrders > MAX_OPEN_ORDERS;
+    }
+}

@@ -1,0 +1,175 @@
+package halyard.fix;
+
+import halyard.gateway.core.Cursor;
+import halyard.gateway.core.Session;
+import halyard.venue.Instrument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's place in one shard's reports. At logon it finds the last mark and writes it again, which shows that it was
+ * the last, and leaves a new session with one before its first order. The reports then start from that mark.
+ */
+final class Progress {
+    /** The furthest back that a logon reads for the sake of open orders. Also how stale an idle session's mark gets. */
+    private static final long REBUILD_POSITIONS = 2_000_000;
+
+    private final Seat seat;
+    private final Session session;
+    private final int shard;
+    private @Nullable MarkStore store;
+    private @Nullable Mark atLogon;
+    private int eraAtLogon = Integer.MAX_VALUE;
+    private boolean started;
+    /** Reports up to here only rebuild the orders. */
+    private long confirmedAtLogon;
+
+    private long caughtUpAt;
+    private long maybeSentUpTo;
+    private long lastReport;
+    private boolean answered;
+    private long askedUpTo;
+    private @Nullable Mark asked;
+    private @Nullable Mark confirmed;
+
+    Progress(Seat seat, Session session, int shard) {
+        this.seat = seat;
+        this.session = session;
+        this.shard = shard;
+        findHome();
+    }
+
+    /** With no instrument, the shard has nowhere to keep a mark, and nothing to report. */
+    boolean isUnused() {
+        return store == null;
+    }
+
+    /** Null until it is known to be the last. */
+    @Nullable
+    Mark atLogon() {
+        return store == null || store.writtenAt() == Session.NO_POSITION ? null : atLogon;
+    }
+
+    boolean isOfAnEarlierEra() {
+        return eraAtLogon < seat.core().era(shard);
+    }
+
+    boolean isStarted() {
+        return started;
+    }
+
+    /** Whether all that happened before this logon has been replayed. */
+    boolean isCaughtUp() {
+        if (caughtUpAt > 0 && session.reportPosition(shard) >= caughtUpAt) {
+            caughtUpAt = 0;
+        }
+        return started && caughtUpAt == 0;
+    }
+
+    boolean hasWork() {
+        return !started || confirmed != null;
+    }
+
+    boolean isSettled() {
+        return confirmed == null && !needsMark();
+    }
+
+    void advance(boolean loggedOn) {
+        MarkStore marks = store == null ? findHome() : store;
+        if (marks == null || !marks.isReady()) {
+            return;
+        }
+        Mark found = atLogon();
+        if (found == null) {
+            writeAgain(marks);
+        } else if (!started && loggedOn) {
+            start(found, marks.writtenAt());
+        } else if (confirmed != null && confirmed.equals(marks.latest())) {
+            confirmed = null;
+        } else if (confirmed != null) {
+            marks.write(confirmed);
+        }
+    }
+
+    /** Returns whether the client is to get the stream's report at this position. */
+    boolean takes(long position) {
+        lastReport = position;
+        return position > confirmedAtLogon;
+    }
+
+    /** Whether a report at this position may have been sent before. */
+    boolean mayRepeat(long position) {
+        return position <= maybeSentUpTo;
+    }
+
+    /** A repeat may come ahead of the report itself. */
+    void onRepeat(long position) {
+        maybeSentUpTo = Math.max(maybeSentUpTo, position);
+    }
+
+    void onAnswer() {
+        answered = true;
+    }
+
+    /** Notes the mark that a receipt for all that has been sent would earn. Returns whether there is one. */
+    boolean prepareMark(long oldestOpenOrder, long firstUnanswered) {
+        long position = session.reportPosition(shard);
+        if (!needsMark() || position < askedUpTo) {
+            return false;
+        }
+        long rebuildFrom = Math.max(position - REBUILD_POSITIONS, Math.min(position, oldestOpenOrder - 1));
+        asked = new Mark(position, rebuildFrom, firstUnanswered);
+        askedUpTo = position;
+        answered = false;
+        return true;
+    }
+
+    void onReceipt() {
+        confirmed = asked == null ? confirmed : asked;
+        asked = null;
+    }
+
+    private boolean needsMark() {
+        return started
+                && (answered
+                        || lastReport > askedUpTo
+                        || session.reportPosition(shard) - askedUpTo > REBUILD_POSITIONS);
+    }
+
+    /** Listing adds instruments only at the end, so a shard's first stays the same. */
+    private @Nullable MarkStore findHome() {
+        for (Instrument instrument : seat.core().instruments().all()) {
+            if (seat.shardOf(instrument.id()) == shard) {
+                store = new MarkStore(seat, session, instrument.id());
+                break;
+            }
+        }
+        return store;
+    }
+
+    private void writeAgain(MarkStore marks) {
+        Mark last = marks.latest();
+        long now = session.reportPosition(shard);
+        if (last != null) {
+            // A client whose numbers have started again must not be asked for messages by the old ones.
+            long first = last.firstUnanswered() <= seat.logon().number() ? last.firstUnanswered() : 1;
+            atLogon = new Mark(last.position(), last.rebuildFrom(), first);
+            eraAtLogon = marks.latestEra();
+            marks.write(atLogon);
+        } else if (now != Session.NO_POSITION) {
+            atLogon = new Mark(now, now, 1);
+            marks.write(atLogon);
+        }
+    }
+
+    /** A mark lies before its own entry, so it survives whatever that entry does, and is good in the present era. */
+    private void start(Mark mark, long writtenAt) {
+        boolean all = seat.logon().replaysAll();
+        long from = all ? 0 : mark.rebuildFrom();
+        started = true;
+        confirmedAtLogon = all ? 0 : mark.position();
+        askedUpTo = mark.position();
+        caughtUpAt = writtenAt;
+        maybeSentUpTo = Math.max(writtenAt, session.reportPosition(shard));
+        session.restartReports(new Cursor(shard, from, 0, seat.core().era(shard), from));
+    }
+}

@@ -1,0 +1,156 @@
+package halyard.fix;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.wire.Draft;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.Tag;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the answers to requests that were not sequenced. */
+final class Refusals {
+    // Values of OrdRejReason.
+    static final int UNKNOWN_SYMBOL = 1;
+    static final int UNKNOWN_ORDER = 5;
+    static final int UNSUPPORTED_TERMS = 11;
+    static final int WRONG_QUANTITY = 13;
+    static final int UNKNOWN_ACCOUNT = 15;
+    static final int OTHER = 99;
+
+    // Values of BusinessRejectReason.
+    private static final int BUSINESS_OTHER = 0;
+    private static final int UNSUPPORTED_TYPE = 3;
+    private static final int NOT_AVAILABLE = 4;
+
+    /** A request that can be read, but is wrong. */
+    static final class Invalid extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final int reason;
+        final String text;
+        /** Of the order that the request names, which stays as it was. */
+        final char status;
+
+        Invalid(int reason, String text) {
+            this(reason, text, Order.REJECTED);
+        }
+
+        Invalid(int reason, String text, char status) {
+            super(null, null, false, false);
+            this.reason = reason;
+            this.text = text;
+            this.status = status;
+        }
+    }
+
+    private final Seat seat;
+    private final Sender sender;
+    private final String execIdStem = "R-" + UUID.randomUUID() + "-";
+
+    Refusals(Seat seat) {
+        this.seat = seat;
+        sender = seat.sender();
+    }
+
+    void malformed(FIXMessage message, long number, Malformed problem) {
+        Draft out = sender.begin(MsgType.REJECT).put(Tag.REF_SEQ_NUM, number);
+        if (problem.tag > 0) {
+            out.put(Tag.REF_TAG_ID, problem.tag);
+        }
+        if (message.valueAt(0).length() > 0) {
+            out.put(Tag.REF_MSG_TYPE, message.valueAt(0));
+        }
+        out.put(Tag.SESSION_REJECT_REASON, problem.reason).put(Tag.TEXT, problem.text);
+        sender.send();
+    }
+
+    void unsupported(FIXMessage message, long number, String reason) {
+        CharSequence type = Fields.required(message, Tag.MSG_TYPE);
+        sender.begin(MsgType.BUSINESS_REJECT)
+                .put(Tag.REF_SEQ_NUM, number)
+                .put(Tag.REF_MSG_TYPE, type)
+                .put(Tag.BUSINESS_REJECT_REASON, UNSUPPORTED_TYPE)
+                .put(Tag.TEXT, reason);
+        sender.send();
+    }
+
+    /** The message has the fields that its type requires. */
+    void invalid(FIXMessage message, long number, Invalid problem) {
+        char type = MsgType.of(message);
+        Draft out;
+        if (type == MsgType.CANCEL || type == MsgType.REPLACE) {
+            out = begin(MsgType.CANCEL_REJECT, number)
+                    .put(Tag.ORIG_CL_ORD_ID, Fields.required(message, Tag.ORIG_CL_ORD_ID))
+                    .put(Tag.ORDER_SYMBOL, Fields.required(message, Tag.SYMBOL))
+                    .put(Tag.CXL_REJ_RESPONSE_TO, type == MsgType.CANCEL ? 1 : 2)
+                    .put(Tag.CXL_REJ_REASON, OTHER);
+        } else {
+            boolean query = type == MsgType.STATUS_REQUEST;
+            out = begin(MsgType.EXECUTION_REPORT, number)
+                    .put(Tag.EXEC_ID, query ? "0" : execIdStem + number)
+                    .putChar(Tag.EXEC_TYPE, query ? ReportWriter.STATUS : ReportWriter.REJECTED)
+                    .put(Tag.ORD_REJ_REASON, problem.reason)
+                    .put(Tag.SYMBOL, Fields.required(message, Tag.SYMBOL))
+                    .put(Tag.SIDE, Fields.required(message, Tag.SIDE))
+                    .put(Tag.LEAVES_QTY, 0)
+                    .put(Tag.CUM_QTY, 0)
+                    .put(Tag.AVG_PX, 0);
+        }
+        out.put(Tag.ORDER_ID, ReportWriter.NO_ORDER)
+                .put(Tag.CL_ORD_ID, Fields.required(message, Tag.CL_ORD_ID))
+                .putChar(Tag.ORD_STATUS, problem.status)
+                .put(Tag.ACCOUNT, Fields.required(message, Tag.ACCOUNT))
+                .put(Tag.TEXT, problem.text)
+                .put(Tag.REQUEST_SEQ_NUM, number);
+        sender.send();
+    }
+
+    /** For what only the core could find wrong. */
+    void invalid(Request request, String reason) {
+        business(request, BUSINESS_OTHER).put(Tag.TEXT, reason);
+        sender.send();
+    }
+
+    void retry(Request request, RejectCause cause, int afterMs, @Nullable Site trySite) {
+        Draft out = retry(request, cause.name(), afterMs, "this attempt was not sequenced");
+        if (trySite != null) {
+            out.put(Tag.TRY_SITE, trySite.name());
+        }
+        sender.send();
+    }
+
+    void inDoubt(Request request) {
+        retry(request, "IN_DOUBT", 0, "its fate was not learned in time, and a report may still come");
+        sender.send();
+    }
+
+    void lostWithConnection(Request request) {
+        retry(request, "CONNECTION_LOST", 0, "it was sent before this logon, and has not been sequenced");
+        sender.send();
+    }
+
+    private Draft retry(Request request, String cause, int afterMs, String what) {
+        return business(request, NOT_AVAILABLE)
+                .put(Tag.TEXT, what + "; it is safe to send it again with the same ClOrdID")
+                .put(Tag.RETRY_CAUSE, cause)
+                .put(Tag.RETRY_AFTER_MS, afterMs);
+    }
+
+    private Draft business(Request request, int reason) {
+        return begin(MsgType.BUSINESS_REJECT, request.number)
+                .put(Tag.REF_SEQ_NUM, request.number)
+                .putChar(Tag.REF_MSG_TYPE, request.type)
+                .put(Tag.BUSINESS_REJECT_REF_ID, request.action.clientId)
+                .put(Tag.BUSINESS_REJECT_REASON, reason);
+    }
+
+    /** An earlier connection may have answered a message from before this logon. */
+    private Draft begin(char type, long number) {
+        return sender.begin(type).putFlag(Tag.POSS_RESEND, number < seat.logon().number());
+    }
+}

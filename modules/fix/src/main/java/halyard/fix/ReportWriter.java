@@ -1,0 +1,229 @@
+package halyard.fix;
+
+import halyard.events.EventReader;
+import halyard.fix.wire.Draft;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.OwnFill;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.Outcome;
+import halyard.orders.SessionKey;
+import halyard.orders.Side;
+import halyard.venue.Instrument;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the messages that tell of something sequenced. */
+final class ReportWriter {
+    // Values of ExecType.
+    static final char NEW = '0';
+    static final char CANCELLED = '4';
+    static final char REPLACED = '5';
+    static final char REJECTED = '8';
+    static final char TRADE = 'F';
+    static final char STATUS = 'I';
+
+    static final String NO_ORDER = "NONE";
+
+    private static final int TOO_LATE_TO_CANCEL = 0;
+    private static final int UNKNOWN_ORDER = 1;
+    private static final int OTHER = 99;
+
+    /** How the next reports go out. */
+    enum Delivery {
+        /** The client has them, and they only rebuild the orders. */
+        NONE,
+        FIRST,
+        /** In the stream's order, but perhaps not for the first time. */
+        REPLAY,
+        /** Outside the stream, in answer to an ID that was sent again. */
+        REPEAT
+    }
+
+    Delivery delivery = Delivery.NONE;
+
+    private final Seat seat;
+    private final Sender sender;
+    private final StringBuilder text = new StringBuilder();
+
+    ReportWriter(Seat seat) {
+        this.seat = seat;
+        sender = seat.sender();
+    }
+
+    static char sideCode(Side side) {
+        return side == Side.BUY ? '1' : '2';
+    }
+
+    void ack(EventReader event, Order order, char type, @Nullable ClientId previousId) {
+        if (delivery == Delivery.NONE) {
+            return;
+        }
+        Draft out = execution(order, type, execId(event));
+        if (previousId != null) {
+            out.put(Tag.ORIG_CL_ORD_ID, previousId);
+        }
+        if (type == REJECTED) {
+            out.put(Tag.ORD_REJ_REASON, OTHER).put(Tag.TEXT, explain(event.result.outcome));
+        }
+        putOutcome(out, event);
+        send(out, event, event.action.session, event.reportNumber);
+    }
+
+    void fill(EventReader event, Order order, OwnFill own) {
+        if (delivery == Delivery.NONE) {
+            return;
+        }
+        Instrument instrument = seat.instrument(order.name.instrument);
+        Draft out = execution(
+                        order,
+                        TRADE,
+                        execId(event).append(own.maker ? "-M" : "-T").append(own.index))
+                .put(Tag.LAST_QTY, instrument.lot().format(event.fill.quantity))
+                .put(Tag.LAST_PX, instrument.tick().format(event.fill.price))
+                .put(Tag.LAST_LIQUIDITY_IND, own.maker ? 1 : 2)
+                .put(Tag.FILL_INDEX, own.index);
+        send(out, event, own.session, own.reportNumber);
+    }
+
+    /** It is no report of the venue's own, whose ack has said so already, and so has no number. */
+    void restCancelled(EventReader event, Order order) {
+        if (delivery != Delivery.NONE) {
+            Draft out = execution(order, CANCELLED, execId(event).append("-C"))
+                    .put(Tag.TEXT, explain(event.result.outcome))
+                    .put(Tag.OUTCOME, event.result.outcome.name());
+            send(out, event, event.action.session, 0);
+        }
+    }
+
+    void refusedAmendment(EventReader event, ClientId previousId, @Nullable Order known) {
+        if (delivery == Delivery.NONE || seat.logon().dropCopy()) {
+            return;
+        }
+        Action action = event.action;
+        boolean stays = event.result.openQuantity > 0;
+        Order finished = known != null && known.open == 0 ? known : null;
+        long id = finished != null ? finished.id : event.result.orderId;
+        char status = finished != null ? finished.status : Order.REJECTED;
+        if (stays) {
+            status = event.result.filledQuantity == 0 ? Order.NEW : Order.PARTLY_FILLED;
+        }
+        boolean noOrder =
+                event.result.outcome == Outcome.RESERVED || event.result.outcome == Outcome.REFUSED_NO_OPEN_ORDER;
+        Instrument instrument = seat.instrument(action.instrument);
+        Draft out = begin(MsgType.CANCEL_REJECT)
+                .put(Tag.ORDER_ID, orderId(action.instrument, id))
+                .put(Tag.CL_ORD_ID, action.clientId)
+                .put(Tag.ORIG_CL_ORD_ID, previousId)
+                .putChar(Tag.ORD_STATUS, status)
+                .put(Tag.ACCOUNT, action.account)
+                .put(Tag.ORDER_SYMBOL, instrument.symbol())
+                .put(Tag.CXL_REJ_RESPONSE_TO, action.kind == ActionKind.REPLACE ? 2 : 1)
+                .put(Tag.CXL_REJ_REASON, noOrder ? (finished != null ? TOO_LATE_TO_CANCEL : UNKNOWN_ORDER) : OTHER)
+                .put(Tag.TEXT, explain(event.result.outcome))
+                .put(Tag.FIRST_CL_ORD_ID, action.refId);
+        if (stays) {
+            out.put(Tag.ORDER_LEAVES_QTY, instrument.lot().format(event.result.openQuantity))
+                    .put(Tag.ORDER_CUM_QTY, instrument.lot().format(event.result.filledQuantity));
+        }
+        putOutcome(out, event);
+        send(out, event, action.session, event.reportNumber);
+    }
+
+    /** {@code seen} is the order as the reports have shown it, which alone give its average price. */
+    void status(Request request, Order order, @Nullable Order seen, long position) {
+        delivery = Delivery.FIRST;
+        Draft out = execution(order, seen == null ? order : seen, STATUS, "0").put(Tag.POSITION, position);
+        if (order.id == 0) {
+            out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER).put(Tag.TEXT, "no order has this ID");
+        }
+        if (request.statusRequestId != null) {
+            out.put(Tag.ORD_STATUS_REQ_ID, request.statusRequestId);
+        }
+        sender.send();
+    }
+
+    private Draft execution(Order order, char type, CharSequence execId) {
+        return execution(order, order, type, execId);
+    }
+
+    private Draft execution(Order order, Order priced, char type, CharSequence execId) {
+        Instrument instrument = seat.instrument(order.name.instrument);
+        Draft out = begin(MsgType.EXECUTION_REPORT)
+                .put(Tag.EXEC_ID, execId)
+                .put(Tag.ORDER_ID, orderId(instrument.id(), order.id))
+                .put(Tag.CL_ORD_ID, order.latestId)
+                .putChar(Tag.EXEC_TYPE, type)
+                .putChar(Tag.ORD_STATUS, order.status)
+                .put(Tag.ACCOUNT, order.name.account)
+                .put(Tag.SYMBOL, instrument.symbol())
+                .putChar(Tag.SIDE, sideCode(order.side));
+        if (order.quantity != Order.UNKNOWN) {
+            out.put(Tag.ORDER_QTY, instrument.lot().format(order.quantity));
+        }
+        if (order.price == Action.MARKET_PRICE) {
+            out.putChar(Tag.ORD_TYPE, RequestReader.MARKET);
+        } else if (order.price != Order.UNKNOWN) {
+            out.putChar(Tag.ORD_TYPE, RequestReader.LIMIT)
+                    .put(Tag.PRICE, instrument.tick().format(order.price));
+        }
+        return out.put(Tag.LEAVES_QTY, instrument.lot().format(order.open))
+                .put(Tag.CUM_QTY, instrument.lot().format(order.filled))
+                .put(Tag.AVG_PX, priced.averagePrice(order.filled, instrument.tick()))
+                .put(Tag.FIRST_CL_ORD_ID, order.name.id);
+    }
+
+    private Draft begin(char type) {
+        return sender.begin(type).putFlag(Tag.POSS_RESEND, delivery != Delivery.FIRST);
+    }
+
+    private void send(Draft out, EventReader event, int session, long reportNumber) {
+        out.putTime(Tag.TRANSACT_TIME, event.timeMicros)
+                .put(Tag.TIME_MICROS, event.timeMicros)
+                .put(Tag.EPOCH, event.epoch)
+                .put(Tag.SEQUENCE, event.result.sequence)
+                .put(Tag.POSITION, event.position);
+        if (reportNumber > 0 && delivery != Delivery.REPEAT) {
+            out.put(Tag.REPORT_NUMBER, reportNumber);
+        }
+        if (seat.logon().dropCopy()) {
+            out.put(Tag.ORDER_SESSION, SessionKey.number(session));
+        }
+        sender.send();
+    }
+
+    private static void putOutcome(Draft out, EventReader event) {
+        out.put(Tag.ACTION_KIND, event.action.kind.name()).put(Tag.OUTCOME, event.result.outcome.name());
+        if (event.result.fillCount > 0) {
+            out.put(Tag.FILL_COUNT, event.result.fillCount);
+        }
+    }
+
+    /** The epoch keeps it unique even when an operator's override gives sequence numbers out again. */
+    private StringBuilder execId(EventReader event) {
+        text.setLength(0);
+        return text.append(event.action.instrument)
+                .append('-')
+                .append(event.epoch)
+                .append('-')
+                .append(event.result.sequence);
+    }
+
+    private static String orderId(int instrument, long id) {
+        return id == 0 ? NO_ORDER : instrument + "-" + id;
+    }
+
+    private static String explain(Outcome outcome) {
+        return switch (outcome) {
+            case CANCELLED_UNFILLED -> "the rest could not fill at once";
+            case CANCELLED_SELF_TRADE -> "it reached an order of its own account";
+            case CANCELLED_ON_ARRIVAL -> "a cancel had named its ClOrdID";
+            case RESERVED -> "no order has this ID, and one that comes with it will never trade";
+            case REFUSED_WOULD_CROSS -> "a post-only order would have crossed";
+            case REFUSED_NO_OPEN_ORDER -> "the order is finished, or was never made";
+            default -> outcome.name();
+        };
+    }
+}

@@ -1,0 +1,121 @@
+package halyard.fix;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.OwnFill;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.Outcome;
+import halyard.orders.Result;
+import halyard.orders.Side;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns acks and fills into the steps of an order's life. The venue's ack says how an action ended, and its fills
+ * follow. FIX says first that the order is new or replaced, then each fill, and last that its rest is cancelled.
+ */
+final class Reports {
+    private final Memory memory;
+    private final Orders orders;
+    private final ReportWriter writer;
+    /** The order of the repeat that is being sent. A repeat tells of the past, so it changes no open order. */
+    private @Nullable Order repeated;
+
+    Reports(Seat seat, Orders orders, ReportWriter writer) {
+        memory = seat.server().memory;
+        this.orders = orders;
+        this.writer = writer;
+    }
+
+    /** {@code namedId} is the OrigClOrdID of the request that this answers, if that is at hand. */
+    void onAck(EventReader event, boolean repeat, @Nullable ClientId namedId) {
+        Action action = event.action;
+        Result result = event.result;
+        if (action.kind == ActionKind.NEW) {
+            onNew(event, repeat);
+            return;
+        }
+        Name name = memory.name(action.account, action.instrument, action.refId);
+        Order known = repeat ? null : orders.open(name);
+        ClientId previousId = known != null && !known.latestId.equals(name.id)
+                ? known.latestId
+                : Objects.requireNonNullElse(namedId, name.id);
+        if (isRefusal(result.outcome) || result.outcome == Outcome.RESERVED) {
+            writer.refusedAmendment(event, previousId, orders.anyNamed(name));
+            return;
+        }
+        Order order = known != null ? known : adopt(name, result.orderId, result.side, event, repeat);
+        if (!action.clientId.isEmpty()) {
+            order.latestId = action.clientId.copy();
+        }
+        if (result.outcome == Outcome.CANCELLED) {
+            order.end(Order.CANCELLED, result.filledQuantity);
+            writer.ack(event, order, ReportWriter.CANCELLED, action.clientId.isEmpty() ? null : previousId);
+        } else {
+            long filled = result.fillCount == 0 ? result.filledQuantity : result.filledBefore;
+            boolean replace = action.kind == ActionKind.REPLACE;
+            order.price = replace ? action.price : order.price;
+            order.setQuantities(filled, replace ? action.quantity - filled : result.openQuantity);
+            writer.ack(event, order, ReportWriter.REPLACED, previousId);
+            if (!repeat) {
+                memory.remember(memory.name(name.account, name.instrument, order.latestId), order);
+            }
+        }
+        afterStep(event, order, result.fillCount == 0, repeat);
+    }
+
+    void onFill(EventReader event, OwnFill own, boolean repeat) {
+        Name name = memory.name(own.account, event.action.instrument, own.orderName);
+        Order order = repeat ? repeated : orders.open(name);
+        if (order == null) {
+            order = adopt(name, own.orderId, own.side, event, repeat);
+        }
+        order.price = own.maker ? event.fill.price : event.action.price;
+        order.setQuantities(
+                own.maker ? event.fill.makerFilledQuantity : event.action.quantity - own.openQuantity,
+                own.openQuantity);
+        order.addFill(event.fill.price, event.fill.quantity);
+        writer.fill(event, order, own);
+        afterStep(event, order, !own.maker && own.index == event.result.fillCount - 1, repeat);
+    }
+
+    private void onNew(EventReader event, boolean repeat) {
+        Action action = event.action;
+        Name name = memory.name(action.account, action.instrument, action.clientId);
+        Order order = adopt(name, event.result.orderId, action.side, event, repeat);
+        order.timeInForce = action.timeInForce;
+        order.price = action.price;
+        order.setQuantities(0, action.quantity);
+        boolean refused = isRefusal(event.result.outcome);
+        if (refused) {
+            order.end(Order.REJECTED, 0);
+        }
+        writer.ack(event, order, refused ? ReportWriter.REJECTED : ReportWriter.NEW, null);
+        afterStep(event, order, event.result.fillCount == 0, repeat);
+    }
+
+    private void afterStep(EventReader event, Order order, boolean endsItsAction, boolean repeat) {
+        if (endsItsAction && order.open > 0 && event.result.outcome != Outcome.RESTED) {
+            order.end(Order.CANCELLED, event.result.filledQuantity);
+            writer.restCancelled(event, order);
+        }
+        if (order.open == 0 && !repeat) {
+            orders.finish(order);
+        }
+    }
+
+    private Order adopt(Name name, long id, Side side, EventReader event, boolean repeat) {
+        var order = new Order(memory.name(name.account, name.instrument, name.id.copy()), id, side, event.position);
+        if (repeat) {
+            repeated = order;
+        } else {
+            orders.add(order);
+        }
+        return order;
+    }
+
+    private static boolean isRefusal(Outcome outcome) {
+        return outcome.name().startsWith("REFUSED");
+    }
+}

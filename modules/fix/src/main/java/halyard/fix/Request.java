@@ -1,0 +1,50 @@
+package halyard.fix;
+
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.RejectCause;
+import org.jspecify.annotations.Nullable;
+
+/** A client's message, from when it is read until it is answered. */
+final class Request {
+    /** Its MsgSeqNum, which is also its name in the core. */
+    final long number;
+
+    final char type;
+    /** For a status request, the client ID is the one asked about. {@code refId} becomes the order's first ID. */
+    final Action action = new Action();
+
+    /** The ID by which it names an order: any of that order's chain. */
+    @Nullable
+    ClientId namedId;
+
+    @Nullable
+    String statusRequestId;
+
+    boolean resubmission;
+    long arrivedNs;
+
+    /** The unanswered request whose ID it names, and whose order is therefore its own. */
+    @Nullable
+    Request follows;
+
+    /** The next older unanswered request with the same ID. */
+    @Nullable
+    Request twin;
+
+    boolean awaitsLookup;
+    boolean missing;
+
+    @Nullable
+    RejectCause failure;
+
+    Request(long number, char type) {
+        this.number = number;
+        this.type = type;
+    }
+
+    /** The ID of its order's NewOrderSingle. */
+    ClientId firstId() {
+        return namedId == null ? action.clientId : action.refId;
+    }
+}

@@ -1,0 +1,195 @@
+package halyard.fix;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.Refusals.Invalid;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import halyard.venue.Instrument;
+import halyard.venue.Step;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a client's request. It throws {@link Malformed} or {@link Invalid} for one that must not be sent on. */
+final class RequestReader {
+    // Values of OrdType.
+    static final char MARKET = '1';
+    static final char LIMIT = '2';
+
+    private static final int[] REQUIRED = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL};
+    private static final String ID_RULE = " must be 1 to 36 printable ASCII characters";
+
+    private final Seat seat;
+    private final Orders orders;
+
+    RequestReader(Seat seat, Orders orders) {
+        this.seat = seat;
+        this.orders = orders;
+    }
+
+    Request read(FIXMessage message, long number) {
+        var request = new Request(number, MsgType.of(message));
+        AllowedTags.check(message, request.type);
+        for (int tag : REQUIRED) {
+            Fields.required(message, tag);
+        }
+        boolean amends = request.type == MsgType.CANCEL || request.type == MsgType.REPLACE;
+        if (amends) {
+            Fields.required(message, Tag.ORIG_CL_ORD_ID);
+        }
+        Action action = request.action;
+        if (!amends || Fields.has(message, Tag.SIDE)) {
+            action.side = Fields.oneOf(message, Tag.SIDE, "12") == '1' ? Side.BUY : Side.SELL;
+        }
+        request.resubmission = Fields.flag(message, Tag.POSS_DUP_FLAG) || Fields.flag(message, Tag.POSS_RESEND);
+        Instrument instrument = readScope(message, action);
+        if (amends) {
+            readAmendment(message, request, instrument);
+        } else if (request.type == MsgType.NEW_ORDER) {
+            readOrder(message, action, instrument);
+        } else {
+            request.namedId = action.clientId;
+            if (Fields.has(message, Tag.ORD_STATUS_REQ_ID)) {
+                request.statusRequestId =
+                        Fields.required(message, Tag.ORD_STATUS_REQ_ID).toString();
+            }
+        }
+        return request;
+    }
+
+    int readAccount(FIXMessage message) {
+        long account = Fields.numberOrNegative(Fields.required(message, Tag.ACCOUNT));
+        if (account > Integer.MAX_VALUE || !seat.login().firm().owns((int) account)) {
+            throw new Invalid(Refusals.UNKNOWN_ACCOUNT, "the account is not the firm's");
+        }
+        return (int) account;
+    }
+
+    Instrument readInstrument(FIXMessage message) {
+        Instrument instrument = seat.core()
+                .instruments()
+                .bySymbol(Fields.required(message, Tag.SYMBOL).toString());
+        if (instrument == null) {
+            throw new Invalid(Refusals.UNKNOWN_SYMBOL, "there is no such instrument");
+        }
+        return instrument;
+    }
+
+    static void readClOrdId(FIXMessage message, ClientId id) {
+        if (!Fields.readId(message, Tag.CL_ORD_ID, id)) {
+            throw new Invalid(Refusals.OTHER, "ClOrdID" + ID_RULE);
+        }
+    }
+
+    private Instrument readScope(FIXMessage message, Action action) {
+        action.account = readAccount(message);
+        Instrument instrument = readInstrument(message);
+        action.instrument = instrument.id();
+        readClOrdId(message, action.clientId);
+        return instrument;
+    }
+
+    private static void readOrder(FIXMessage message, Action action, Instrument instrument) {
+        boolean market = choice(message, Tag.ORD_TYPE, "12", "OrdType must be 1 (market) or 2 (limit)") == MARKET;
+        action.timeInForce = timeInForce(message);
+        action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
+        if (market && Fields.has(message, Tag.PRICE)) {
+            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a market order takes no Price");
+        }
+        action.price = market ? Action.MARKET_PRICE : steps(message, Tag.PRICE, "Price", instrument.tick());
+        requireWellFormed(action);
+    }
+
+    private void readAmendment(FIXMessage message, Request request, Instrument instrument) {
+        Action action = request.action;
+        var namedId = new ClientId();
+        request.namedId = namedId;
+        if (!Fields.readId(message, Tag.ORIG_CL_ORD_ID, namedId)) {
+            throw new Invalid(Refusals.OTHER, "OrigClOrdID" + ID_RULE);
+        }
+        Order known = orders.anyNamed(seat.server().memory.name(action.account, action.instrument, namedId));
+        try {
+            if (request.type == MsgType.REPLACE) {
+                readReplace(message, action, instrument, known);
+            } else if (Fields.has(message, Tag.REDUCE_QTY)) {
+                action.kind = ActionKind.REDUCE;
+                action.quantity = steps(message, Tag.REDUCE_QTY, "ReduceQty", instrument.lot());
+            } else {
+                action.kind = ActionKind.CANCEL;
+            }
+            action.refId.set(namedId);
+            requireWellFormed(action);
+        } catch (Invalid e) {
+            throw known == null ? e : new Invalid(e.reason, e.text, known.status);
+        }
+    }
+
+    private static void readReplace(FIXMessage message, Action action, Instrument instrument, @Nullable Order known) {
+        action.kind = ActionKind.REPLACE;
+        choice(message, Tag.ORD_TYPE, "2", "a replace's OrdType must be 2 (limit)");
+        TimeInForce asked = timeInForce(message);
+        TimeInForce had = known == null ? null : known.timeInForce;
+        boolean rests = asked == TimeInForce.GTC || asked == TimeInForce.POST;
+        if (!rests
+                || (asked == TimeInForce.POST && Objects.requireNonNullElse(had, asked) != asked)
+                || (known != null && Fields.has(message, Tag.SIDE) && known.side != action.side)) {
+            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a replace can change only Price and OrderQty");
+        }
+        action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
+        action.price = steps(message, Tag.PRICE, "Price", instrument.tick());
+    }
+
+    private static TimeInForce timeInForce(FIXMessage message) {
+        char code = Fields.has(message, Tag.TIME_IN_FORCE)
+                ? choice(message, Tag.TIME_IN_FORCE, "0134", "TimeInForce must be 0 (day), 1 (GTC), 3 (IOC) or 4 (FOK)")
+                : '1';
+        TimeInForce asked = switch (code) {
+            case '3' -> TimeInForce.IOC;
+            case '4' -> TimeInForce.FOK;
+            default -> TimeInForce.GTC;
+        };
+        if (!Fields.has(message, Tag.EXEC_INST)) {
+            return asked;
+        }
+        choice(message, Tag.EXEC_INST, "6", "ExecInst can only be 6 (post-only)");
+        if (asked != TimeInForce.GTC) {
+            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a post-only order can't be IOC or FOK");
+        }
+        return TimeInForce.POST;
+    }
+
+    private static char choice(FIXMessage message, int tag, String allowed, String rule) {
+        CharSequence value = Fields.required(message, tag);
+        if (value.length() != 1 || allowed.indexOf(value.charAt(0)) < 0) {
+            throw new Invalid(Refusals.UNSUPPORTED_TERMS, rule);
+        }
+        return value.charAt(0);
+    }
+
+    /** Never 0, which as a price would mean a market order. */
+    private static long steps(FIXMessage message, int tag, String name, Step step) {
+        int reason = tag == Tag.PRICE ? Refusals.OTHER : Refusals.WRONG_QUANTITY;
+        try {
+            long count = step.count(Fields.required(message, tag).toString());
+            if (count == 0) {
+                throw new Invalid(reason, name + " must be above 0");
+            }
+            return count;
+        } catch (IllegalArgumentException e) {
+            throw new Invalid(reason, name + ": " + e.getMessage());
+        }
+    }
+
+    private static void requireWellFormed(Action action) {
+        String problem = action.problem();
+        if (problem != null) {
+            throw new Invalid(Refusals.OTHER, problem);
+        }
+    }
+}

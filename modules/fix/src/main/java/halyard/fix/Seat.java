@@ -1,0 +1,32 @@
+package halyard.fix;
+
+import halyard.fix.wire.Sender;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import halyard.orders.Sharding;
+import halyard.venue.Instrument;
+import java.util.Objects;
+
+/**
+ * What all the parts of one session know.
+ *
+ * @param stir has the session advanced at the end of the turn, for those who may not call the core just now
+ */
+record Seat(FixServer server, Connection connection, GatewayCore core, Login login, Logon logon, Runnable stir) {
+    Sender sender() {
+        return connection.sender();
+    }
+
+    int shardCount() {
+        return server.venue().shardCount();
+    }
+
+    int shardOf(int instrument) {
+        return Sharding.shardOf(instrument, shardCount());
+    }
+
+    /** One that the venue file has dropped, or whose listing is still on its way, is named by its ID, in whole steps. */
+    Instrument instrument(int id) {
+        return Objects.requireNonNullElseGet(core.instruments().byId(id), () -> new Instrument(id, "#" + id));
+    }
+}

@@ -1,0 +1,108 @@
+package halyard.fix;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.SentLog;
+import halyard.fix.wire.Tag;
+
+/** FIX's rules for message numbers: gaps, duplicates, resets and resends. */
+final class Sequencing {
+    private static final long ASK_AGAIN_NS = 2_000_000_000L;
+    private static final long RESEND_COST_NS = 100_000_000;
+    private static final long RESEND_BURST_NS = 20 * RESEND_COST_NS;
+
+    private final Connection connection;
+    private final Sender sender;
+    private final SentLog sent;
+    private long expected = 1;
+    /** The client has been asked for all up to here. */
+    private long askedUpTo;
+
+    private long progressNs;
+    private long resendsPaidNs;
+
+    Sequencing(Connection connection, FixServer server) {
+        this.connection = connection;
+        sender = connection.sender();
+        sent = new SentLog(sender, server.sentReader);
+    }
+
+    long expected() {
+        return expected;
+    }
+
+    /** The answer to the Logon asks for the messages from {@code first} on, if they come before it. */
+    void start(long first, long logonNumber, long nowNs) {
+        expected = first < logonNumber ? first : logonNumber + 1;
+        askedUpTo = logonNumber;
+        progressNs = nowNs;
+    }
+
+    /** Returns whether the message is the next in turn, and is not one that only concerns the numbers. */
+    boolean admits(FIXMessage message, long number, long nowNs) {
+        char type = MsgType.of(message);
+        if (type == MsgType.SEQUENCE_RESET && !Fields.flag(message, Tag.GAP_FILL_FLAG)) {
+            skipTo(message);
+            return false;
+        }
+        if (number < expected) {
+            if (!Fields.flag(message, Tag.POSS_DUP_FLAG)) {
+                connection.logOut("MsgSeqNum too low, expecting " + expected + " but received " + number);
+            }
+            return false;
+        }
+        boolean inTurn = number == expected;
+        if (inTurn) {
+            expected++;
+            progressNs = nowNs;
+        } else {
+            askForGap(number, nowNs);
+        }
+        // These two are served out of turn too, or each side could wait for the other.
+        if (type == MsgType.RESEND_REQUEST) {
+            resend(message, nowNs);
+            return false;
+        }
+        if (type == MsgType.SEQUENCE_RESET && inTurn) {
+            skipTo(message);
+            return false;
+        }
+        return inTurn || type == MsgType.LOGOUT;
+    }
+
+    private void askForGap(long number, long nowNs) {
+        if (expected > askedUpTo || nowNs - progressNs > ASK_AGAIN_NS) {
+            askedUpTo = number;
+            progressNs = nowNs;
+            sender.begin(MsgType.RESEND_REQUEST).put(Tag.BEGIN_SEQ_NO, expected).put(Tag.END_SEQ_NO, 0);
+            sender.send();
+        }
+    }
+
+    private void skipTo(FIXMessage message) {
+        long next = Fields.number(message, Tag.NEW_SEQ_NO);
+        if (next < expected) {
+            throw new Malformed(Tag.NEW_SEQ_NO, Malformed.WRONG_VALUE, "must be at least " + expected);
+        }
+        expected = next;
+    }
+
+    private void resend(FIXMessage message, long nowNs) {
+        long newest = sender.nextNumber() - 1;
+        long first = Fields.number(message, Tag.BEGIN_SEQ_NO);
+        long end = Fields.number(message, Tag.END_SEQ_NO);
+        long last = end == 0 ? newest : Math.min(end, newest);
+        if (first < 1 || first > last) {
+            throw new Malformed(Tag.BEGIN_SEQ_NO, Malformed.WRONG_VALUE, "must be 1 to " + last);
+        }
+        resendsPaidNs = Math.max(resendsPaidNs, nowNs) + RESEND_COST_NS;
+        if (resendsPaidNs - nowNs > RESEND_BURST_NS) {
+            connection.logOut("over 10 ResendRequests a second; log on again, and the reports are replayed");
+        } else if (!sent.resend(first, last)) {
+            connection.logOut("message " + first + " is no longer kept; log on again, and the reports are replayed");
+        }
+    }
+}

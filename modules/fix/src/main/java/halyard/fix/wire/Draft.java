@@ -1,0 +1,57 @@
+package halyard.fix.wire;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXTimestamp;
+import halyard.orders.ClientId;
+import org.agrona.AsciiSequenceView;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The message that is being written. One serves all the connections of a thread. */
+public final class Draft {
+    static final int MAX_LENGTH = 4096;
+
+    private static final int MAX_FIELDS = 48;
+    private static final int MAX_VALUE_LENGTH = 255;
+
+    final FIXMessage message = new FIXMessage(MAX_FIELDS, MAX_VALUE_LENGTH + 1);
+
+    private final UnsafeBuffer idText = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH + Long.BYTES]);
+    private final AsciiSequenceView idView = new AsciiSequenceView();
+    private final FIXTimestamp time = new FIXTimestamp();
+    private long timeMillis;
+
+    public Draft put(int tag, long value) {
+        message.addField(tag).setInt(value);
+        return this;
+    }
+
+    /** A long text is cut short. */
+    public Draft put(int tag, CharSequence value) {
+        CharSequence fitting = value.length() > MAX_VALUE_LENGTH ? value.subSequence(0, MAX_VALUE_LENGTH) : value;
+        message.addField(tag).setString(fitting);
+        return this;
+    }
+
+    public Draft put(int tag, ClientId id) {
+        return put(tag, idView.wrap(idText, 0, id.getText(idText, 0)));
+    }
+
+    public Draft putChar(int tag, char value) {
+        message.addField(tag).setChar(value);
+        return this;
+    }
+
+    /** False is left out. */
+    public Draft putFlag(int tag, boolean value) {
+        return value ? putChar(tag, 'Y') : this;
+    }
+
+    public Draft putTime(int tag, long epochMicros) {
+        if (epochMicros / 1000 != timeMillis) {
+            timeMillis = epochMicros / 1000;
+            time.setEpochMilli(timeMillis);
+        }
+        message.addField(tag).setTimestampMillis(time);
+        return this;
+    }
+}

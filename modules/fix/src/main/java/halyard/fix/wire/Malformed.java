@@ -1,0 +1,27 @@
+package halyard.fix.wire;
+
+/** Why a message gets a session-level Reject. */
+public final class Malformed extends RuntimeException {
+    // Values of SessionRejectReason.
+    public static final int TAG_MISSING = 1;
+    public static final int TAG_NOT_FOR_THIS_TYPE = 2;
+    public static final int NO_VALUE = 4;
+    public static final int WRONG_VALUE = 5;
+    public static final int WRONG_FORMAT = 6;
+    public static final int WRONG_COMP_ID = 9;
+    public static final int TAG_TWICE = 13;
+
+    private static final long serialVersionUID = 1;
+
+    public final int tag;
+    public final int reason;
+    public final String text;
+
+    /** {@code problem} goes on from the tag's number. */
+    public Malformed(int tag, int reason, String problem) {
+        super(null, null, false, false);
+        this.tag = tag;
+        this.reason = reason;
+        text = "tag " + tag + " " + problem;
+    }
+}

@@ -1,0 +1,33 @@
+package halyard.fix.wire;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXValue;
+
+/** The messages of the published dictionary. */
+public final class MsgType {
+    public static final char HEARTBEAT = '0';
+    public static final char TEST_REQUEST = '1';
+    public static final char RESEND_REQUEST = '2';
+    public static final char REJECT = '3';
+    public static final char SEQUENCE_RESET = '4';
+    public static final char LOGOUT = '5';
+    public static final char EXECUTION_REPORT = '8';
+    public static final char CANCEL_REJECT = '9';
+    public static final char LOGON = 'A';
+    public static final char NEW_ORDER = 'D';
+    public static final char CANCEL = 'F';
+    public static final char REPLACE = 'G';
+    public static final char STATUS_REQUEST = 'H';
+    public static final char BUSINESS_REJECT = 'j';
+    public static final char MASS_CANCEL = 'q';
+    public static final char MASS_CANCEL_REPORT = 'r';
+    /** Any type of more than one character. */
+    public static final char OTHER = '?';
+
+    private MsgType() {}
+
+    public static char of(FIXMessage message) {
+        FIXValue type = message.valueAt(0);
+        return type.length() == 1 ? type.charAt(0) : OTHER;
+    }
+}

@@ -1,0 +1,101 @@
+package halyard.fix.wire;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+
+/** A connection's latest messages, to answer a ResendRequest. */
+public final class SentLog {
+    /** Of each of two buffers, which take turns. */
+    private static final int KEPT_BYTES = 64 << 10;
+    /** MsgType, both CompIDs, MsgSeqNum and SendingTime. */
+    private static final int HEADER_FIELDS = 5;
+
+    private static final String NEVER_RESENT = "01245A";
+
+    private final Sender sender;
+    private final MessageReader reader;
+    private final long firstNumber;
+    private ByteBuf older = Unpooled.buffer(0, KEPT_BYTES);
+    private ByteBuf newer = Unpooled.buffer(0, KEPT_BYTES);
+    private long oldestNumber;
+    private long firstNewer;
+
+    public SentLog(Sender sender, MessageReader reader) {
+        this.sender = sender;
+        this.reader = reader;
+        firstNumber = sender.nextNumber();
+        oldestNumber = firstNumber;
+        firstNewer = firstNumber;
+        sender.logTo(this);
+    }
+
+    /**
+     * Returns false, sending nothing, if some of this connection's messages from {@code first} on are gone. An earlier
+     * connection's are filled over, since a logon replays their reports.
+     */
+    public boolean resend(long first, long last) {
+        if (Math.max(first, firstNumber) < oldestNumber) {
+            return false;
+        }
+        ByteBuf kept = Unpooled.copiedBuffer(older, newer);
+        long nextNumber = sender.nextNumber();
+        sender.logTo(null);
+        sender.setNextNumber(first);
+        for (long number = oldestNumber; number <= last; number++) {
+            FIXMessage message = parse(kept);
+            if (number >= first && NEVER_RESENT.indexOf(MsgType.of(message)) < 0) {
+                fillGapUpTo(number);
+                sendAgain(message);
+            }
+        }
+        fillGapUpTo(last + 1);
+        sender.setNextNumber(nextNumber);
+        sender.logTo(this);
+        return true;
+    }
+
+    void append(ByteBuf bytes, int offset, int length) {
+        if (newer.maxWritableBytes() < length) {
+            ByteBuf dropped = older;
+            older = newer;
+            newer = dropped.clear();
+            oldestNumber = firstNewer;
+            firstNewer = sender.nextNumber();
+        }
+        newer.writeBytes(bytes, offset, length);
+    }
+
+    private void fillGapUpTo(long number) {
+        if (sender.nextNumber() < number) {
+            sender.begin(MsgType.SEQUENCE_RESET)
+                    .putFlag(Tag.POSS_DUP_FLAG, true)
+                    .put(Tag.ORIG_SENDING_TIME, sender.now())
+                    .putFlag(Tag.GAP_FILL_FLAG, true)
+                    .put(Tag.NEW_SEQ_NO, number);
+            sender.send();
+            sender.setNextNumber(number);
+        }
+    }
+
+    private void sendAgain(FIXMessage message) {
+        Draft again = sender.begin(MsgType.of(message))
+                .putFlag(Tag.POSS_DUP_FLAG, true)
+                .put(Tag.ORIG_SENDING_TIME, Fields.required(message, Tag.SENDING_TIME));
+        for (int i = HEADER_FIELDS; i < message.getFieldCount(); i++) {
+            again.put(message.tagAt(i), message.valueAt(i));
+        }
+        sender.send();
+    }
+
+    private FIXMessage parse(ByteBuf kept) {
+        try {
+            return Objects.requireNonNull(reader.next(kept));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

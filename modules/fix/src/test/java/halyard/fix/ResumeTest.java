@@ -1,0 +1,149 @@
+package halyard.fix;
+
+import static halyard.fix.RawClient.order;
+import static halyard.fix.TestVenue.ACME_KEY;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+import static halyard.orders.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Site;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ResumeTest extends SharedVenue {
+    @Test
+    void whatWasNotConfirmedIsReplayedAtAnotherGateway() {
+        String symbol = venue().newSymbol();
+        var first = venue().trader(NORTH);
+        first.confirms = false;
+        Received ack = first.ask(order("a", 1, symbol, "buy", "2", "5"));
+        first.close();
+        try (var seller = venue().rival(WEST)) {
+            seller.ask(order("s", 200, symbol, "sell", "1", "5"));
+        }
+
+        try (var again = logOnAgain(first, SOUTH)) {
+            again.next().has("150=0|97=Y|17=" + ack.get(17));
+            again.next().has("150=F|97=Y|14=1.0");
+            again.ask("35=F|11=c|41=a|1=1|55=" + symbol).has("150=4|97=");
+        }
+    }
+
+    @Test
+    void afterALogoutOnlyNewsComesWithTheOrdersLatestIdAndAveragePrice() {
+        String symbol = venue().newSymbol();
+        try (var seller = venue().rival(WEST)) {
+            seller.ask(order("s1", 200, symbol, "sell", "1", "4"));
+            var first = venue().trader(NORTH);
+            first.ask(order("a", 1, symbol, "buy", "2", "5"));
+            first.next().has("150=F|31=4.00");
+            first.ask("35=G|11=b|41=a|38=3|44=6|40=2|1=1|55=" + symbol).has("150=5");
+            first.logOut();
+            seller.next().has("150=F");
+            seller.ask(order("s2", 200, symbol, "sell", "1", "6"));
+
+            try (var again = logOnAgain(first, SOUTH)) {
+                again.next().has("150=F|11=b|38=3.0|14=2.0|151=1.0|6=5.00");
+                again.expectNothingMore();
+            }
+        }
+    }
+
+    @Test
+    void theLastOfManyMarksIsFound() {
+        String symbol = venue().newSymbol();
+        var client = venue().trader(NORTH);
+        for (int i = 0; i < 40; i++) {
+            client.ask(order("o" + i, 1, symbol, "buy", "1", "5")).has("97=|11=o" + i);
+            client.logOut();
+            client = logOnAgain(client, Site.values()[i % 3]);
+        }
+        client.expectNothingMore();
+        client.close();
+    }
+
+    @Test
+    void replayAllStartsFromTheSessionsFirstReport() {
+        var first = venue().trader(NORTH);
+        Received ack = first.ask(order("a", 1, venue().newSymbol(), "buy", "1", "5"));
+        first.logOut();
+
+        try (var again = new RawClient(venue().address(SOUTH), first.session)) {
+            again.logOn(ACME_KEY, "20030=Y").has("35=A");
+            again.next().has("97=Y|17=" + ack.get(17));
+        }
+    }
+
+    @Test
+    void aRequestFromBeforeTheLogonIsAnsweredButNeverEntersLate() {
+        String symbol = venue().newSymbol();
+        var first = venue().trader(NORTH);
+        first.confirms = false;
+        Received ack = first.ask(order("arrived", 1, symbol, "buy", "1", "5"));
+        first.close();
+
+        try (var again = new RawClient(venue().address(SOUTH), first.session)) {
+            again.number = 4;
+            again.logOn(ACME_KEY, "789=7").has("35=A|34=7|789=1");
+            again.next().has("97=Y|17=" + ack.get(17));
+            again.number = 1;
+            again.send("35=4|43=Y|123=Y|36=2");
+            again.ask(order("arrived", 1, symbol, "buy", "1", "5") + "|43=Y").has("97=Y|17=" + ack.get(17));
+            again.send(order("lost", 1, symbol, "buy", "1", "5") + "|43=Y");
+            again.next().has("35=j|380=4|379=lost|20020=CONNECTION_LOST");
+            again.send("35=4|43=Y|123=Y|36=5");
+            again.ask(order("lost", 1, symbol, "buy", "1", "5")).has("150=0|97=|20002=2");
+        }
+    }
+
+    @Test
+    void dropCopiesGetAllTheFirmsReportsAndResumeLikeAnySession() {
+        String symbol = venue().newSymbol();
+        try (var buyer = venue().trader(NORTH);
+                var seller = venue().trader(SOUTH);
+                var copy = copyOfAcme(NORTH, buyer.session);
+                var otherCopy = copyOfAcme(NORTH, seller.session)) {
+            Received bid = buyer.ask(order("b", 1, symbol, "buy", "2", "5"));
+            Received offer = seller.ask(order("s", 2, symbol, "sell", "1", "5"));
+            List<String> ids = List.of(
+                    bid.get(17),
+                    offer.get(17),
+                    seller.next().get(17),
+                    buyer.next().get(17));
+
+            for (RawClient each : List.of(copy, otherCopy)) {
+                List<Received> copies = List.of(each.next(), each.next(), each.next(), each.next());
+                assertThat(copies).map(report -> report.get(17)).containsExactlyInAnyOrderElementsOf(ids);
+                copies.get(1).has("11=s|20011=" + seller.session);
+            }
+            copy.ask(order("x", 1, symbol, "buy", "1", "5")).has("35=j|380=3");
+            copy.logOut();
+            Received cancel = buyer.ask("35=F|11=c|41=b|1=1|55=" + symbol);
+            try (var again = copyOfAcme(WEST, buyer.session)) {
+                again.next().has("150=4|38=2.0|14=1.0|6=5.00|17=" + cancel.get(17));
+                again.expectNothingMore();
+            }
+        }
+    }
+
+    @Test
+    void theLargestMarkFitsAClientIdAndReadsBack() {
+        var mark = new Mark(Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40);
+
+        assertThat(mark.text()).hasSizeLessThanOrEqualTo(36);
+        assertThat(Mark.parse(mark.text())).isEqualTo(mark);
+        assertThat(Mark.parse("~1.2s.a.5")).as("as stored by this release").isEqualTo(new Mark(100, 90, 5));
+    }
+
+    private RawClient logOnAgain(RawClient earlier, Site site) {
+        return RawClient.loggedOn(venue().address(site), ACME_KEY, earlier.session);
+    }
+
+    private RawClient copyOfAcme(Site site, int number) {
+        var copy = new RawClient(venue().address(site), number);
+        copy.target = "HALYARD-COPY";
+        copy.logOn(ACME_KEY, "141=Y").has("35=A");
+        return copy;
+    }
+}

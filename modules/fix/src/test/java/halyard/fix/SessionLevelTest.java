@@ -1,0 +1,167 @@
+package halyard.fix;
+
+import static halyard.fix.RawClient.order;
+import static halyard.fix.TestVenue.ACME_KEY;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SessionLevelTest extends SharedVenue {
+    @ParameterizedTest
+    @CsvSource({
+        "35=A|98=0|108=30|554=wrong, 1, 1, no firm has this key",
+        "35=A|98=0|108=30, 1, 1, Password",
+        "35=A|98=0|108=0|554=acme-key, 1, 1, HeartBtInt",
+        "35=A|98=0|108=30|554=acme-key, 70000, 1, session's number",
+        "35=A|98=0|108=30|554=acme-key, 1, 9, NextExpectedMsgSeqNum",
+        "35=0, 1, 1, Logon"
+    })
+    void aBadLogonIsToldWhy(String fields, int session, int number, String words) throws IOException {
+        try (var client = new RawClient(venue().address(NORTH), session)) {
+            client.number = number;
+            client.ask(fields).has("35=5").says(words);
+            client.expectClosed();
+        }
+    }
+
+    @Test
+    void anotherVersionOfFixIsToldWhy() {
+        try (var client = new RawClient(venue().address(NORTH), 1)) {
+            client.sendBytes(client.frame("35=A|98=0|108=30").replace("FIX.4.4", "FIX.4.2"));
+            client.next().has("35=5").says("FIX.4.4");
+        }
+    }
+
+    @Test
+    void requestsMayFollowTheLogonAtOnceAndComeByteByByte() {
+        try (var client = new RawClient(venue().address(NORTH), venue().newSession())) {
+            String bytes = client.frame("35=A|98=0|108=30|554=" + ACME_KEY)
+                    + client.frame(order("a", 1, venue().newSymbol(), "buy", "1", "5"));
+            bytes.chars().forEach(next -> client.sendBytes(Character.toString(next)));
+
+            client.next().has("35=A|34=1|108=30");
+            client.next().has("35=8|150=0|11=a");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"38=1, 38=2", "9=, 9=-", "9=, 9=1", "9=9, 9=1", "8=FIX, 8=FAX"})
+    void aGarbledMessageIsIgnoredAndAskedForAgain(String right, String wrong) {
+        String order = order("padding-1", 1, venue().newSymbol(), "buy", "1", "5");
+        try (var client = venue().trader(NORTH)) {
+            String sound = client.frame(order);
+            assertThat(sound).contains(right);
+            client.sendBytes(sound.replaceFirst(right, wrong));
+            client.sendBytes(client.frame("35=0") + client.frame("35=0") + client.frame("35=0"));
+
+            client.next().has("35=2|7=2|16=0");
+            client.number = 2;
+            client.ask(order.replace("35=D", "35=D|43=Y")).has("150=0|38=1.0|20002=1");
+            client.send("35=4|43=Y|123=Y|36=6");
+            client.number = 6;
+            client.expectNothingMore();
+        }
+    }
+
+    @Test
+    void aDuplicateIsIgnoredAndANumberTooLowEndsTheSession() {
+        try (var client = venue().trader(NORTH)) {
+            client.expectNothingMore();
+            client.number = 2;
+            client.send("35=1|43=Y|112=again");
+            client.expectNothingMore();
+            client.number = 2;
+            client.ask("35=0").has("35=5").says("too low");
+        }
+    }
+
+    @Test
+    void aResendRequestGetsTheReportsAgainAndGapFillsForTheRest() {
+        try (var client = venue().trader(NORTH)) {
+            Received report = client.ask(order("a", 1, venue().newSymbol(), "buy", "1", "5"));
+            client.expectNothingMore();
+
+            client.ask("35=2|7=1|16=0").has("35=4|34=1|43=Y|123=Y|36=" + report.get(34));
+
+            client.next().has("35=8|43=Y|34=%s|17=%s|122=%s".formatted(report.get(34), report.get(17), report.get(52)));
+            String next = client.next().has("35=4|123=Y").get(36);
+            client.send("35=1|112=x");
+            client.nextOfAnyType().has("43=|34=" + next);
+        }
+    }
+
+    @Test
+    void reportsTooOldToResendAreNeverFilledOver() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            for (int i = 0; i < 599; i++) {
+                client.ask(order("o" + i, 1, symbol, "buy", "1", "5"));
+            }
+            Received last = client.ask(order("o599", 1, symbol, "buy", "1", "5"));
+            client.ask("35=2|7=" + last.get(34) + "|16=" + last.get(34)).has("43=Y|11=o599");
+            client.ask("35=2|7=2|16=0").has("35=5").says("log on again");
+        }
+    }
+
+    @Test
+    void aMessageOverALimitEndsTheSession() {
+        try (var tooLong = venue().trader(NORTH);
+                var longField = venue().trader(NORTH);
+                var manyFields = venue().trader(NORTH);
+                var noise = venue().trader(NORTH)) {
+            tooLong.sendBytes("8=FIX.4.4\u00019=999999999\u0001");
+            tooLong.next().has("35=5").says("over the limit of 4096");
+            longField.ask("35=0|58=" + "x".repeat(600)).has("35=5").says("511 bytes");
+            manyFields.ask("35=0" + "|58=x".repeat(200)).has("35=5").says("128 fields");
+            noise.sendBytes("x".repeat(70_000));
+            noise.next().has("35=5").says("garbled");
+        }
+    }
+
+    @Test
+    void anotherSessionsNameEndsTheSession() {
+        try (var client = venue().trader(NORTH)) {
+            client.target = "HALYARD-COPY";
+            client.ask("35=0").has("35=3|373=9");
+            client.next().has("35=5");
+        }
+    }
+
+    @Test
+    void aSecondLogonOfASessionTakesItsPlace() {
+        try (var first = venue().trader(NORTH);
+                var second = RawClient.loggedOn(venue().address(NORTH), ACME_KEY, first.session)) {
+            first.next().has("35=5").says("logged on again");
+            second.ask(order("a", 1, venue().newSymbol(), "buy", "1", "5")).has("150=0");
+        }
+    }
+
+    @Test
+    void silentConnectionsAreClosedAndCannotLockClientsOut() throws IOException {
+        List<RawClient> strangers = new ArrayList<>();
+        try (var silent = new RawClient(venue().address(NORTH), venue().newSession())) {
+            silent.ask("35=A|98=0|108=1|554=" + ACME_KEY).has("35=A");
+            for (int i = 0; i <= FixServer.MAX_STRANGERS; i++) {
+                strangers.add(new RawClient(venue().address(WEST), 1));
+            }
+            strangers.get(0).expectClosed();
+            venue().trader(WEST).logOut();
+
+            List<String> types = new ArrayList<>();
+            while (!types.contains("5")) {
+                types.add(silent.nextOfAnyType().get(35));
+            }
+            assertThat(types).containsSubsequence("0", "1", "5");
+            strangers.get(FixServer.MAX_STRANGERS).expectClosed();
+        } finally {
+            strangers.forEach(RawClient::close);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package halyard.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.adapter.Host;
+import halyard.engine.ReplicaSettings;
+import halyard.engine.ShardReplica;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.FileDisk;
+import halyard.runtime.NettyLoop;
+import halyard.venue.EngineNode;
+import halyard.venue.Firm;
+import halyard.venue.GatewayNode;
+import halyard.venue.Instrument;
+import halyard.venue.Service;
+import halyard.venue.Step;
+import halyard.venue.Tuning;
+import halyard.venue.Venue;
+import halyard.venue.VenueFile;
+import halyard.venue.VenueWatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** Three sites and two shards in this process, on real sockets, with FIX served in each site. */
+final class TestVenue implements AutoCloseable {
+    static final String ACME_KEY = "acme-key";
+    static final String RIVAL_KEY = "rival-key";
+    static final int RIVAL_ACCOUNT = 200;
+
+    private static final int SHARDS = 2;
+    private static final Tuning TUNING = new Tuning(400, 0, 16, 1, 0);
+    /** Below the ports of outgoing connections, which could take a stopped node's. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 16_000));
+
+    private final Path folder;
+    private final Venue venue;
+    private final Map<Site, List<NettyLoop>> engines = new EnumMap<>(Site.class);
+    private final Map<Site, NettyLoop> gateways = new EnumMap<>(Site.class);
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private int sessions;
+    private int instruments = SHARDS;
+
+    TestVenue(Path folder) {
+        this.folder = folder;
+        List<EngineNode> engineNodes = new ArrayList<>();
+        List<GatewayNode> gatewayNodes = new ArrayList<>();
+        for (Site site : Site.values()) {
+            engineNodes.add(new EngineNode(site + "-engine", site, freePorts(SHARDS), List.of(0, 1)));
+            gatewayNodes.add(new GatewayNode(site + "-gateway", site, freePorts(1), Map.of(Service.FIX, freePorts(1))));
+        }
+        List<Instrument> listed = IntStream.rangeClosed(1, 60)
+                .mapToObj(id -> new Instrument(id, "S" + id, Step.parse("0.05"), Step.parse("0.5")))
+                .toList();
+        List<Firm> firms = List.of(
+                new Firm(1, "acme", 1, 100, List.of(Firm.digestOf(ACME_KEY))),
+                new Firm(2, "rival", 101, RIVAL_ACCOUNT, List.of(Firm.digestOf(RIVAL_KEY))));
+        venue = new Venue(7, SHARDS, engineNodes, gatewayNodes, listed, firms, Map.of(), TUNING);
+        VenueFile.write(venue, folder.resolve("venue.toml"));
+        for (Site site : Site.values()) {
+            startEngine(site);
+            var host = new Host(site + "-gateway", site, new VenueWatch(folder.resolve("venue.toml")), failures::add);
+            gateways.put(site, FixAdapter.serve(host, address(site)));
+        }
+    }
+
+    Address address(Site site) {
+        return Objects.requireNonNull(
+                venue.gateways().get(site.ordinal()).services().get(Service.FIX));
+    }
+
+    int newSession() {
+        return ++sessions;
+    }
+
+    /** An empty book, with ticks of 0.05 and lots of 0.5. Successive ones are on different shards. */
+    String newSymbol() {
+        return "S" + ++instruments;
+    }
+
+    /** A client of the first firm that has logged on as a new session. */
+    RawClient trader(Site site) {
+        return RawClient.loggedOn(address(site), ACME_KEY, newSession());
+    }
+
+    RawClient rival(Site site) {
+        return RawClient.loggedOn(address(site), RIVAL_KEY, newSession());
+    }
+
+    void startEngine(Site site) {
+        for (int shard = 0; shard < SHARDS; shard++) {
+            int index = shard;
+            var loop = new NettyLoop(site + "-" + shard, 0, failures::add);
+            loop.mute();
+            FileDisk disk = FileDisk.scratch(folder.resolve(site + "-" + shard));
+            loop.start(started -> new ShardReplica(venue, site, index, started, disk, ReplicaSettings.of(TUNING)));
+            engines.computeIfAbsent(site, absent -> new ArrayList<>()).add(loop);
+        }
+    }
+
+    void stopEngine(Site site) {
+        Objects.requireNonNullElse(engines.remove(site), List.<NettyLoop>of()).forEach(NettyLoop::close);
+    }
+
+    void lose(Site site) {
+        Objects.requireNonNull(gateways.get(site)).close();
+        stopEngine(site);
+    }
+
+    @Override
+    public void close() {
+        for (Site site : Site.values()) {
+            lose(site);
+        }
+        assertThat(failures).isEmpty();
+    }
+
+    static Address freePorts(int count) {
+        while (true) {
+            int first = NEXT_PORT.getAndAdd(count);
+            if (IntStream.range(first, first + count).allMatch(TestVenue::isFree)) {
+                return new Address("127.0.0.1", first);
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (BindException e) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
