@@ -37,6 +37,7 @@ import picocli.CommandLine.TypeConversionException;
             SimulateCommand.class,
             LoadCommand.class,
             CheckCommand.class,
+            JournalCommand.class,
             HelpCommand.class,
         })
 public final class Halyard {
