@@ -67,6 +67,11 @@ public final class GatewayCore implements Duty {
         return instruments;
     }
 
+    /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
+    public boolean knowsAllListings() {
+        return Arrays.stream(shards).allMatch(Shard::knowsListings);
+    }
+
     /** Whether no session is open. */
     public boolean isIdle() {
         return sessionCount == 0;
