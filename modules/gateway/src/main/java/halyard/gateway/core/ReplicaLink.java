@@ -28,6 +28,8 @@ final class ReplicaLink implements LinkHandler {
     // The sequences of a million instruments come in one frame.
     private static final int MAX_FRAME_LENGTH = 16 << 20;
     private static final RejectCause[] CAUSES = RejectCause.values();
+    private static final String SILENT = "it is silent";
+    private static final String CLOSED = "it closed";
 
     final Site site;
     final ReplicaRequests requests = new ReplicaRequests();
@@ -93,7 +95,7 @@ final class ReplicaLink implements LinkHandler {
                 link = context.loop().connect(address, MAX_FRAME_LENGTH, this);
             }
         } else if (clock.since(heardNs) > 5 * clock.timeoutNs()) {
-            drop("it is silent");
+            drop(SILENT);
         } else if (requests.isOpen() && clock.since(pingedNs) > 500_000_000) {
             pingedNs = clock.nowNs();
             requests.ping();
@@ -102,7 +104,8 @@ final class ReplicaLink implements LinkHandler {
 
     /** Gives the link up. Another is tried soon. */
     void drop(String trouble) {
-        if (!trouble.equals(lastTrouble) && requests.isOpen()) {
+        boolean stillAway = !lastTrouble.isEmpty() && isAbsence(trouble);
+        if (!trouble.equals(lastTrouble) && !stillAway && requests.isOpen()) {
             lastTrouble = trouble;
             shard.log("dropped the link to the replica in " + site + ": " + trouble);
         }
@@ -112,6 +115,11 @@ final class ReplicaLink implements LinkHandler {
         repeatedAttempt = -1;
         connectAtNs = clock.nowNs() + clock.timeoutNs() / 2;
         shard.onReplicaChanged(this);
+    }
+
+    /** While a site is away, each new dial fails in one of these ways. Only the first is worth a line. */
+    private static boolean isAbsence(String trouble) {
+        return trouble.equals(SILENT) || trouble.equals(CLOSED);
     }
 
     void close() {
@@ -134,7 +142,7 @@ final class ReplicaLink implements LinkHandler {
     @Override
     public void onClosed(Link closed) {
         if (closed.equals(link)) {
-            drop("it closed");
+            drop(CLOSED);
         }
     }
 
@@ -187,6 +195,7 @@ final class ReplicaLink implements LinkHandler {
         historyOffset = status.historyOffset();
         statusNs = clock.nowNs();
         refusing = false;
+        lastTrouble = isAbsence(lastTrouble) ? "" : lastTrouble;
         if (isInServingPhase()) {
             shard.onEpoch(epoch);
         }
