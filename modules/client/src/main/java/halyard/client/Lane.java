@@ -14,6 +14,11 @@ final class Lane {
     private static final int NARROWEST = 16;
     private static final int FIRST_WINDOW = 128;
     private static final int WIDEST = 1 << 14;
+    /** How long the backlog of an outage takes to leave. Acks come too late to pace that: 70 ms, without one site. */
+    private static final long RELEASE_NS = 50_000_000;
+
+    private static final long RELEASE_STEP_NS = 1_000_000;
+    private static final long NEVER = Long.MAX_VALUE;
 
     // Most come in order. A heap of a million would cost some microseconds for each that leaves.
     private final ArrayDeque<Submission> inOrder = new ArrayDeque<>();
@@ -21,6 +26,8 @@ final class Lane {
             new PriorityQueue<>(Comparator.comparingLong(submission -> submission.serial));
     private int window = FIRST_WINDOW;
     private int unanswered;
+    private boolean afterOutage;
+    private long unrejectedSinceNs = NEVER;
 
     void add(Submission submission) {
         Submission last = inOrder.peekLast();
@@ -36,11 +43,25 @@ final class Lane {
         front().remove();
     }
 
+    /** An outage's setbacks say nothing of the shard's capacity. Once they stop, time widens the window too. */
+    void onSetback(boolean outage) {
+        afterOutage = outage;
+        unrejectedSinceNs = NEVER;
+    }
+
     /** Takes the right to send one, if there is any. */
-    boolean takeTurn() {
-        boolean free = unanswered < window;
+    boolean takeTurn(long nowNs) {
+        unrejectedSinceNs = Math.min(unrejectedSinceNs, nowNs);
+        long backlog = (long) inOrder.size() + outOfOrder.size() + unanswered;
+        long released = afterOutage ? backlog * Math.min(RELEASE_NS, nowNs - unrejectedSinceNs) / RELEASE_NS : 0;
+        boolean free = unanswered < Math.min(WIDEST, window + released);
         unanswered += free ? 1 : 0;
         return free;
+    }
+
+    /** When a turn may come free without an answer. */
+    long nextTurnNs(long nowNs) {
+        return afterOutage && unanswered < WIDEST ? nowNs + RELEASE_STEP_NS : NEVER;
     }
 
     /** Gives back a turn, once its attempt has been answered or lost. */
@@ -49,6 +70,7 @@ final class Lane {
         window = acked ? Math.min(WIDEST, window + 1) : Math.max(NARROWEST, window - 2);
         if (acked && unanswered == 0 && head() == null) {
             window = FIRST_WINDOW;
+            afterOutage = false;
         }
     }
 

@@ -125,6 +125,7 @@ final class Submissions {
     void onDisconnected() {
         connection = null;
         for (Submission submission : table.inState(Submission.State.IN_FLIGHT)) {
+            laneOf(submission.action).onSetback(true);
             doubt(submission, RESUME_GRACE_NS);
         }
     }
@@ -151,6 +152,7 @@ final class Submissions {
         }
         observer.onReject(submission.tag, submission.action, submission.attempts, cause);
         submission.lastCause = cause;
+        laneOf(submission.action).onSetback(cause != RejectCause.OVERLOAD && cause != RejectCause.DISK_FULL);
         endTurn(submission, false);
         if (settings.retries() != Retries.ALL && !submission.inDoubt) {
             fail(submission, Failure.rejected(cause));
@@ -177,6 +179,7 @@ final class Submissions {
     void onUnknown(long request) {
         Submission submission = table.inFlight(request);
         if (submission != null) {
+            laneOf(submission.action).onSetback(false);
             doubt(submission, backoffNs(submission, 0));
         }
     }
@@ -215,14 +218,14 @@ final class Submissions {
                 return expiryNs;
             } else if (nowNs < head.notBeforeNs) {
                 return Math.min(head.notBeforeNs, expiryNs);
-            } else if (lane.takeTurn()) {
+            } else if (lane.takeTurn(nowNs)) {
                 head.hasTurn = true;
                 lane.removeHead();
                 queued--;
                 unblock(head);
                 send(open, head);
             } else {
-                return expiryNs;
+                return Math.min(lane.nextTurnNs(nowNs), expiryNs);
             }
         }
         return Long.MAX_VALUE;

@@ -121,6 +121,20 @@ class SubmissionTest {
     }
 
     @Test
+    void anOutagesBacklogLeavesWithoutWaitingForAcks() {
+        north.onAttempt = north::reject;
+        scene.start();
+        IntStream.rangeClosed(1, 5000).forEach(account -> scene.submit(action(ActionKind.NEW, account, 1, "a")));
+        scene.run(200);
+        north.onAttempt = attempt -> {};
+        north.attempts.clear();
+
+        scene.run(64 + 50 + 5);
+
+        assertThat(north.attempts).hasSize(5000);
+    }
+
+    @Test
     void withoutRetriesARejectGoesToTheCaller() {
         north.onAttempt = north::reject;
         scene.start(settings -> settings.withRetries(Retries.IN_DOUBT)).order("a");
