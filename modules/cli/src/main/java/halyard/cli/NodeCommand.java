@@ -14,6 +14,7 @@ import halyard.testbed.NodeKind;
 import halyard.testbed.OwnerWatch;
 import halyard.testbed.SiteLink;
 import halyard.venue.Authority;
+import halyard.venue.Credentials;
 import halyard.venue.EngineNode;
 import halyard.venue.GatewayNode;
 import halyard.venue.Service;
@@ -113,6 +114,14 @@ final class NodeCommand implements Runnable {
     }
 
     private void startServices(Host host, Map<Service, Address> services) {
+        Credentials atStart = host.venue().current().credentials();
+        host.venue().listen(venue -> {
+            // No peer will hear it again. A restart picks up its new credentials, if it was given any.
+            if (!venue.credentials().agreesWith(atStart, name)) {
+                log("stops, because the venue file no longer lists its credentials");
+                Runtime.getRuntime().halt(1);
+            }
+        });
         host.venue().start(this::log);
         host.start(services);
     }

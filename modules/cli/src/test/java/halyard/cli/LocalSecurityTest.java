@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,12 @@ class LocalSecurityTest {
                         .conditions()
                         .blockedFrom())
                 .isEmpty();
+    }
+
+    @Test
+    void otherUsersOfTheMachineCannotReadAJournal() throws IOException {
+        assertThat(Files.getPosixFilePermissions(new ClusterPaths(folder).data("north-engine")))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     }
 
     @Test

@@ -151,7 +151,7 @@ final class Doorkeeper {
         return reason -> notice("no secure connection to " + address + ": " + reason);
     }
 
-    private void notice(String line) {
+    void notice(String line) {
         if (loop.nanoTime() >= nextNoticeNs) {
             nextNoticeNs = loop.nanoTime() + NOTICE_GAP_NS;
             loop.guard(() -> notices.accept(line));

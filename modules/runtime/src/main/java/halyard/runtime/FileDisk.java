@@ -13,12 +13,18 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.BufferUtil;
 
 /** A {@link Disk} on a real folder. Never interrupt a thread that uses it: the JDK would close the file. */
 public final class FileDisk implements Disk {
+    /** A journal shows every firm's orders. */
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
     private final Path folder;
     private final boolean triesDirectIo;
     private final boolean durable;
@@ -163,7 +169,7 @@ public final class FileDisk implements Disk {
             createDurably(parent);
         }
         try {
-            Files.createDirectories(folder);
+            Files.createDirectories(folder, OWNER_ONLY);
         } catch (IOException e) {
             throw failure("create the folder", folder, e);
         }

@@ -84,7 +84,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
 
     /** Netty's own words for bytes that are not TLS quote them, and they may be a firm's key. */
-    private static String describe(Throwable failure) {
+    static String describe(Throwable failure) {
         Throwable cause = failure;
         while (cause.getCause() != null) {
             cause = cause.getCause();

@@ -9,6 +9,7 @@ import io.netty.channel.socket.SocketChannel;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -192,6 +193,11 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof Error) {
             loop.fail(cause);
+        } else if (cause.getCause() instanceof SSLException) {
+            // In TLS 1.3 a caller's handshake is over before the listener has judged it.
+            loop.sockets()
+                    .doorkeeper()
+                    .notice("TLS with " + channel().remoteAddress() + " failed: " + Handshake.describe(cause));
         }
         end();
         context.close();

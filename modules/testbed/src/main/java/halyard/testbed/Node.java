@@ -35,7 +35,10 @@ public record Node(
     @Nullable
     String locate(Service service) {
         Address address = services.get(service);
-        return address == null ? null : (service == Service.FIX ? "" : "http://") + address;
+        if (address == null) {
+            return null;
+        }
+        return (service == Service.FIX ? "" : address.isLoopback() ? "http://" : "https://") + address;
     }
 
     void requireFreePorts(String remedy) {

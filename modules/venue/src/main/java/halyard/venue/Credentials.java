@@ -75,6 +75,11 @@ public final class Credentials {
         return client;
     }
 
+    /** Whether both list the same credentials for a member. */
+    public boolean agreesWith(Credentials other, String name) {
+        return digestOf(name).equals(other.digestOf(name));
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Credentials that && digests.equals(that.digests);
