@@ -34,7 +34,7 @@ abstract class Line extends ChannelInboundHandlerAdapter {
     final void dial(ChannelHandler... codecs) {
         logon.loop()
                 .sockets()
-                .dial(
+                .dialAsClient(
                         logon.address(),
                         socket -> {
                             channel = socket;

@@ -43,7 +43,7 @@ public final class MarketData {
             List<Instrument> all = core.instruments().all();
             if (all.size() != listed) {
                 listed = all.size();
-                listing = describe(all);
+                listing = describe(all).finish();
             }
             answer.accept(listing);
         });
@@ -92,7 +92,7 @@ public final class MarketData {
         loop.wake(); // The request may have come from the other core's turn.
     }
 
-    private byte[] describe(List<Instrument> all) {
+    public JsonOut describe(List<Instrument> all) {
         JsonOut out = JsonOut.of("instruments").array("instruments");
         for (Instrument instrument : all) {
             out.object()
@@ -102,7 +102,7 @@ public final class MarketData {
                     .text("lot", instrument.lot().toString())
                     .end();
         }
-        return out.finish();
+        return out.end();
     }
 
     private int[] instrumentsOf(int shard, GatewayCore core) {

@@ -196,6 +196,10 @@ final class SocketSession implements Client {
                 fields.requireAllRead();
                 session.queryOpenOrders(request, scope.account(), scope.instrument());
             }
+            case "instruments" -> {
+                fields.requireAllRead();
+                answer(request, server.market.describe(core.instruments().all()));
+            }
             case "depth" -> server.market.depth(fields, new Answer(request));
             case "trades" -> server.market.trades(fields, new Answer(request));
             case "subscribe" -> subscribe(request, fields);

@@ -1,0 +1,40 @@
+package halyard.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import halyard.gateway.core.FeedUpdate;
+import halyard.orders.ActionKind;
+import halyard.orders.OrderStatus;
+import halyard.orders.Outcome;
+import halyard.orders.RejectCause;
+import halyard.orders.TimeInForce;
+import halyard.web.json.Names;
+import halyard.web.socket.Closing;
+import org.junit.jupiter.api.Test;
+
+class DescriptionTest {
+    @Test
+    void everyValueOfAnEnumIsListed() {
+        assertListed("Outcome", Outcome.class);
+        assertListed("Cause", RejectCause.class);
+        assertListed("Ack/properties/kind", ActionKind.class);
+        assertListed("NewOrder/properties/time_in_force", TimeInForce.class);
+        assertListed("OrderStatus/properties/status", OrderStatus.class);
+        assertListed("Update/properties/events/items/properties/kind", FeedUpdate.Kind.class);
+        assertListed("Close/properties/cause", Closing.class);
+    }
+
+    @Test
+    void everyReferenceLeadsSomewhere() {
+        assertThat(Description.DOCUMENT.findValuesAsText("$ref"))
+                .isNotEmpty()
+                .allMatch(reference ->
+                        Description.DOCUMENT.at(reference.substring(1)).isObject());
+    }
+
+    private static void assertListed(String schema, Class<? extends Enum<?>> type) {
+        JsonNode listed = Description.DOCUMENT.at("/components/schemas/" + schema + "/enum");
+        assertThat(listed.valueStream().map(JsonNode::asText)).containsExactlyInAnyOrderElementsOf(Names.all(type));
+    }
+}

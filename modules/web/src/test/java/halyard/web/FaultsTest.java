@@ -1,0 +1,60 @@
+package halyard.web;
+
+import static halyard.web.Caller.assertHas;
+import static halyard.web.Caller.order;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import halyard.orders.Site;
+import halyard.venue.Firm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class FaultsTest extends VenueTest {
+    @Test
+    void withoutAPrimaryARepeatIsAnsweredAndTheRestAreToldApart() {
+        north.place(101, "CENT", "s", "sell", "5", "1.00");
+        JsonNode first = north.place(102, "CENT", "b", "buy", "2", "1.00");
+        Site leader = Site.owning(first.get("epoch").asInt());
+        Caller beside = venue.caller(leader, 1);
+        String doubtful = order(102, "CENT", "d", "buy", "1", "1.00");
+
+        venue.freeze(Site.at((leader.ordinal() + 1) % 3), Site.at((leader.ordinal() + 2) % 3));
+        Caller.Answer unknown = beside.post("/v1/orders", doubtful);
+        TestVenue.await(
+                () -> !beside.get("/v1/venue").ok().at("/shards/0/reachable").asBoolean());
+        Caller.Answer rejected = beside.post("/v1/orders", order(102, "CENT", "r", "buy", "1", "1.00"));
+        Caller.Answer repeated = beside.post("/v1/orders", order(102, "CENT", "b", "buy", "2", "1.00"));
+        venue.thaw();
+        venue.awaitPrimaries();
+
+        assertThat(unknown.status()).isEqualTo(504);
+        assertThat(rejected.status()).isEqualTo(503);
+        assertThat(rejected.headers().firstValue("retry-after")).contains("1");
+        assertHas(
+                repeated.ok(),
+                "{'repeat':true,'sequence':'" + first.get("sequence").asText() + "','fills':" + first.get("fills")
+                        + "}");
+        TestVenue.await(() -> beside.post("/v1/orders", doubtful).status() == 200);
+        assertHas(beside.get("/v1/orders?account=101").ok().at("/orders/0"), "{'filled_quantity':'3'}");
+    }
+
+    @Test
+    void aRevokedKeyStopsWorkingOnOpenConnections() throws IOException {
+        venue.watch.start(line -> {});
+        try (Stream stream = rival.session(1)) {
+            rival.place(201, "I3", "a", "buy", "1", "1");
+            north.get("/v1/depth?instrument=I3").ok();
+
+            Path file = venue.watch.file();
+            Files.writeString(file, Files.readString(file).replace(Firm.digestOf("key-2"), Firm.digestOf("new")));
+
+            assertHas(stream.next(), "{'type':'close','cause':'bad_key'}");
+            rival.get("/v1/orders").refuses(401, "no firm has this key");
+            new Caller(rival.address(), "new").place(201, "I3", "b", "buy", "1", "1");
+            assertHas(north.get("/v1/depth?instrument=I3").ok().at("/bids/0"), "{'orders':2}");
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package halyard.web;
+
+import halyard.adapter.Host;
+import halyard.engine.ReplicaSettings;
+import halyard.engine.ShardReplica;
+import halyard.gateway.Gateway;
+import halyard.gateway.GatewaySettings;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.FileDisk;
+import halyard.runtime.NettyLoop;
+import halyard.venue.EngineNode;
+import halyard.venue.Firm;
+import halyard.venue.GatewayNode;
+import halyard.venue.Instrument;
+import halyard.venue.Service;
+import halyard.venue.Step;
+import halyard.venue.Tuning;
+import halyard.venue.Venue;
+import halyard.venue.VenueFile;
+import halyard.venue.VenueWatch;
+import halyard.web.net.Peers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Real replicas and gateways in this process, on loopback ports. Firm N has the key "key-N" and accounts N00 to N99. */
+final class TestVenue implements AutoCloseable {
+    static final int SHARDS = 2;
+
+    /** A long timeout, so that a busy machine causes no takeover. */
+    private static final Tuning TUNING = new Tuning(600, 0, 16, 1, 0);
+
+    private static final int FIRMS = 3;
+
+    final VenueWatch watch;
+
+    private final Venue venue;
+    private final List<NettyLoop> loops = new ArrayList<>();
+    private final Map<Site, List<NettyLoop>> replicas = new EnumMap<>(Site.class);
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private CompletableFuture<Boolean> thawed = new CompletableFuture<>();
+
+    TestVenue(Path folder, Peers.Limits limits) {
+        venue = plan();
+        VenueFile.write(venue, folder.resolve("venue.toml"));
+        watch = new VenueWatch(folder.resolve("venue.toml"));
+        for (EngineNode engine : venue.engines()) {
+            int shard = engine.shards().get(0);
+            NettyLoop loop = newLoop();
+            FileDisk disk = FileDisk.scratch(folder.resolve(engine.name()));
+            loop.start(on -> new ShardReplica(venue, engine.site(), shard, on, disk, ReplicaSettings.of(TUNING)));
+            replicas.computeIfAbsent(engine.site(), site -> new ArrayList<>()).add(loop);
+        }
+        for (GatewayNode node : venue.gateways()) {
+            newLoop().start(on -> new Gateway(venue, node, on, GatewaySettings.DEFAULT));
+            NettyLoop loop = newLoop();
+            var host = new Host(node.name(), node.site(), watch, failures::add);
+            loop.start(on -> new WebServer(host, loop, address(node.site()), limits));
+        }
+        awaitPrimaries();
+    }
+
+    static void await(BooleanSupplier condition) {
+        long deadlineNs = System.nanoTime() + Duration.ofSeconds(40).toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > deadlineNs) {
+                throw new AssertionError("the wait timed out");
+            }
+            LockSupport.parkNanos(20_000_000);
+        }
+    }
+
+    Venue venue() {
+        return venue;
+    }
+
+    Address address(Site site) {
+        return Objects.requireNonNull(
+                venue.gateways().get(site.ordinal()).services().get(Service.HTTP));
+    }
+
+    Caller caller(Site site, int firm) {
+        return new Caller(address(site), "key-" + firm);
+    }
+
+    void awaitPrimaries() {
+        for (Site site : Site.values()) {
+            Caller caller = caller(site, FIRMS);
+            for (String instrument : List.of("CENT", "ODD")) {
+                String id = "probe-" + System.nanoTime();
+                String cancel =
+                        "{'account':399,'instrument':'" + instrument + "','client_id':'" + id + "','ref_id':'x'}";
+                await(() -> caller.post("/v1/orders/cancel", cancel).status() == 200);
+            }
+        }
+    }
+
+    /** Stops these sites' replicas in their tracks, until {@link #thaw}. */
+    void freeze(Site... sites) {
+        for (Site site : sites) {
+            for (NettyLoop loop : Objects.requireNonNull(replicas.get(site))) {
+                var frozen = new CompletableFuture<Boolean>();
+                CompletableFuture<Boolean> until = thawed;
+                loop.execute(() -> {
+                    frozen.complete(true);
+                    until.join();
+                });
+                frozen.join();
+            }
+        }
+    }
+
+    void thaw() {
+        thawed.complete(true);
+        thawed = new CompletableFuture<>();
+    }
+
+    @Override
+    public void close() {
+        thaw();
+        loops.forEach(NettyLoop::close);
+        if (!failures.isEmpty()) {
+            throw new AssertionError("a loop failed", failures.get(0));
+        }
+    }
+
+    private NettyLoop newLoop() {
+        var loop = new NettyLoop("test", 0, failures::add);
+        loop.mute();
+        loops.add(loop);
+        return loop;
+    }
+
+    private static Venue plan() {
+        List<Address> free = freeAddresses(Site.COUNT * (SHARDS + 2));
+        List<EngineNode> engines = new ArrayList<>();
+        List<GatewayNode> gateways = new ArrayList<>();
+        for (Site site : Site.values()) {
+            for (int shard = 0; shard < SHARDS; shard++) {
+                engines.add(new EngineNode(site + "-" + shard, site, free.remove(0), List.of(shard)));
+            }
+            gateways.add(new GatewayNode(site.toString(), site, free.remove(0), Map.of(Service.HTTP, free.remove(0))));
+        }
+        List<Instrument> instruments = new ArrayList<>(List.of(
+                new Instrument(1, "CENT", Step.parse("0.01"), Step.ONE),
+                new Instrument(2, "ODD", Step.parse("0.25"), Step.parse("0.001"))));
+        IntStream.rangeClosed(3, 20).forEach(id -> instruments.add(new Instrument(id, "I" + id)));
+        List<Firm> firms = IntStream.rangeClosed(1, FIRMS)
+                .mapToObj(
+                        id -> new Firm(id, "firm-" + id, id * 100, id * 100 + 99, List.of(Firm.digestOf("key-" + id))))
+                .toList();
+        return new Venue(Long.MAX_VALUE - 1, SHARDS, engines, gateways, instruments, firms, Map.of(), TUNING);
+    }
+
+    /** All are held until the last is known, so that none comes twice. */
+    private static List<Address> freeAddresses(int count) {
+        if (count == 0) {
+            return new ArrayList<>();
+        }
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            List<Address> addresses = freeAddresses(count - 1);
+            addresses.add(new Address("127.0.0.1", socket.getLocalPort()));
+            return addresses;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
