@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.gateway.core.FeedUpdate;
 import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
@@ -17,6 +18,7 @@ class DescriptionTest {
     @Test
     void everyValueOfAnEnumIsListed() {
         assertListed("Outcome", Outcome.class);
+        assertListed("Ack/properties/cancel_cause", CancelCause.class);
         assertListed("Cause", RejectCause.class);
         assertListed("Ack/properties/kind", ActionKind.class);
         assertListed("NewOrder/properties/time_in_force", TimeInForce.class);

@@ -27,11 +27,13 @@ class FaultsTest extends VenueTest {
                 () -> !beside.get("/v1/venue").ok().at("/shards/0/reachable").asBoolean());
         Caller.Answer rejected = beside.post("/v1/orders", order(102, "CENT", "r", "buy", "1", "1.00"));
         Caller.Answer repeated = beside.post("/v1/orders", order(102, "CENT", "b", "buy", "2", "1.00"));
+        Caller.Answer perhapsListed = beside.post("/v1/orders", order(102, "NEW", "n", "buy", "1", "1"));
         venue.thaw();
         venue.awaitPrimaries();
 
         assertThat(unknown.status()).isEqualTo(504);
         assertThat(rejected.status()).isEqualTo(503);
+        assertThat(perhapsListed.status()).isEqualTo(503);
         assertThat(rejected.headers().firstValue("retry-after")).contains("1");
         assertHas(
                 repeated.ok(),

@@ -196,6 +196,12 @@ class HttpTest extends VenueTest {
                 rival.post("/v1/orders/cancel", name.replace("110", "210") + "}")
                         .ok(),
                 "{'outcome':'reserved'}");
+        rival.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'account','account':110}")
+                .refuses(400, "not the firm's");
+        rival.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'session','session':65535,'instrument':'I7'}")
+                .ok();
+        rival.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'firm','instrument':'I7'}")
+                .ok();
         assertThat(rival.get("/v1/orders?instrument=I7").ok().get("orders")).isEmpty();
         new Caller(north.address(), "").get("/v1/orders").refuses(401, "Bearer KEY");
         new Caller(north.address(), "key-9")
@@ -203,6 +209,24 @@ class HttpTest extends VenueTest {
                 .refuses(401, "no firm has this key");
 
         assertHas(north.get("/v1/orders?account=110").ok().at("/orders/0"), "{'open_quantity':'9','price':'50'}");
+    }
+
+    @Test
+    void aMassCancelTakesOnlyItsScopeAndOnlyOnce() {
+        north.place(111, "I8", "a", "buy", "1", "1");
+        north.place(111, "I9", "b", "buy", "1", "1");
+        north.place(112, "I9", "c", "buy", "1", "1");
+        String path = "/v1/orders/mass_cancel";
+        north.post(path, "{'client_id':'m'}").refuses(400, "scope is missing");
+        north.post(path, "{'client_id':'m','scope':'firm','account':111}").refuses(400, "takes no account");
+
+        String cancel = "{'client_id':'m','scope':'account','account':111}";
+        assertHas(north.post(path, cancel).ok(), "{'cancelled':'2','repeat':false}");
+        north.place(111, "I9", "later", "buy", "1", "1");
+        assertHas(south.post(path, cancel).ok(), "{'cancelled':'2','repeat':true}");
+
+        assertThat(north.get("/v1/orders?instrument=I9").ok().findValuesAsText("client_id"))
+                .containsExactlyInAnyOrder("c", "later");
     }
 
     @Test

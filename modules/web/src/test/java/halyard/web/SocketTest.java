@@ -189,6 +189,25 @@ class SocketTest extends VenueTest {
         }
     }
 
+    @Test
+    void theVenuesOwnCancelsComeAsReports() {
+        try (Stream stream = north.stream("'session':9,'cancel_on_disconnect_ms':500")) {
+            stream.ask(with(order(109, "I9", "a", "buy", "1", "1"), NEW));
+            stream.send("{'type':'mass_cancel','request':'2','client_id':'m','scope':'session','session':9}");
+            assertHas(
+                    stream.next(),
+                    "{'client_id':null,'ref_id':'a','outcome':'cancelled','cancel_cause':'mass_cancel'}");
+            assertHas(stream.next(), "{'type':'mass_cancelled','request':'2','cancelled':'1'}");
+            stream.ask(with(order(109, "I9", "b", "buy", "1", "1"), NEW));
+        }
+        TestVenue.await(
+                () -> north.get("/v1/orders?account=109").ok().get("orders").isEmpty());
+
+        try (Stream stream = south.stream("'session':9,'cursors':[{'shard':0,'position':'0','report_number':'3'}]")) {
+            assertHas(stream.next(), "{'ref_id':'b','cancel_cause':'disconnect'}");
+        }
+    }
+
     private static void assertClosed(Stream stream, String cause) {
         assertHas(stream.next(), "{'type':'close','cause':'" + cause + "'}");
         stream.close();

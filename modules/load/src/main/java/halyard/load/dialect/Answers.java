@@ -4,6 +4,7 @@ import halyard.client.Ack;
 import halyard.client.FillReport;
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.CauseCode;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseEncoder;
@@ -101,7 +102,8 @@ public final class Answers {
                 .fillCount(ack.fillCount)
                 .kind(KindCode.get((short) ack.kind.ordinal()))
                 .outcome(OutcomeCode.get((short) ack.outcome.ordinal()))
-                .repeat(code(ack.repeat));
+                .repeat(code(ack.repeat))
+                .cancelCause(CancelCauseCode.get((short) ack.cancelCause.ordinal()));
         deliver(putId(putId(ackOut.limit(), ack.clientId), ack.refId));
     }
 

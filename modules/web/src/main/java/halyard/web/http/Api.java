@@ -5,6 +5,7 @@ import halyard.adapter.OnDemandCore;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.orders.ActionKind;
+import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.runtime.Loop;
@@ -80,11 +81,13 @@ public final class Api {
             return;
         }
         ActionKind kind = route.kind;
-        if (kind == null) {
+        if (!route.isAction()) {
             exchange.route = route;
             exchange.started = false;
         } else if (path.length() < exchange.request.uri().length()) {
             exchange.invalid("an action takes its fields in the body, and none in the URL");
+        } else if (kind == null) {
+            onCore(exchange, (core, login) -> massCancel(exchange, Fields.ofJson(body), core, login));
         } else {
             onCore(exchange, (core, login) -> act(exchange, kind, Fields.ofJson(body), core, login));
         }
@@ -94,7 +97,7 @@ public final class Api {
         try {
             query(exchange, Objects.requireNonNull(exchange.route), parameters(exchange));
         } catch (BadRequest e) {
-            exchange.invalid(e.reason());
+            e.tell(exchange);
         }
         loop.wake(); // The cores have had this turn already.
     }
@@ -124,7 +127,7 @@ public final class Api {
     }
 
     private void act(Exchange exchange, ActionKind kind, Fields fields, GatewayCore core, Login login) {
-        Requests.Attempt attempt = Requests.attempt(kind, fields, core.instruments());
+        Requests.Attempt attempt = Requests.attempt(kind, fields, core);
         int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
         fields.requireAllRead();
         SharedSession session = sessions.find(core, login, number, exchange);
@@ -133,8 +136,17 @@ public final class Api {
         }
     }
 
+    private void massCancel(Exchange exchange, Fields fields, GatewayCore core, Login login) {
+        MassCancel cancel = Requests.massCancel(fields, core);
+        fields.requireAllRead();
+        SharedSession session = sessions.find(core, login, 0, exchange);
+        if (session != null) {
+            session.massCancel(exchange, cancel);
+        }
+    }
+
     private void askStatus(Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        Requests.OrderName name = Requests.orderName(fields, core.instruments());
+        Requests.OrderName name = Requests.orderName(fields, core);
         fields.requireAllRead();
         SharedSession session = sessions.find(core, login, 0, exchange);
         if (session != null) {
@@ -143,7 +155,7 @@ public final class Api {
     }
 
     private void askOpenOrders(Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        Requests.Scope scope = Requests.scope(fields, core.instruments());
+        Requests.Scope scope = Requests.scope(fields, core);
         fields.requireAllRead();
         SharedSession session = sessions.find(core, login, 0, exchange);
         if (session != null) {
@@ -172,7 +184,7 @@ public final class Api {
                     work.accept(core, login);
                 }
             } catch (BadRequest e) {
-                exchange.invalid(e.reason());
+                e.tell(exchange);
             }
         });
     }

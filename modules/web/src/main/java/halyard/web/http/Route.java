@@ -16,6 +16,7 @@ enum Route {
     CANCEL("/v1/orders/cancel", ActionKind.CANCEL),
     REDUCE("/v1/orders/reduce", ActionKind.REDUCE),
     REPLACE("/v1/orders/replace", ActionKind.REPLACE),
+    MASS_CANCEL("/v1/orders/mass_cancel", null),
     OPEN_ORDERS("/v1/orders", null),
     ORDER_STATUS("/v1/orders/status", null),
     VENUE("/v1/venue", null),
@@ -59,7 +60,11 @@ enum Route {
     }
 
     HttpMethod method() {
-        return kind == null ? HttpMethod.GET : HttpMethod.POST;
+        return isAction() ? HttpMethod.POST : HttpMethod.GET;
+    }
+
+    boolean isAction() {
+        return kind != null || this == MASS_CANCEL;
     }
 
     /** Whether it needs no key. A WebSocket shows its key in its first message. */

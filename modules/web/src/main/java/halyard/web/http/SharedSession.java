@@ -9,6 +9,8 @@ import halyard.gateway.core.Session;
 import halyard.gateway.core.ViewPart;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
@@ -49,10 +51,15 @@ final class SharedSession extends QuietClient {
     /** An answer that waits for the rest of its fills. */
     private record Receipt(List<Waiter> waiters, long position, JsonOut json) {}
 
+    /** An order's status, a list, or with neither, a mass cancel. */
     private record Query(
             Exchange exchange,
             Requests.@Nullable OrderName name,
-            @Nullable OrderList list) {}
+            @Nullable OrderList list) {
+        boolean isMassCancel() {
+            return name == null && list == null;
+        }
+    }
 
     private final SharedSessions sessions;
     private final GatewayCore core;
@@ -83,6 +90,11 @@ final class SharedSession extends QuietClient {
         waiters.put(waiter.request, waiter);
         byId.computeIfAbsent(waiter.id, id -> new ArrayList<>(1)).add(waiter);
         session.submit(waiter.request, attempt.action(), attempt.resubmission());
+    }
+
+    void massCancel(Exchange exchange, MassCancel cancel) {
+        queries.put(nextRequest(), new Query(exchange, null, null));
+        session.massCancel(lastRequest, cancel);
     }
 
     void askStatus(Exchange exchange, Requests.OrderName name) {
@@ -152,6 +164,14 @@ final class SharedSession extends QuietClient {
     }
 
     @Override
+    public void onMassCancelled(long request, MassCancelResult result) {
+        Exchange exchange = take(request);
+        if (exchange != null) {
+            exchange.answer(Reports.massCancelled(result));
+        }
+    }
+
+    @Override
     public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {
         Query query = queries.remove(request);
         if (query != null && query.name != null) {
@@ -182,7 +202,13 @@ final class SharedSession extends QuietClient {
     public void onEnded(EndCause cause, String reason) {
         sessions.forget(key);
         List.copyOf(waiters.keySet()).forEach(this::onUnknown);
-        List.copyOf(queries.keySet()).forEach(query -> onReject(query, RejectCause.UNREACHABLE, ENDED_RETRY_MS, null));
+        Map.copyOf(queries).forEach((request, query) -> {
+            if (query.isMassCancel()) {
+                onUnknown(request);
+            } else {
+                onReject(request, RejectCause.UNREACHABLE, ENDED_RETRY_MS, null);
+            }
+        });
     }
 
     private long nextRequest() {

@@ -1,12 +1,31 @@
 package halyard.web.json;
 
-/** Something that the client must change. Its message is for the client. */
+import halyard.orders.RejectCause;
+
+/** A request that can't be carried out as it stands. Its message is for the client. */
 public final class BadRequest extends RuntimeException {
     private static final long serialVersionUID = 1;
     private static final int MAX_QUOTED_LENGTH = 48;
 
+    private static final int RETRY_MS = 20;
+
+    private final boolean mayPassLater;
+
     public BadRequest(String reason) {
+        this(reason, false);
+    }
+
+    BadRequest(String reason, boolean mayPassLater) {
         super(reason, null, false, false);
+        this.mayPassLater = mayPassLater;
+    }
+
+    public void tell(Reply reply) {
+        if (mayPassLater) {
+            reply.reject(RejectCause.NO_PRIMARY, RETRY_MS, null);
+        } else {
+            reply.invalid(reason());
+        }
     }
 
     /** The client's own text, short enough for a message. */

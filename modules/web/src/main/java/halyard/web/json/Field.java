@@ -14,6 +14,8 @@ public enum Field {
     QUANTITY,
     RESUBMISSION,
     SESSION,
+    SCOPE,
+    CANCEL_ON_DISCONNECT_MS,
     KEY,
     VENUE_ID,
     CURSORS,

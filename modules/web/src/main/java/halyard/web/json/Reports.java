@@ -4,6 +4,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.Era;
+import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
@@ -28,6 +29,7 @@ public final class Reports {
                 .id("ref_id", action.refId)
                 .name("kind", action.kind)
                 .name("outcome", result.outcome)
+                .name("cancel_cause", event.cancelCause)
                 .wide("order_id", result.orderId)
                 .decimal("open_quantity", instrument.lot(), result.openQuantity)
                 .decimal("filled_quantity", instrument.lot(), result.filledQuantity)
@@ -50,6 +52,23 @@ public final class Reports {
                 .decimal("price", instrument.tick(), event.fill.price)
                 .decimal("quantity", instrument.lot(), event.fill.quantity)
                 .decimal("open_quantity", instrument.lot(), own.openQuantity);
+    }
+
+    public static JsonOut massCancelled(MassCancelResult result) {
+        JsonOut out = JsonOut.of("mass_cancelled")
+                .wide("cancelled", result.cancelled())
+                .flag("repeat", result.repeat())
+                .array("shards");
+        for (MassCancelResult.Shard part : result.shards()) {
+            out.object()
+                    .integer("shard", part.shard())
+                    .wide("start_position", part.start())
+                    .wide("end_position", part.end())
+                    .integer("epoch", part.epoch())
+                    .wide("cancelled", part.cancelled())
+                    .end();
+        }
+        return out.end();
     }
 
     public static JsonOut reject(RejectCause cause, int retryAfterMs, @Nullable Site trySite) {

@@ -1,10 +1,12 @@
 package halyard.web.json;
 
 import halyard.gateway.core.Cursor;
-import halyard.gateway.core.Instruments;
+import halyard.gateway.core.GatewayCore;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.venue.Instrument;
@@ -29,8 +31,8 @@ public final class Requests {
 
     private Requests() {}
 
-    public static Attempt attempt(ActionKind kind, Fields fields, Instruments listed) {
-        OrderName name = orderName(fields, listed);
+    public static Attempt attempt(ActionKind kind, Fields fields, GatewayCore core) {
+        OrderName name = orderName(fields, core);
         var action = new Action();
         action.kind = kind;
         action.account = name.account;
@@ -55,23 +57,32 @@ public final class Requests {
         return new Attempt(action, name.instrument, fields.flag(Field.RESUBMISSION, true));
     }
 
-    public static OrderName orderName(Fields fields, Instruments listed) {
+    public static OrderName orderName(Fields fields, GatewayCore core) {
         int account = (int) fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE);
-        Instrument instrument = instrument(fields.text(Field.INSTRUMENT), listed);
+        Instrument instrument = instrument(fields.text(Field.INSTRUMENT), core);
         return new OrderName(account, instrument, readId(fields, Field.CLIENT_ID, new ClientId()));
     }
 
-    public static Scope scope(Fields fields, Instruments listed) {
-        String symbol = fields.optional(Field.INSTRUMENT);
-        return new Scope(
-                (int) fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE, 0),
-                symbol == null ? 0 : instrument(symbol, listed).id());
+    public static Scope scope(Fields fields, GatewayCore core) {
+        return new Scope((int) fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE, 0), instrumentOrAll(fields, core));
     }
 
-    public static Instrument instrument(String symbol, Instruments listed) {
-        Instrument instrument = listed.bySymbol(symbol);
+    /** The scope must be named, so that a field left out can't widen it to the whole firm. */
+    public static MassCancel massCancel(Fields fields, GatewayCore core) {
+        MassCancel.Scope scope = fields.choice(Field.SCOPE, MassCancel.Scope.class);
+        long target = switch (scope) {
+            case ACCOUNT -> fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE);
+            case SESSION -> fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER);
+            case FIRM -> 0;
+        };
+        return new MassCancel(
+                scope, (int) target, instrumentOrAll(fields, core), readId(fields, Field.CLIENT_ID, new ClientId()));
+    }
+
+    public static Instrument instrument(String symbol, GatewayCore core) {
+        Instrument instrument = core.instruments().bySymbol(symbol);
         if (instrument == null) {
-            throw new BadRequest("there is no instrument " + BadRequest.quote(symbol));
+            throw new BadRequest("there is no instrument " + BadRequest.quote(symbol), !core.knowsAllListings());
         }
         return instrument;
     }
@@ -88,6 +99,11 @@ public final class Requests {
             cursor.requireAllRead();
         }
         return cursors;
+    }
+
+    private static int instrumentOrAll(Fields fields, GatewayCore core) {
+        String symbol = fields.optional(Field.INSTRUMENT);
+        return symbol == null ? 0 : instrument(symbol, core).id();
     }
 
     private static ClientId readId(Fields fields, Field field, ClientId id) {

@@ -7,6 +7,7 @@ import halyard.client.FillReport;
 import halyard.load.dialect.Answers;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Side;
@@ -128,6 +129,7 @@ final class Translator {
         ack.openQuantity = steps(message, "open_quantity", instrument.lot());
         ack.filledQuantity = steps(message, "filled_quantity", instrument.lot());
         ack.fillCount = integer(message, "fill_count");
+        ack.cancelCause = choice(message, "cancel_cause", CancelCause.class);
         answers.ack(ack);
     }
 

@@ -2,6 +2,7 @@ package halyard.web.market;
 
 import halyard.adapter.OnDemandCore;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Instruments;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import halyard.venue.Instrument;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers for instruments, depth and recent trades, from views that follow the public feed while they are in demand. */
 public final class MarketData {
@@ -30,7 +32,8 @@ public final class MarketData {
     private final Map<Integer, Tape> tapes = new HashMap<>();
     private final BookView.Budget budget = new BookView.Budget();
     private byte[] listing = {};
-    private int listed = -1;
+    private @Nullable Instruments listed;
+    private int listedVersion;
 
     public MarketData(OnDemandCore cores, int shardCount, Loop loop) {
         this.cores = cores;
@@ -40,10 +43,10 @@ public final class MarketData {
 
     public void instruments(Consumer<byte[]> answer) {
         cores.use(core -> {
-            List<Instrument> all = core.instruments().all();
-            if (all.size() != listed) {
-                listed = all.size();
-                listing = describe(all).finish();
+            if (!core.instruments().equals(listed) || core.instruments().version() != listedVersion) {
+                listed = core.instruments();
+                listedVersion = listed.version();
+                listing = describe(listed.all()).finish();
             }
             answer.accept(listing);
         });
@@ -84,9 +87,9 @@ public final class MarketData {
         fields.requireAllRead();
         cores.use(core -> {
             try {
-                work.accept(core, Requests.instrument(symbol, core.instruments()));
+                work.accept(core, Requests.instrument(symbol, core));
             } catch (BadRequest e) {
-                reply.invalid(e.reason());
+                e.tell(reply);
             }
         });
         loop.wake(); // The request may have come from the other core's turn.

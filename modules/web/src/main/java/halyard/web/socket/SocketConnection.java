@@ -3,15 +3,12 @@ package halyard.web.socket;
 import halyard.gateway.core.Cursor;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
-import halyard.orders.SessionKey;
 import halyard.venue.Venue;
 import halyard.web.json.BadRequest;
-import halyard.web.json.Field;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Names;
 import halyard.web.json.Reports;
-import halyard.web.json.Requests;
 import halyard.web.net.Peer;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -27,11 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** One WebSocket: its frames, its logon and its end. */
 final class SocketConnection implements Peer.Protocol {
     private static final long LOGON_LIMIT_NS = 5_000_000_000L;
-    private static final long PING_AFTER_NS = 3_000_000_000L;
+    private static final long PING_AFTER_NS = 400_000_000;
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
     private static final int CONTROL_BYTES = 128;
-
-    private record Logon(String key, int session, List<Cursor> cursors) {}
 
     final Peer peer;
 
@@ -117,17 +112,9 @@ final class SocketConnection implements Peer.Protocol {
     }
 
     private void startLogon(Fields fields) {
-        if (!fields.text(Field.TYPE).equals("logon")) {
-            throw new BadRequest("the first message must be a logon");
-        }
-        var logon = new Logon(
-                fields.text(Field.KEY),
-                (int) fields.number(Field.SESSION, 0, SessionKey.MAX_NUMBER, 0),
-                Requests.cursors(fields));
-        long venueId = server.host.venue().current().id();
-        boolean sameVenue = fields.number(Field.VENUE_ID, Long.MIN_VALUE, Long.MAX_VALUE, venueId) == venueId;
-        fields.requireAllRead();
-        String problem = sameVenue ? Cursor.problem(logon.cursors, server.shardCount) : "this is another venue";
+        Logon logon = Logon.read(fields, server.host.venue().current().id());
+        String problem =
+                logon.sameVenue() ? Cursor.problem(logon.cursors(), server.shardCount) : "this is another venue";
         Login login = authenticate(logon);
         if (login == null) {
             return;
@@ -151,16 +138,16 @@ final class SocketConnection implements Peer.Protocol {
         }
         Venue venue = server.host.venue().current();
         send(Reports.welcome("logon_accepted", venue, server.host.site(), login.firm())
-                .integer("session", logon.session));
+                .integer("session", logon.session()));
         peer.markHeard();
-        session = new SocketSession(server, this, core, login, logon.session, logon.cursors);
+        session = new SocketSession(server, this, core, login, logon);
         early.forEach(session::onRequest);
         early.clear();
         peer.channel().config().setAutoRead(true);
     }
 
     private @Nullable Login authenticate(Logon logon) {
-        Login login = server.cores.authenticate(logon.key);
+        Login login = server.cores.authenticate(logon.key());
         if (login == null) {
             close(Closing.BAD_KEY, "no firm has this key");
         }

@@ -12,6 +12,8 @@ import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
 import halyard.gateway.core.ViewPart;
 import halyard.orders.ActionKind;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** A WebSocket that has logged on. It turns messages into calls on its session, and the core's answers into messages. */
 final class SocketSession implements Client {
     private static final long NO_REQUEST = -1;
+    private static final long RESPONSIVE_NS = 1_500_000_000;
 
     private record StatusQuery(long request, Requests.OrderName name) {}
 
@@ -45,17 +48,14 @@ final class SocketSession implements Client {
 
     private long lastStatusQuery = NO_REQUEST;
 
-    SocketSession(
-            SocketServer server,
-            SocketConnection connection,
-            GatewayCore core,
-            Login login,
-            int number,
-            List<Cursor> cursors) {
+    SocketSession(SocketServer server, SocketConnection connection, GatewayCore core, Login login, Logon logon) {
         this.server = server;
         this.connection = connection;
         this.core = core;
-        session = core.open(login, number, cursors, this);
+        session = core.open(login, logon.session(), logon.cursors(), this);
+        if (logon.graceMs() != 0) {
+            session.cancelOnDisconnect(logon.graceMs());
+        }
         onTick();
     }
 
@@ -72,7 +72,7 @@ final class SocketSession implements Client {
                 dispatch(fields.text(Field.TYPE), request, fields);
             }
         } catch (BadRequest e) {
-            onInvalid(request, e.reason());
+            e.tell(new Answer(request));
         }
     }
 
@@ -102,6 +102,16 @@ final class SocketSession implements Client {
             connection.send(Reports.fill(event, own, instrument, shardOf(instrument), repeat)
                     .wide("report_number", repeat ? 0 : own.reportNumber));
         }
+    }
+
+    @Override
+    public void onMassCancelled(long request, MassCancelResult result) {
+        answer(request, Reports.massCancelled(result));
+    }
+
+    @Override
+    public boolean isResponsive() {
+        return connection.peer.silenceNs() <= RESPONSIVE_NS;
     }
 
     @Override
@@ -184,15 +194,20 @@ final class SocketSession implements Client {
             case "cancel" -> submit(ActionKind.CANCEL, request, fields);
             case "reduce" -> submit(ActionKind.REDUCE, request, fields);
             case "replace" -> submit(ActionKind.REPLACE, request, fields);
+            case "mass_cancel" -> {
+                MassCancel cancel = Requests.massCancel(fields, core);
+                fields.requireAllRead();
+                session.massCancel(request, cancel);
+            }
             case "order_status" -> {
-                Requests.OrderName name = Requests.orderName(fields, core.instruments());
+                Requests.OrderName name = Requests.orderName(fields, core);
                 fields.requireAllRead();
                 statusQueries.put(--lastStatusQuery, new StatusQuery(request, name));
                 session.queryOrder(
                         lastStatusQuery, name.account(), name.instrument().id(), name.clientId());
             }
             case "open_orders" -> {
-                Requests.Scope scope = Requests.scope(fields, core.instruments());
+                Requests.Scope scope = Requests.scope(fields, core);
                 fields.requireAllRead();
                 session.queryOpenOrders(request, scope.account(), scope.instrument());
             }
@@ -214,15 +229,14 @@ final class SocketSession implements Client {
     }
 
     private void submit(ActionKind kind, long request, Fields fields) {
-        Requests.Attempt attempt = Requests.attempt(kind, fields, core.instruments());
+        Requests.Attempt attempt = Requests.attempt(kind, fields, core);
         fields.requireAllRead();
         session.submit(request, attempt.action(), attempt.resubmission());
     }
 
     private void subscribe(long request, Fields fields) {
         int[] instruments = fields.instruments().stream()
-                .mapToInt(symbol ->
-                        Requests.instrument(symbol, core.instruments()).id())
+                .mapToInt(symbol -> Requests.instrument(symbol, core).id())
                 .toArray();
         List<Cursor> cursors = Requests.cursors(fields);
         boolean snapshot = fields.flag(Field.SNAPSHOT, true);

@@ -1,0 +1,36 @@
+package halyard.web.socket;
+
+import halyard.gateway.core.Cursor;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.web.json.BadRequest;
+import halyard.web.json.Field;
+import halyard.web.json.Fields;
+import halyard.web.json.Requests;
+import java.util.List;
+
+/**
+ * A WebSocket's first message.
+ *
+ * @param graceMs for cancel-on-disconnect, or 0
+ */
+record Logon(String key, int session, List<Cursor> cursors, boolean sameVenue, long graceMs) {
+    /** Throws {@link BadRequest}. */
+    static Logon read(Fields fields, long venueId) {
+        if (!fields.text(Field.TYPE).equals("logon")) {
+            throw new BadRequest("the first message must be a logon");
+        }
+        var logon = new Logon(
+                fields.text(Field.KEY),
+                (int) fields.number(Field.SESSION, 0, SessionKey.MAX_NUMBER, 0),
+                Requests.cursors(fields),
+                fields.number(Field.VENUE_ID, Long.MIN_VALUE, Long.MAX_VALUE, venueId) == venueId,
+                fields.number(
+                        Field.CANCEL_ON_DISCONNECT_MS, Setting.Guard.MIN_GRACE_MS, Setting.Guard.MAX_GRACE_MS, 0));
+        fields.requireAllRead();
+        if (logon.session == 0 && logon.graceMs != 0) {
+            throw new BadRequest("session 0 has no orders to cancel on disconnect");
+        }
+        return logon;
+    }
+}
