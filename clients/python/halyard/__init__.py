@@ -1,0 +1,42 @@
+"""A client for the Halyard matching venue. See docs/python.md."""
+
+from .client import Client
+from .errors import HalyardError, Invalid, Refused, Unanswered
+from .messages import (
+    Ack,
+    BookOrder,
+    Depth,
+    Event,
+    Fill,
+    Instrument,
+    Level,
+    OpenOrder,
+    OrderStatus,
+    Side,
+    Snapshot,
+    TimeInForce,
+    Trade,
+    Update,
+)
+
+__all__ = [
+    "Ack",
+    "BookOrder",
+    "Client",
+    "Depth",
+    "Event",
+    "Fill",
+    "HalyardError",
+    "Instrument",
+    "Invalid",
+    "Level",
+    "OpenOrder",
+    "OrderStatus",
+    "Refused",
+    "Side",
+    "Snapshot",
+    "TimeInForce",
+    "Trade",
+    "Unanswered",
+    "Update",
+]

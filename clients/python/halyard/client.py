@@ -1,0 +1,214 @@
+"""The client that programs use."""
+
+import asyncio
+import contextlib
+import json
+import os
+import ssl
+import uuid
+from collections.abc import AsyncIterator, Callable, Sequence
+from decimal import Decimal
+from pathlib import Path
+from typing import Literal, TypeVar
+
+from .errors import Invalid, Refused, Unanswered
+from .messages import (
+    Ack,
+    Depth,
+    Fill,
+    Instrument,
+    Json,
+    OpenOrder,
+    OrderStatus,
+    Side,
+    Snapshot,
+    TimeInForce,
+    Trade,
+    Update,
+    decode,
+)
+from .session import Session
+from .streams import Cursor, Feed
+from .websocket import Endpoint
+
+# Not float, which can't hold most prices.
+Amount = Decimal | int | str
+
+_T = TypeVar("_T")
+
+
+class Client:
+    """One session of one firm. Use it with `async with`. It moves between gateways and retries by itself."""
+
+    def __init__(
+        self,
+        gateways: Sequence[str],
+        key: str,
+        session: int = 0,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        on_report: Callable[[Ack | Fill], object] = lambda report: None,
+        resume_from: str | None = None,
+        cancel_on_disconnect_ms: int | None = None,
+        patience_s: float = 10,
+        silence_s: float = 0.5,
+    ) -> None:
+        if isinstance(gateways, str) or not gateways:
+            raise ValueError("give a list of the gateways' URLs, nearest first")
+        logon = {"type": "logon", "key": key, "session": session, "cancel_on_disconnect_ms": cancel_on_disconnect_ms}
+        endpoints = [Endpoint.parse(url) for url in gateways]
+        tls = ssl.create_default_context(cadata=Path(ca_file).read_text("utf-8-sig") if ca_file else None)
+        self._session = Session(endpoints, tls, logon, silence_s, _guarded(on_report))
+        self._patience_s = patience_s
+        self._listing: dict[str, Instrument] = {}
+        if resume_from:
+            saved = json.loads(resume_from)
+            self._session.logon["venue_id"] = saved["venue_id"]
+            self._session.reports.cursors.update((cursor["shard"], Cursor(**cursor)) for cursor in saved["cursors"])
+
+    async def __aenter__(self) -> "Client":
+        self._task = asyncio.create_task(self._session.run())
+        try:
+            await self.instruments()
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self._task.cancel()
+        await asyncio.wait([self._task])
+
+    async def new(
+        self,
+        account: int,
+        instrument: str,
+        side: Side,
+        quantity: Amount,
+        price: Amount | Literal["market"],
+        time_in_force: TimeInForce = "gtc",
+        *,
+        client_id: str | None = None,
+    ) -> Ack:
+        terms = {"side": side, "quantity": _text(quantity), "price": _text(price), "time_in_force": time_in_force}
+        return await self._act("new", account, instrument, client_id, terms)
+
+    async def cancel(self, account: int, instrument: str, ref_id: str, *, client_id: str | None = None) -> Ack:
+        return await self._act("cancel", account, instrument, client_id, {"ref_id": ref_id})
+
+    async def reduce(
+        self, account: int, instrument: str, ref_id: str, by: Amount, *, client_id: str | None = None
+    ) -> Ack:
+        return await self._act("reduce", account, instrument, client_id, {"ref_id": ref_id, "quantity": _text(by)})
+
+    async def replace(
+        self, account: int, instrument: str, ref_id: str, total: Amount, price: Amount, *, client_id: str | None = None
+    ) -> Ack:
+        """The total counts what has filled."""
+        terms = {"ref_id": ref_id, "quantity": _text(total), "price": _text(price)}
+        return await self._act("replace", account, instrument, client_id, terms)
+
+    async def mass_cancel(
+        self,
+        scope: Literal["account", "session", "firm"],
+        *,
+        account: int | None = None,
+        session: int | None = None,
+        instrument: str | None = None,
+        client_id: str | None = None,
+    ) -> int:
+        """Returns how many orders it cancelled."""
+        client_id = _id_or_fresh(client_id)
+        parts = await self._ask(
+            "mass_cancel", scope=scope, account=account, session=session, instrument=instrument, client_id=client_id
+        )
+        return int(parts[0]["cancelled"])
+
+    async def status(self, account: int, instrument: str, client_id: str) -> OrderStatus:
+        parts = await self._ask("order_status", account=account, instrument=instrument, client_id=client_id)
+        return decode(OrderStatus, parts[0])
+
+    async def open_orders(self, account: int | None = None, instrument: str | None = None) -> list[OpenOrder]:
+        parts = await self._ask("open_orders", account=account, instrument=instrument)
+        return [decode(OpenOrder, order) for part in parts for order in part["orders"]]
+
+    async def depth(self, instrument: str, levels: int = 10) -> Depth:
+        return decode(Depth, (await self._ask("depth", instrument=instrument, levels=levels))[0])
+
+    async def trades(self, instrument: str, limit: int = 100) -> list[Trade]:
+        parts = await self._ask("trades", instrument=instrument, limit=limit)
+        return [decode(Trade, trade) for trade in parts[0]["trades"]]
+
+    async def instruments(self) -> list[Instrument]:
+        listed = [decode(Instrument, entry) for entry in (await self._ask("instruments"))[0]["instruments"]]
+        self._listing.update((entry.instrument.upper(), entry) for entry in listed)
+        return listed
+
+    async def instrument(self, symbol: str) -> Instrument:
+        if symbol.upper() not in self._listing:
+            await self.instruments()  # It may have been listed since.
+        if symbol.upper() not in self._listing:
+            raise Invalid(f"there is no instrument {symbol!r}")
+        return self._listing[symbol.upper()]
+
+    async def subscribe(self, instruments: Sequence[str], listener: Callable[[Snapshot | Update], object]) -> None:
+        """Follows the public feed, in place of any earlier subscription. No instruments means all."""
+        for symbol in instruments:
+            await self.instrument(symbol)
+        self._session.follow(Feed(instruments, _guarded(listener)))
+
+    def cursors(self) -> str:
+        """How far the reports have been delivered, for a later client's resume_from."""
+        session = self._session
+        return json.dumps({"venue_id": session.logon.get("venue_id"), "cursors": session.reports.cursors.to_json()})
+
+    async def wait_until_stopped(self) -> None:
+        """For a program that only listens. Raises Refused once the client has stopped."""
+        await self._session.wait_until(lambda: False)
+
+    async def _act(self, kind: str, account: int, symbol: str, client_id: str | None, terms: Json) -> Ack:
+        client_id = _id_or_fresh(client_id)
+        shard = (await self.instrument(symbol)).shard
+        request = {"type": kind, "account": account, "instrument": symbol, "client_id": client_id, **terms}
+        async with self._patience(client_id):
+            # Without a cursor, a broken connection could lose the action's reports for good.
+            await self._session.wait_until(lambda: shard in self._session.reports.cursors)
+            ack = await self._session.ask(request, (int(account), symbol.upper(), client_id))
+        assert isinstance(ack, Ack)
+        return ack
+
+    async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:
+        async with self._patience(str(fields["client_id"]) if kind == "mass_cancel" else None):
+            parts = await self._session.ask({"type": kind, **fields})
+        assert isinstance(parts, list)
+        return parts
+
+    @contextlib.asynccontextmanager
+    async def _patience(self, client_id: str | None) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(self._patience_s):
+                yield
+        except TimeoutError:
+            raise Unanswered(f"no answer in {self._patience_s} s ({self._session.last_problem})", client_id) from None
+
+
+def _id_or_fresh(client_id: str | None) -> str:
+    return str(uuid.uuid4() if client_id is None else client_id)
+
+
+def _text(amount: Amount) -> str:
+    if isinstance(amount, bool) or not isinstance(amount, Decimal | int | str):
+        raise TypeError(f"give a price or quantity as a Decimal, int or str, not as {amount!r}")
+    return format(amount, "f") if isinstance(amount, Decimal) else str(amount)
+
+
+def _guarded(listener: Callable[[_T], object]) -> Callable[[_T], None]:
+    """A listener's own OSError must not pass for a broken connection, which would skip its message."""
+
+    def call(message: _T) -> None:
+        try:
+            listener(message)
+        except Exception as problem:
+            raise Refused(f"a listener raised {problem!r}") from problem
+
+    return call

@@ -1,0 +1,165 @@
+"""The venue's answers, with the fields of /openapi.json. Prices and quantities are exact decimals."""
+
+import types
+import typing
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any, Literal, TypeVar
+
+Json = dict[str, Any]
+Side = Literal["buy", "sell"]
+TimeInForce = Literal["gtc", "ioc", "fok", "post"]
+
+_T = TypeVar("_T")
+
+
+@dataclass(frozen=True)
+class Instrument:
+    instrument: str
+    shard: int
+    tick: Decimal
+    lot: Decimal
+
+
+@dataclass(frozen=True)
+class Fill:
+    """One order's side of a trade. client_id is that of the order's new."""
+
+    instrument: str
+    account: int
+    client_id: str
+    order_id: int
+    epoch: int
+    sequence: int
+    fill_index: int
+    time_micros: int
+    side: Side
+    price: Decimal
+    quantity: Decimal
+    open_quantity: Decimal
+    maker: bool
+
+
+@dataclass(frozen=True)
+class Ack:
+    """An action's final outcome. A cancel that the venue made has a cancel_cause and no client_id."""
+
+    instrument: str
+    account: int
+    client_id: str | None
+    ref_id: str | None
+    kind: str
+    outcome: str
+    cancel_cause: str
+    order_id: int
+    epoch: int
+    sequence: int
+    time_micros: int
+    open_quantity: Decimal
+    filled_quantity: Decimal
+    repeat: bool
+    fills: tuple[Fill, ...]
+
+
+@dataclass(frozen=True)
+class OrderStatus:
+    status: str
+    position: int
+    order_id: int
+    side: Side | None
+    price: Decimal | None
+    open_quantity: Decimal
+    filled_quantity: Decimal
+
+
+@dataclass(frozen=True)
+class OpenOrder:
+    instrument: str
+    account: int
+    session: int
+    client_id: str
+    order_id: int
+    side: Side
+    price: Decimal
+    open_quantity: Decimal
+    filled_quantity: Decimal
+
+
+@dataclass(frozen=True)
+class Level:
+    price: Decimal
+    quantity: Decimal
+    orders: int
+
+
+@dataclass(frozen=True)
+class Depth:
+    position: int
+    sequence: int
+    bids: tuple[Level, ...]
+    asks: tuple[Level, ...]
+
+
+@dataclass(frozen=True)
+class Trade:
+    sequence: int
+    fill_index: int
+    time_micros: int
+    price: Decimal
+    quantity: Decimal
+    taker_side: Side
+
+
+@dataclass(frozen=True)
+class BookOrder:
+    instrument: str
+    order_id: int
+    priority: int
+    side: Side
+    price: Decimal
+    quantity: Decimal
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """The subscribed books of one shard."""
+
+    shard: int
+    position: int
+    orders: tuple[BookOrder, ...]
+
+
+@dataclass(frozen=True)
+class Event:
+    kind: Literal["add", "remove", "resize", "trade"]
+    order_id: int
+    side: Side
+    price: Decimal | None
+    quantity: Decimal | None
+
+
+@dataclass(frozen=True)
+class Update:
+    """All that one action changed in the public book."""
+
+    instrument: str
+    epoch: int
+    sequence: int
+    time_micros: int
+    events: tuple[Event, ...]
+
+
+def decode(kind: type[_T], message: Json) -> _T:
+    """Builds one of the classes above, and ignores the fields that it doesn't have."""
+    return kind(**{name: _convert(hint, message.get(name)) for name, hint in kind.__annotations__.items()})
+
+
+def _convert(hint: Any, value: Any) -> Any:
+    origin = typing.get_origin(hint)
+    if value is None or origin is Literal:
+        return value
+    if origin is tuple:
+        return tuple(decode(typing.get_args(hint)[0], item) for item in value)
+    if origin in (typing.Union, types.UnionType):
+        return _convert(typing.get_args(hint)[0], value)
+    return hint(value)

@@ -1,0 +1,105 @@
+"""The private reports and the public feed, carried from one connection to the next with no gap or repeat."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import asdict, dataclass
+
+from .messages import Ack, Fill, Json, Snapshot, Update, decode
+
+
+@dataclass
+class Cursor:
+    shard: int
+    position: int = 0
+    report_number: int = 0
+    era: int = 0
+    seen: int = 0
+
+
+class Cursors(dict[int, Cursor]):
+    """By shard."""
+
+    def advance(self, message: Json, complete_up_to: int) -> Cursor:
+        cursor = self.setdefault(message["shard"], Cursor(message["shard"]))
+        cursor.position = max(cursor.position, complete_up_to)
+        cursor.era = max(cursor.era, message["era"])
+        cursor.seen = max(cursor.seen, int(message.get("position", 0)))
+        return cursor
+
+    def to_json(self) -> list[Json]:
+        return [asdict(cursor) for cursor in self.values()]
+
+
+class Reports:
+    def __init__(self, on_ack: Callable[[Ack], object], on_report: Callable[[Ack | Fill], object]) -> None:
+        """on_ack hears every ack once it has all its fills, and on_report what no call has asked for."""
+        self.cursors = Cursors()
+        self._on_ack = on_ack
+        self._on_report = on_report
+        # Acks that await fills: one for each shard's stream, and one for its repeats.
+        self._unfinished: dict[tuple[int, bool], Json] = {}
+
+    def on_heartbeat(self, shard: Json) -> None:
+        self.cursors.advance(shard, int(shard["report_position"]))
+
+    def on_message(self, message: Json) -> None:
+        if not message["repeat"]:
+            # More reports may follow at this position.
+            cursor = self.cursors.advance(message, int(message["position"]) - 1)
+            cursor.report_number = int(message["report_number"])
+        elif (known := self.cursors.get(message["shard"])) and message["era"] <= known.era:
+            known.seen = max(known.seen, int(message["position"]))
+        slot = (message["shard"], message["repeat"])
+        if message["type"] == "ack":
+            self._unfinished[slot] = {**message, "fills": []}
+        else:
+            if not message["maker"] and slot in self._unfinished:
+                self._unfinished[slot]["fills"].append(message)
+            if not message["repeat"]:
+                self._on_report(decode(Fill, message))
+        ack = self._unfinished.get(slot)
+        if ack and len(ack["fills"]) == ack["fill_count"]:
+            del self._unfinished[slot]
+            (self._on_report if ack["client_id"] is None else self._on_ack)(decode(Ack, ack))
+
+
+class Feed:
+    def __init__(self, instruments: Sequence[str], listener: Callable[[Snapshot | Update], object]) -> None:
+        self._instruments = list(instruments)
+        self._listener = listener
+        self._cursors = Cursors()
+        self._sequences: dict[str, int] = {}
+        self._orders: dict[int, list[Json]] = {}
+        self._events: dict[int, list[Json]] = {}
+
+    def restart(self) -> Json:
+        """The request that goes on from what has been delivered."""
+        self._events.clear()
+        return {"type": "subscribe", "instruments": self._instruments, "cursors": self._cursors.to_json()}
+
+    def forget(self) -> bool:
+        """Makes the next request start with snapshots. Returns False if it would have anyway."""
+        had_cursors = bool(self._cursors)
+        self._cursors.clear()
+        self._sequences.clear()
+        return had_cursors
+
+    def on_heartbeat(self, shard: Json) -> None:
+        if shard["feed_position"] is not None:
+            self._cursors.advance(shard, int(shard["feed_position"]))
+
+    def on_snapshot(self, part: Json) -> None:
+        if part["first"]:
+            self._orders[part["shard"]] = []
+        self._orders[part["shard"]] += part["orders"]
+        if part["last"]:
+            self._cursors.advance(part, int(part["position"]))
+            self._listener(decode(Snapshot, {**part, "orders": self._orders.pop(part["shard"])}))
+
+    def on_update(self, part: Json) -> None:
+        self._events.setdefault(part["shard"], []).extend(part["events"])
+        if part["last"]:
+            self._cursors.advance(part, int(part["position"]) - 1)
+            update = decode(Update, {**part, "events": self._events.pop(part["shard"])})
+            if update.sequence > self._sequences.get(update.instrument, 0):
+                self._sequences[update.instrument] = update.sequence
+                self._listener(update)

@@ -1,0 +1,42 @@
+"""A real local cluster for the tests, with TLS switched on although it listens on loopback."""
+
+import json
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[3]
+_TLS = "-Dhalyard.tls=always"
+
+
+class Cluster:
+    def __init__(self) -> None:
+        self.folder = Path(tempfile.mkdtemp(prefix="halyard-python-"))
+        self.ca_file = self.folder / "ca.pem"
+
+    def start(self) -> None:
+        # Below the ports that the system hands out by itself.
+        self.run("up", "--shards", "2", "--base-port", str(random.randrange(200, 320) * 100))
+        nodes = json.loads(self.run("status", "--json"))["nodes"]
+        self.gateways = [node["http"].replace("http:", "https:") for node in nodes if node.get("http")]
+
+    def stop(self) -> None:
+        try:
+            self.run("down")
+        finally:
+            shutil.rmtree(self.folder)
+
+    def key(self, firm: int) -> str:
+        lines = (self.folder / "keys.properties").read_text().splitlines()
+        return next(line.partition("=")[2] for line in lines if line.startswith(f"firm-{firm}="))
+
+    def run(self, command: str, *words: str) -> str:
+        environment = {**os.environ, "HALYARD_JAVA_OPTS": _TLS, "HALYARD_NODE_JAVA_OPTS": _TLS}
+        arguments = [str(ROOT / "halyard"), command, "--dir", str(self.folder), *words]
+        done = subprocess.run(arguments, env=environment, capture_output=True, text=True, timeout=600)
+        if done.returncode:
+            raise AssertionError(f"halyard {command} failed: {done.stderr}")
+        return done.stdout

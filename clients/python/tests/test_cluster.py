@@ -1,0 +1,141 @@
+"""The client and the example against real nodes. Tests run in the order of their names; the last kills North."""
+
+import asyncio
+import os
+import sys
+import unittest
+from collections.abc import Callable
+from decimal import Decimal
+from typing import Any
+
+from halyard import Ack, Client, Fill, Invalid, Refused, Snapshot, Unanswered, Update
+
+from .cluster import ROOT, Cluster
+
+RIVAL_ACCOUNT = 225_001
+
+
+async def until(condition: Callable[[], bool]) -> None:
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.02)
+
+
+class ClusterTest(unittest.IsolatedAsyncioTestCase):
+    cluster: Cluster
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = Cluster()
+        cls.addClassCleanup(cls.cluster.stop)
+        cls.cluster.start()
+
+    async def asyncSetUp(self) -> None:
+        asyncio.get_running_loop().set_debug(False)
+
+    def client(self, firm: int, session: int, **options: Any) -> Client:
+        options = {"ca_file": self.cluster.ca_file, "patience_s": 30, **options}
+        return Client(self.cluster.gateways, self.cluster.key(firm), session, **options)
+
+    async def test_actions_and_queries(self) -> None:
+        reports: list[Ack | Fill] = []
+        async with self.client(1, 2, on_report=reports.append) as own, self.client(2, 2) as rival:
+            await own.new(1, "i0002", "sell", 10, Decimal("1E+2"), client_id="a")
+            await own.reduce(1, "I0002", "a", 1)
+            await own.replace(1, "I0002", "a", 8, "99.99")
+            taken = await rival.new(RIVAL_ACCOUNT, "I0002", "buy", 3, "market", client_id="b")
+            again = await rival.new(RIVAL_ACCOUNT, "I0002", "buy", 3, "market", client_id="b")
+
+            self.assertEqual([(fill.price, fill.quantity) for fill in taken.fills], [(Decimal("99.99"), 3)])
+            self.assertEqual((again.repeat, again.sequence, again.fills), (True, taken.sequence, taken.fills))
+            await until(lambda: len(reports) == 1)
+            self.assertEqual((await own.status(1, "I0002", "a")).open_quantity, 5)
+            self.assertEqual([order.client_id for order in await own.open_orders(1)], ["a"])
+            self.assertEqual((await rival.depth("I0002")).asks[0].quantity, 5)
+            self.assertEqual([trade.taker_side for trade in await rival.trades("I0002")], ["buy"])
+            self.assertEqual(await own.mass_cancel("account", account=1), 1)
+            self.assertEqual([type(report) for report in reports], [Fill, Ack])
+
+    async def test_mistakes_are_errors(self) -> None:
+        async with self.client(1, 3) as client:
+            with self.assertRaisesRegex(Invalid, "not a multiple of 0.01"):
+                await client.new(2, "I0003", "buy", 1, "1.005")
+            with self.assertRaisesRegex(Invalid, "not the firm's"):
+                await client.cancel(RIVAL_ACCOUNT, "I0003", "b")
+            inexact: Any = 0.1
+            with self.assertRaises(TypeError):
+                await client.new(2, "I0003", "buy", 1, inexact)
+            async with self.client(1, 3):
+                with self.assertRaisesRegex(Refused, "logged on again"):
+                    await client.wait_until_stopped()
+        with self.assertRaisesRegex(Refused, "no firm has this key"):
+            await Client(self.cluster.gateways, "wrong", ca_file=self.cluster.ca_file).__aenter__()
+        with self.assertRaisesRegex(Unanswered, "CERTIFICATE_VERIFY_FAILED"):
+            await self.client(1, 3, ca_file=None, patience_s=1).__aenter__()
+        with self.assertRaisesRegex(ValueError, "in the clear"):
+            Client(["http://gateway.invalid:1"], "key")
+
+    async def test_reports_resume_in_a_later_client(self) -> None:
+        async with self.client(1, 4) as client:
+            await client.new(3, "I0004", "sell", 5, 1)
+            saved = client.cursors()
+        async with self.client(2, 4) as rival:
+            await rival.new(RIVAL_ACCOUNT, "I0004", "buy", 2, 1)
+
+        reports: list[Ack | Fill] = []
+        async with self.client(1, 4, resume_from=saved, on_report=reports.append):
+            await until(lambda: bool(reports))
+        self.assertEqual([(type(report), report.open_quantity) for report in reports], [(Fill, 3)])
+
+    async def test_the_market_maker_quotes_through_the_loss_of_its_site(self) -> None:
+        maker = await self.start_market_maker()
+        fills: list[Ack | Fill] = []
+        feed: list[Snapshot | Update] = []
+        acks: list[Ack] = []
+        async with self.client(2, 5, on_report=fills.append) as taker:
+            await taker.subscribe(["I0001"], feed.append)
+
+            async def trade(times: int) -> None:
+                goal = len(fills) + times
+                while len(fills) < goal:
+                    # It buys a little more than it sells, so that a lost or doubled fill shows in the inventory.
+                    buys = len(fills) % 2 == 0
+                    acks.append(
+                        await taker.new(RIVAL_ACCOUNT, "I0001", "buy" if buys else "sell", 1 + buys, "market", "ioc")
+                    )
+                    await asyncio.sleep(0.02)
+
+            async with asyncio.timeout(120):
+                await trade(10)
+                kill = asyncio.create_task(asyncio.to_thread(self.cluster.run, "fault", "kill", "north"))
+                while not kill.done():
+                    await trade(2)
+                await kill
+                await trade(10)
+            maker.terminate()
+            log = (await maker.communicate())[0].decode()
+            depth = await taker.depth("I0001")
+            await until(lambda: isinstance(feed[-1], Update) and feed[-1].sequence >= depth.sequence)
+
+        taken = [fill for ack in acks for fill in ack.fills]
+        inventory = sum(fill.quantity if fill.side == "sell" else -fill.quantity for fill in taken)
+        self.assertEqual(fills, taken)
+        self.assertIn(f"stopped with inventory {inventory}\n", log)
+        self.assertRegex(log, "(?s)in north.*in (south|west).*rested")
+        self.assertGreater(taken[-1].epoch, taken[0].epoch)
+        self.assertEqual((depth.bids, depth.asks), ((), ()))
+        sequences = [update.sequence for update in feed if isinstance(update, Update)]
+        self.assertEqual(sequences, list(range(sequences[0], depth.sequence + 1)))
+
+    async def start_market_maker(self) -> asyncio.subprocess.Process:
+        folder = ROOT / "clients" / "python"
+        maker = await asyncio.create_subprocess_exec(
+            sys.executable,
+            "-B",
+            folder / "examples" / "market_maker.py",
+            *("--account", "9", "--size", "100", "--ca-file", str(self.cluster.ca_file), *self.cluster.gateways),
+            env={**os.environ, "HALYARD_KEY": self.cluster.key(1), "PYTHONPATH": str(folder)},
+            stdout=asyncio.subprocess.PIPE,
+        )
+        self.addCleanup(lambda: maker.kill() if maker.returncode is None else None)
+        return maker
