@@ -1,16 +1,19 @@
 package halyard.engine;
 
+import halyard.book.OrderFilter;
 import halyard.events.EventWriter;
 import halyard.journal.Anchor;
 import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.Control;
+import halyard.orders.OpenOrder;
 import halyard.orders.Setting;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** A checkpoint, read from outside its replica, and what further batches make of it. */
@@ -57,6 +60,17 @@ public final class StoredState {
 
     public long eventDigest() {
         return state.eventDigest;
+    }
+
+    public long sequence(int instrument) {
+        return state.books.sequence(instrument);
+    }
+
+    /** In no set order. The consumer must copy what it keeps. */
+    public void forEachOrder(int instrument, Consumer<OpenOrder> consumer) {
+        state.books
+                .view(new OrderFilter(1, Integer.MAX_VALUE, new int[] {instrument}), consumer)
+                .advance(Integer.MAX_VALUE);
     }
 
     /** The instruments of this shard that operators have listed beyond the venue file's. */

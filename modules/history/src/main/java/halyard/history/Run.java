@@ -71,6 +71,10 @@ final class Run {
         return file.size() == run.positionOf(run.pages) ? run : null;
     }
 
+    static IdHasher hasherOf(long[] header) {
+        return new IdHasher(header[0], (int) header[1]);
+    }
+
     void writeHeader(IdHasher hasher) {
         FileHeader.write(file, hasher.seed(), hasher.usedBits(), pageBytes, start, end, entries, lastInstrument, pages);
     }

@@ -114,12 +114,13 @@ public final class StoredHistory implements AutoCloseable {
                 .toList();
     }
 
-    /** The finished files of the index. A running replica may delete any of them. */
-    public List<String> indexFiles() {
-        return folder.disk.list().stream()
-                .filter(name -> name.equals(MarksFile.NAME) || name.startsWith(Run.PREFIX))
-                .filter(name -> !name.endsWith(RunWriter.UNFINISHED))
-                .toList();
+    /** Where each file of the log starts. */
+    public long[] fileStarts() {
+        return IntStream.range(0, segments.count()).mapToLong(segments::start).toArray();
+    }
+
+    public StoredIndex index() {
+        return new StoredIndex(folder, end);
     }
 
     /** The files of the log whose headers are damaged, or are another file's. */
@@ -136,27 +137,6 @@ public final class StoredHistory implements AutoCloseable {
             folder.close(file);
         }
         return bad;
-    }
-
-    /** Reads the whole of one of the {@link #indexFiles}. */
-    public boolean isIndexFileIntact(String name) {
-        DiskFile file = folder.open(name);
-        try {
-            long[] header = FileHeader.read(file, name);
-            if (header == null || name.equals(MarksFile.NAME)) {
-                return header != null && MarksFile.isIntact(folder, file, header);
-            }
-            Run run = Run.described(name, file, header);
-            if (run != null) {
-                IoBuffer pages = new IoBuffer(ByteBuffer.allocate(SETTINGS.chunkBytes()), SETTINGS.chunkBytes());
-                new RunCursor(pages).checkEveryPage(run);
-            }
-            return run != null;
-        } catch (DamageException e) {
-            return false;
-        } finally {
-            folder.close(file);
-        }
     }
 
     @Override

@@ -122,7 +122,7 @@ public final class Backup {
                 copyFile(from.history(), history, part.name(), part.bytes());
             }
             // A start rebuilds what is missing from the index, and drops what lies past the log.
-            stored.indexFiles().forEach(name -> copyIfThere(from.history(), history, name));
+            stored.index().files().forEach(name -> copyIfThere(from.history(), history, name));
         }
     }
 

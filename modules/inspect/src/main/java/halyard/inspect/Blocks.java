@@ -21,14 +21,24 @@ final class Blocks implements AutoCloseable {
     private long nextOffset;
     private long reached;
 
-    /** Starts at or before a position. {@code notes} hears of what is left out at the end. */
-    Blocks(Replica replica, long position, Consumer<String> notes) {
+    /** Starts at a block's offset. {@code notes} hears of what is left out at the end. */
+    Blocks(Replica replica, long offset, Consumer<String> notes) {
         this.replica = replica;
         this.notes = notes;
         disk = new ReadOnlyDisk(replica.folder());
         history = new StoredHistory(disk.history());
         buffer = history.buffer();
-        nextOffset = position <= 1 ? 0 : history.offsetBefore(position);
+        nextOffset = offset;
+    }
+
+    /** Starts at or before a position. */
+    static Blocks near(Replica replica, long position, Consumer<String> notes) {
+        return new Blocks(replica, position <= 1 ? 0 : replica.ask(history -> history.offsetBefore(position)), notes);
+    }
+
+    /** Where the next block starts. */
+    long nextOffset() {
+        return nextOffset;
     }
 
     static String describeDamage(StoredHistory history, long offset) {
@@ -104,6 +114,7 @@ final class Blocks implements AutoCloseable {
     }
 
     private boolean findWith(Replay tail) {
+        reached = nextOffset == tail.state.historyOffset() ? tail.state.position() : reached;
         if (reached >= tail.lastActionPosition() && history.endsWithinBlock(nextOffset)) {
             return false;
         }
@@ -119,7 +130,7 @@ final class Blocks implements AutoCloseable {
         if (nextOffset < batchStart || !history.endsWithinBlock(nextOffset)) {
             throw replica.damage(describeDamage(history, nextOffset));
         }
-        if (reached < tail.lastActionPosition()) {
+        if (Math.max(reached, tail.state.position()) < tail.lastActionPosition()) {
             notes.accept(replica + ": the journal's last actions are left out, since this folder doesn't show yet that"
                     + " they are final");
         }

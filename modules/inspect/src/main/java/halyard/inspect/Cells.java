@@ -15,6 +15,7 @@ final class Cells {
     private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
+    private static final int UUID_LENGTH = 36;
     private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final Pattern VALUE_IN_WORDS = Pattern.compile(
             "(true|false) *|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[ ./-]*[0-9].*",
@@ -40,10 +41,14 @@ final class Cells {
      */
     static String text(Object value) {
         String text = value.toString();
-        boolean safe = text.isEmpty()
-                || (Character.isLetter(text.charAt(0))
-                        ? !VALUE_IN_WORDS.matcher(text).matches()
-                        : UUID.matcher(text).matches());
-        return (safe ? text : "'" + text).replace(";", ";'");
+        return (text.isEmpty() || staysText(text) ? text : "'" + text).replace(";", ";'");
+    }
+
+    private static boolean staysText(String text) {
+        if (text.length() == UUID_LENGTH && UUID.matcher(text).matches()) {
+            return true;
+        }
+        return Character.isLetter(text.charAt(0))
+                && !VALUE_IN_WORDS.matcher(text).matches();
     }
 }

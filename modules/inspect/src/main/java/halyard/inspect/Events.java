@@ -2,30 +2,63 @@ package halyard.inspect;
 
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.history.StoredHistory;
 import java.util.function.Consumer;
 
-/** One instrument's events, from the first. */
+/** One instrument's actions and fills. */
 final class Events implements AutoCloseable {
     /** Holds the event. Its action and result stay through the fills that follow them. */
     final EventReader event = new EventReader();
 
     private final Blocks blocks;
     private final int instrument;
+    private long endOffset = Long.MAX_VALUE;
+    private long endMicros = Long.MAX_VALUE;
 
-    Events(Replica replica, int instrument, Consumer<String> notes) {
+    /** Starts with the first action from a block's offset on. */
+    Events(Replica replica, int instrument, long offset, Consumer<String> notes) {
         this.instrument = instrument;
-        blocks = new Blocks(replica, 0, notes);
+        blocks = new Blocks(replica, offset, notes);
+    }
+
+    /** The start of a file of the log before which the instrument has not reached a sequence number. */
+    static long offsetBefore(Replica replica, int instrument, long sequence) {
+        long[] starts = replica.ask(StoredHistory::fileStarts);
+        int low = 0;
+        for (int high = starts.length - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            try (var events = new Events(replica, instrument, starts[middle], unused -> {})) {
+                // A quiet instrument may be in no later file, and those past 'high' have been ruled out.
+                events.endOffset = high + 1 < starts.length ? starts[high + 1] : Long.MAX_VALUE;
+                if (events.next() && events.event.result.sequence <= sequence) {
+                    low = middle;
+                } else {
+                    high = middle - 1;
+                }
+            }
+        }
+        return low == 0 ? 0 : starts[low];
+    }
+
+    /** Ends with the first block that is stamped later. */
+    void endAfter(long micros) {
+        endMicros = micros;
+    }
+
+    /** Whether it has ended so, and not at the replica's end. */
+    boolean hasEndedEarly() {
+        return event.timeMicros > endMicros;
     }
 
     boolean next() {
         while (true) {
             while (event.next()) {
-                if ((event.kind == EventKind.ACTION || event.kind == EventKind.FILL)
-                        && event.action.instrument == instrument) {
+                boolean isOfBook = event.kind == EventKind.ACTION || event.kind == EventKind.FILL;
+                if (isOfBook && event.action.instrument == instrument) {
                     return true;
                 }
             }
-            if (!blocks.next()) {
+            if (hasEndedEarly() || blocks.nextOffset() >= endOffset || !blocks.next()) {
                 return false;
             }
             event.wrapBlock(blocks.buffer(), blocks.block());

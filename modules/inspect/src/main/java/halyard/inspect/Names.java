@@ -77,10 +77,9 @@ public final class Names {
     }
 
     private static List<Setting.Listing> listingsIn(Replica replica) {
-        try (var disk = new ReadOnlyDisk(replica.folder());
-                var history = new StoredHistory(disk.history());
-                var replay = new Replay(replica)) {
-            while (replay.isNextFinal(history.end())) {
+        long historyEnd = replica.ask(StoredHistory::end);
+        try (var replay = new Replay(replica)) {
+            while (replay.isNextFinal(historyEnd)) {
                 replay.next();
             }
             return replay.state.listings();

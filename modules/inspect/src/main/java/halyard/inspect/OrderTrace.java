@@ -15,12 +15,16 @@ import java.io.IOException;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Every event about one order: the actions that name it, also those that came too early or too late, and its fills. */
+/** Every event about one order: the actions that name it, also a cancel that overtook it or came late, and its fills. */
 public final class OrderTrace {
     /** An order keeps the account and the client ID of its new. */
     public record Name(int account, ClientId id) {}
+
+    /** How long after its end actions that name an order are still looked for. The history has no index of those. */
+    static final int LATE_SECONDS = 10;
 
     private static final String HEADER =
             "time,epoch,position,sequence,event,client_id,firm,session,order,side,time_in_force,"
@@ -40,7 +44,8 @@ public final class OrderTrace {
 
     /** The order with a public number, which is the sequence number of its new. */
     public Name nameOf(long orderId) {
-        try (var events = new Events(replica, instrument.id(), notes)) {
+        long start = Events.offsetBefore(replica, instrument.id(), orderId);
+        try (var events = new Events(replica, instrument.id(), start, notes)) {
             EventReader event = events.event;
             while (events.next() && event.result.sequence <= orderId) {
                 if (event.result.sequence == orderId && event.action.kind == ActionKind.NEW) {
@@ -51,39 +56,54 @@ public final class OrderTrace {
         throw new IllegalArgumentException(instrument.symbol() + " has no order " + orderId + " in " + replica);
     }
 
-    /** The ID may also be that of a cancel, reduce or replace of the order. Throws if no action has it or names it. */
+    /** The ID may also be that of a cancel, reduce or replace of the order. Throws if no action has had it. */
     public void write(Name name, Writer out) throws IOException {
-        write(name, true, out);
-    }
-
-    private void write(Name name, boolean followsRef, Writer out) throws IOException {
-        CsvWriter csv = null;
-        try (var events = new Events(replica, instrument.id(), notes)) {
-            EventReader event = events.event;
-            Action action = event.action;
+        long start = searchStart(name);
+        try (var events = new Events(replica, instrument.id(), start, notes)) {
+            Action action = events.event.action;
             while (events.next()) {
-                boolean ownAccount = action.account == name.account;
-                if (csv == null && followsRef && ownAccount && action.hasRef() && action.clientId.equals(name.id)) {
-                    write(new Name(name.account, action.refId.copy()), false, out);
+                boolean reserves = events.event.result.outcome == Outcome.RESERVED && action.refId.equals(name.id);
+                if (action.account == name.account && (reserves || action.clientId.equals(name.id))) {
+                    var order = new Name(name.account, orderIdOf(action).copy());
+                    writeLife(order, Math.min(start, searchStart(order)), events.event.timeMicros, out);
                     return;
                 }
-                boolean acts = ownAccount && orderIdOf(action).equals(name.id);
+            }
+        }
+        throw new IllegalArgumentException("no action of account " + name.account + " on " + instrument.symbol()
+                + " has had the ID " + name.id + " in " + replica);
+    }
+
+    private long searchStart(Name name) {
+        return replica.ask(history -> history.index().searchStart(name.account, instrument.id(), name.id));
+    }
+
+    private void writeLife(Name name, long start, long throughMicros, Writer out) throws IOException {
+        CsvWriter csv = Cells.writer(out, HEADER);
+        try (var events = new Events(replica, instrument.id(), start, notes)) {
+            EventReader event = events.event;
+            while (events.next()) {
+                boolean acts = event.action.account == name.account
+                        && orderIdOf(event.action).equals(name.id);
                 boolean rests = event.kind == EventKind.FILL
                         && event.fill.makerAccount == name.account
                         && event.fill.makerId.equals(name.id);
                 if (acts || rests) {
-                    csv = csv == null ? Cells.writer(out, HEADER) : csv;
                     csv.writeRecord(row(event, rests));
                 }
+                if (rests
+                        ? event.fill.makerOpenQuantity == 0
+                        : acts && event.result.orderId != 0 && event.result.openQuantity == 0) {
+                    events.endAfter(
+                            Math.max(throughMicros, event.timeMicros + TimeUnit.SECONDS.toMicros(LATE_SECONDS)));
+                }
+            }
+            if (events.hasEndedEarly()) {
+                notes.accept(
+                        "Actions that came over " + LATE_SECONDS + " s after the order had ended were not looked for.");
             }
         } finally {
-            if (csv != null) {
-                csv.flush();
-            }
-        }
-        if (csv == null) {
-            throw new IllegalArgumentException("no action of account " + name.account + " on " + instrument.symbol()
-                    + " has had or named the ID " + name.id + " in " + replica);
+            csv.flush();
         }
     }
 

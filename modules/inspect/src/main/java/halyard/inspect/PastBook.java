@@ -1,10 +1,14 @@
 package halyard.inspect;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
+import halyard.engine.StoredState;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.BookChange;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.MalformedDataException;
 import halyard.orders.OpenOrder;
 import halyard.orders.Result;
 import halyard.orders.Side;
@@ -16,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -39,7 +44,7 @@ public final class PastBook {
         this.instrument = instrument;
         long position = 0;
         long timeMicros = 0;
-        try (var events = new Events(replica, instrument.id(), notes)) {
+        try (var events = new Events(replica, instrument.id(), startFromCheckpoint(replica, wanted), notes)) {
             EventReader event = events.event;
             for (boolean whole = true; (sequence < wanted || !whole) && events.next(); whole = event.endsGroup) {
                 apply(event);
@@ -51,7 +56,7 @@ public final class PastBook {
             throw new IllegalArgumentException(
                     instrument.symbol() + " has reached only sequence " + sequence + " in " + replica);
         }
-        if (sequence > 0) {
+        if (position > 0) {
             moment = " (" + Cells.time(timeMicros) + ", position " + position + " of " + replica + ")";
         }
     }
@@ -82,6 +87,30 @@ public final class PastBook {
     @Override
     public String toString() {
         return instrument.symbol() + " as of sequence " + sequence + moment + ": " + orders.size() + " open orders";
+    }
+
+    /** Takes the checkpoint's book unless that is too late. Returns the offset of the events that come next. */
+    private long startFromCheckpoint(Replica replica, long wanted) {
+        try (var disk = new ReadOnlyDisk(replica.folder())) {
+            StoredState state = StoredState.read(disk, (block, length) -> {});
+            if (state.sequence(instrument.id()) > wanted) {
+                return 0;
+            }
+            sequence = state.sequence(instrument.id());
+            state.forEachOrder(instrument.id(), order -> orders.put(order.orderId, copyOf(order)));
+            return state.historyOffset();
+        } catch (MalformedDataException e) {
+            return 0; // The history alone has all of it.
+        }
+    }
+
+    private static OpenOrder copyOf(OpenOrder order) {
+        var bytes = new ExpandableArrayBuffer();
+        var out = new ByteWriter().wrap(bytes, 0);
+        order.write(out);
+        var copy = new OpenOrder();
+        copy.read(new ByteReader().wrap(bytes, 0, out.offset()));
+        return copy;
     }
 
     private void apply(EventReader event) {

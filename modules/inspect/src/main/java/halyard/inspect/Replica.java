@@ -1,6 +1,7 @@
 package halyard.inspect;
 
 import halyard.engine.StoredState;
+import halyard.history.StoredHistory;
 import halyard.journal.ReplicaIdentity;
 import halyard.journal.StoredJournal;
 import halyard.orders.Site;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /** The folder of one shard in one site. */
 public record Replica(Path folder, ReplicaIdentity owner) {
@@ -46,6 +48,14 @@ public record Replica(Path folder, ReplicaIdentity owner) {
             return List.of();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Looks something up in the history as it is now. */
+    <T> T ask(Function<StoredHistory, T> question) {
+        try (var disk = new ReadOnlyDisk(folder);
+                var history = new StoredHistory(disk.history())) {
+            return question.apply(history);
         }
     }
 

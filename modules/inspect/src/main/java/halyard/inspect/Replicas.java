@@ -149,9 +149,10 @@ public final class Replicas {
     }
 
     private static Reach reach(Replica replica) {
-        try (var disk = new ReadOnlyDisk(replica.folder());
-                var history = new StoredHistory(disk.history())) {
-            return new Reach(Era.of(new StoredJournal(disk.journal(), replica.owner()).incarnation()), history.end());
+        try (var disk = new ReadOnlyDisk(replica.folder())) {
+            return new Reach(
+                    Era.of(new StoredJournal(disk.journal(), replica.owner()).incarnation()),
+                    replica.ask(StoredHistory::end));
         }
     }
 

@@ -9,6 +9,7 @@ import halyard.venue.Instrument;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Writes trades as CSV, one shard after another, each in the order in which they happened. */
 public final class TradeExport {
@@ -23,6 +24,7 @@ public final class TradeExport {
     private final CsvWriter csv;
     private final Consumer<String> notes;
     private final EventReader event = new EventReader();
+    private final Int2ObjectHashMap<String> symbols = new Int2ObjectHashMap<>();
     private int fillNumber;
     private long count;
 
@@ -35,7 +37,7 @@ public final class TradeExport {
 
     /** Throws unless the replica has reached a mark, and has the same events there. */
     public static void requireReached(Replica replica, Mark mark) {
-        try (var blocks = new Blocks(replica, mark.position(), unused -> {})) {
+        try (var blocks = Blocks.near(replica, mark.position(), unused -> {})) {
             mark.seek(replica, blocks, () -> {});
         }
     }
@@ -47,7 +49,7 @@ public final class TradeExport {
     /** Writes a shard's trades after a mark, and returns the mark at its end. */
     public Mark write(Replica replica, Mark after) throws IOException {
         Mark end = after;
-        try (var blocks = new Blocks(replica, after.position() + 1, notes)) {
+        try (var blocks = Blocks.near(replica, after.position() + 1, notes)) {
             long timeMicros = 0;
             while (blocks.next()) {
                 timeMicros = blocks.timeMicros();
@@ -90,7 +92,7 @@ public final class TradeExport {
         Instrument instrument = names.instrument(action.instrument);
         csv.writeRecord(
                 time,
-                Cells.text(instrument.symbol()),
+                symbols.computeIfAbsent(instrument.id(), unused -> Cells.text(instrument.symbol())),
                 Long.toString(event.result.sequence),
                 Integer.toString(fillNumber),
                 instrument.tick().format(fill.price),

@@ -3,6 +3,7 @@ package halyard.inspect;
 import halyard.engine.StoredState;
 import halyard.events.EventBlock;
 import halyard.history.StoredHistory;
+import halyard.history.StoredIndex;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +56,8 @@ public final class Verifier {
         }
         checkHistory();
         history.badHeaders().forEach(name -> report("history/" + name + " has a damaged header"));
-        history.indexFiles().forEach(this::checkIndexFile);
+        StoredIndex index = history.index();
+        index.files().forEach(name -> checkIndexFile(index, name));
         return new Report(
                 replica,
                 new Mark(replica.shard(), order.epoch(), order.position()),
@@ -120,9 +122,9 @@ public final class Verifier {
         }
     }
 
-    private void checkIndexFile(String name) {
+    private void checkIndexFile(StoredIndex index, String name) {
         try {
-            if (!history.isIndexFileIntact(name)) {
+            if (!index.isIntact(name)) {
                 report("history/" + name + " is damaged");
             }
         } catch (UncheckedIOException e) {

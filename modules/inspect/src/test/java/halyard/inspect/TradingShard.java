@@ -135,7 +135,9 @@ final class TradingShard implements LinkHandler {
     public void onFrame(Link from, DirectBuffer frame, int length) {}
 
     @Override
-    public void onClosed(Link from) {}
+    public void onClosed(Link from) {
+        link = null; // A replica drops a caller that has long been silent.
+    }
 
     private Link link() {
         if (link == null) {

@@ -103,8 +103,7 @@ class VerifierTest {
         for (Path file : files) {
             Files.move(file, root.resolve("away"));
             assertThat(findings()).singleElement().asString().contains(file.getFileName() + " is damaged or missing");
-            assertThatThrownBy(() -> new PastBook(Replica.at(folder), TradingShard.GOLD, PastBook.LATEST, note -> {}))
-                    .isInstanceOf(DamageException.class);
+            assertThatThrownBy(this::compare).isInstanceOf(DamageException.class);
             Files.move(root.resolve("away"), file);
         }
     }

@@ -1,0 +1,85 @@
+package halyard.history;
+
+import halyard.orders.ClientId;
+import halyard.runtime.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Reads the index of a {@link StoredHistory}. A running replica may delete any of its files at any time. */
+public final class StoredIndex {
+    private final Folder folder;
+    private final long logEnd;
+    private final RunCursor cursor;
+
+    StoredIndex(Folder folder, long logEnd) {
+        this.folder = folder;
+        this.logEnd = logEnd;
+        int bytes = folder.settings.chunkBytes();
+        cursor = new RunCursor(new IoBuffer(ByteBuffer.allocate(bytes), bytes));
+    }
+
+    /** Those that are finished. Runs come in the order of the log. */
+    public List<String> files() {
+        return folder.disk.list().stream()
+                .filter(name -> name.equals(MarksFile.NAME) || name.startsWith(Run.PREFIX))
+                .filter(name -> !name.endsWith(RunWriter.UNFINISHED))
+                .toList();
+    }
+
+    /** Reads the whole of one of the {@link #files}. */
+    public boolean isIntact(String name) {
+        DiskFile file = folder.open(name);
+        try {
+            long[] header = FileHeader.read(file, name);
+            if (header == null || name.equals(MarksFile.NAME)) {
+                return header != null && MarksFile.isIntact(folder, file, header);
+            }
+            Run run = Run.described(name, file, header);
+            if (run != null) {
+                cursor.checkEveryPage(run);
+            }
+            return run != null;
+        } catch (DamageException e) {
+            return false;
+        } finally {
+            folder.close(file);
+        }
+    }
+
+    /**
+     * The offset of a block before which no action has had or reserved an ID. A collision, or a run that is damaged or
+     * gone, only makes it lower.
+     */
+    public long searchStart(int account, int instrument, ClientId id) {
+        long covered = 0;
+        for (String name : files()) {
+            if (!name.startsWith(Run.PREFIX)) {
+                continue;
+            }
+            try (DiskFile file = folder.disk.open(name)) {
+                long[] header = FileHeader.read(file, name);
+                Run run = header == null ? null : Run.described(name, file, header);
+                if (header != null && run != null && run.start <= covered && run.end > covered && run.end <= logEnd) {
+                    long first = firstBlockWith(run, Run.hasherOf(header).hash(account, instrument, id));
+                    if (first < run.end) {
+                        return first;
+                    }
+                    covered = run.end;
+                }
+            } catch (DamageException | UncheckedIOException e) {
+                return covered;
+            }
+        }
+        return covered;
+    }
+
+    private long firstBlockWith(Run run, long hash) {
+        long first = run.end;
+        cursor.seek(run, hash, hash);
+        while (cursor.next()) {
+            first = Math.min(first, Place.blockOffset(cursor.place));
+        }
+        return first;
+    }
+}
