@@ -1,74 +1,103 @@
 package halyard.web.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.NumberOutput;
+import com.fasterxml.jackson.core.io.SerializedString;
 import halyard.orders.ClientId;
 import halyard.venue.Step;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one JSON object. Every 64-bit number and decimal goes as a string, which JavaScript can't round. */
+/**
+ * Writes one JSON object, and is reused once that is finished. Every 64-bit number and decimal goes as a string, which
+ * JavaScript can't round.
+ */
 public final class JsonOut {
-    private static final JsonFactory FACTORY = new JsonFactory();
+    private static final JsonFactory FACTORY =
+            new JsonFactoryBuilder().rootValueSeparator((String) null).build();
+    private static final int MAX_SPARES = 4;
+    private static final int MAX_SPARE_BYTES = 1 << 20;
+    private static final FastThreadLocal<ArrayDeque<JsonOut>> SPARES = new FastThreadLocal<>() {
+        @Override
+        protected ArrayDeque<JsonOut> initialValue() {
+            return new ArrayDeque<>();
+        }
+    };
+
+    /** Of fields and enums, and so never a client's text. */
+    private static final Map<String, SerializedString> ENCODED_NAMES = new ConcurrentHashMap<>();
 
     private interface Write {
         void run() throws IOException;
     }
 
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
+    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
+    private final byte[] scratch = new byte[64];
+    private final UnsafeBuffer scratchView = new UnsafeBuffer(scratch);
     private final JsonGenerator json;
 
-    public JsonOut() {
+    private JsonOut() {
         try {
             json = FACTORY.createGenerator(bytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        object();
+    }
+
+    public static JsonOut start() {
+        JsonOut spare = SPARES.get().pollLast();
+        return (spare == null ? new JsonOut() : spare).object();
     }
 
     public static JsonOut of(String type) {
-        return new JsonOut().text("type", type);
+        return start().text("type", type);
     }
 
     public JsonOut text(String name, @Nullable String value) {
-        return write(() -> json.writeStringField(name, value));
+        return field(name).write(() -> json.writeString(value));
     }
 
     public JsonOut name(String name, @Nullable Enum<?> value) {
-        return text(name, value == null ? null : Names.of(value));
+        return value == null ? text(name, null) : field(name).write(() -> json.writeString(encoded(Names.of(value))));
     }
 
     public JsonOut id(String name, ClientId id) {
-        return text(name, id.isEmpty() ? null : id.toString());
+        return id.isEmpty() ? text(name, null) : field(name).writeScratch(id.getText(scratchView, 0));
     }
 
     public JsonOut integer(String name, int value) {
-        return write(() -> json.writeNumberField(name, value));
+        return field(name).write(() -> json.writeNumber(value));
     }
 
     public JsonOut wide(String name, long value) {
-        return text(name, Long.toString(value));
+        return field(name).writeScratch(NumberOutput.outputLong(value, scratch, 0));
     }
 
     public JsonOut decimal(String name, Step step, long count) {
-        return text(name, step.format(count));
+        return step.equals(Step.ONE) ? wide(name, count) : text(name, step.format(count));
     }
 
     public JsonOut flag(String name, boolean value) {
-        return write(() -> json.writeBooleanField(name, value));
+        return field(name).write(() -> json.writeBoolean(value));
     }
 
     /** Starts an array, which {@link #end} ends. */
     public JsonOut array(String name) {
-        return write(() -> json.writeArrayFieldStart(name));
+        return field(name).write(() -> json.writeStartArray());
     }
 
     /** Starts an object in an array, which {@link #end} ends. */
     public JsonOut object() {
-        return write(json::writeStartObject);
+        return write(() -> json.writeStartObject());
     }
 
     /** Adds a string to an array. */
@@ -77,13 +106,34 @@ public final class JsonOut {
     }
 
     public JsonOut end() {
-        return write(json.getOutputContext().inArray() ? json::writeEndArray : json::writeEndObject);
+        return json.getOutputContext().inArray() ? write(json::writeEndArray) : write(json::writeEndObject);
     }
 
-    /** Ends whatever is still open. */
+    /** Ends whatever is still open. This object must not be used again. */
     public byte[] finish() {
-        write(json::close);
-        return bytes.toByteArray();
+        do {
+            end();
+        } while (!json.getOutputContext().inRoot());
+        write(json::flush);
+        byte[] whole = bytes.toByteArray();
+        bytes.reset();
+        if (whole.length <= MAX_SPARE_BYTES && SPARES.get().size() < MAX_SPARES) {
+            SPARES.get().add(this);
+        }
+        return whole;
+    }
+
+    private static SerializedString encoded(String name) {
+        SerializedString known = ENCODED_NAMES.get(name);
+        return known != null ? known : ENCODED_NAMES.computeIfAbsent(name, SerializedString::new);
+    }
+
+    private JsonOut field(String name) {
+        return write(() -> json.writeFieldName(encoded(name)));
+    }
+
+    private JsonOut writeScratch(int length) {
+        return write(() -> json.writeUTF8String(scratch, 0, length));
     }
 
     private JsonOut write(Write step) {

@@ -70,7 +70,7 @@ final class HttpConversation implements Conversation {
         turn = (turn + 1) % CONNECTIONS;
         Connection connection = idle.isEmpty() ? pool.get(turn) : idle.remove();
         byte[] body = translator
-                .write(new JsonOut(), action, resubmission)
+                .write(JsonOut.start(), action, resubmission)
                 .integer("session", logon.session())
                 .finish();
         String path = action.hasRef() ? "/v1/orders/" + Names.of(action.kind) : "/v1/orders";

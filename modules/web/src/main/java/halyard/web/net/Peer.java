@@ -2,6 +2,7 @@ package halyard.web.net;
 
 import halyard.runtime.Sockets;
 import halyard.venue.Firm;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
@@ -34,6 +35,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     private static final int LOW_MARK = 512 << 10;
     private static final int HIGH_MARK = 1 << 20;
     private static final int FLUSH_BYTES = 64 << 10;
+    private static final int FIRST_GATHERING_BYTES = 2048;
     private static final long STALL_LIMIT_NS = 10_000_000_000L;
 
     /** Whose key it showed first. */
@@ -43,6 +45,9 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     private final Peers peers;
     private final SocketChannel channel;
     private @Nullable Protocol protocol;
+    /** Bytes that have yet to enter the pipeline. */
+    private @Nullable ByteBuf gathered;
+
     private boolean open = true;
     private boolean due;
     private int unflushed;
@@ -100,12 +105,20 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** Queues a message of about that many bytes. It leaves by the end of the turn. */
     public void write(Object message, int length) {
         if (open) {
+            passGathered();
             channel.write(message, channel.voidPromise());
-            unflushed += length;
-            markDue();
-            if (unflushed > FLUSH_BYTES) {
-                flush();
+            onQueued(length);
+        }
+    }
+
+    /** Like {@link #write}, for a message that is encoded. One buffer for a turn costs far less than one for each. */
+    public void append(byte[] head, int headLength, byte[] body) {
+        if (open) {
+            if (gathered == null) {
+                gathered = channel.alloc().ioBuffer(Math.max(headLength + body.length, FIRST_GATHERING_BYTES));
             }
+            gathered.writeBytes(head, 0, headLength).writeBytes(body);
+            onQueued(headLength + body.length);
         }
     }
 
@@ -132,6 +145,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     public void close() {
         if (open) {
             open = false;
+            passGathered();
             peers.forget(this);
             Sockets.closeGently(channel);
             peers.later(this::announceClosed);
@@ -206,7 +220,24 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void onQueued(int length) {
+        unflushed += length;
+        markDue();
+        if (unflushed > FLUSH_BYTES) {
+            flush();
+        }
+    }
+
+    private void passGathered() {
+        if (gathered != null) {
+            ByteBuf bytes = gathered;
+            gathered = null;
+            channel.write(bytes, channel.voidPromise());
+        }
+    }
+
     private void flush() {
+        passGathered();
         int before = backlog();
         unflushed = 0;
         channel.flush();

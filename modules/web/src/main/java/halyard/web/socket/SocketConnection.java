@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,15 @@ final class SocketConnection implements Peer.Protocol {
     private static final long PING_AFTER_NS = 400_000_000;
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
     private static final int CONTROL_BYTES = 128;
+    // A frame's head, from RFC 6455.
+    private static final byte FINAL_TEXT = (byte) 0x81;
+    private static final byte LENGTH_IN_SHORT = 126;
+    private static final byte LENGTH_IN_LONG = 127;
 
     final Peer peer;
 
     private final SocketServer server;
+    private final ByteBuffer head = ByteBuffer.allocate(2 + Long.BYTES);
     /** What was read along with the logon, while the core is still being built. Nothing more is read meanwhile. */
     private final List<byte[]> early = new ArrayList<>();
 
@@ -47,7 +53,15 @@ final class SocketConnection implements Peer.Protocol {
     }
 
     void send(byte[] json) {
-        peer.write(new TextWebSocketFrame(Unpooled.wrappedBuffer(json)), json.length);
+        head.clear().put(FINAL_TEXT);
+        if (json.length < LENGTH_IN_SHORT) {
+            head.put((byte) json.length);
+        } else if (json.length <= 0xFFFF) {
+            head.put(LENGTH_IN_SHORT).putShort((short) json.length);
+        } else {
+            head.put(LENGTH_IN_LONG).putLong(json.length);
+        }
+        peer.append(head.array(), head.position(), json);
     }
 
     void close(Closing cause, String reason) {
