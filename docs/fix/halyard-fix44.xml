@@ -52,6 +52,7 @@
       <field name="ReplayAll" required="N"/>
       <field name="CancelOnDisconnectMs" required="N"/>
       <field name="HistoryChanged" required="N"/>
+      <field name="FirstLogon" required="N"/>
     </message>
     <message name="NewOrderSingle" msgtype="D" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -171,6 +172,7 @@
       <field name="OrderID" required="Y"/>
       <field name="MassCancelRequestType" required="Y"/>
       <field name="MassCancelResponse" required="Y"/>
+      <field name="MassCancelRejectReason" required="N"/>
       <field name="Symbol" required="N"/>
       <field name="TotalAffectedOrders" required="N"/>
       <field name="RequestSeqNum" required="N"/>
@@ -268,6 +270,8 @@
     </field>
     <field number="103" name="OrdRejReason" type="INT">
       <value enum="1" description="UNKNOWN_SYMBOL"/>
+      <value enum="2" description="EXCHANGE_CLOSED"/>
+      <value enum="3" description="ORDER_EXCEEDS_LIMIT"/>
       <value enum="5" description="UNKNOWN_ORDER"/>
       <value enum="11" description="UNSUPPORTED_ORDER_CHARACTERISTIC"/>
       <value enum="13" description="INCORRECT_QUANTITY"/>
@@ -318,6 +322,10 @@
       <value enum="1" description="CANCEL_ORDERS_FOR_A_SECURITY"/>
       <value enum="7" description="CANCEL_ALL_ORDERS"/>
     </field>
+    <field number="532" name="MassCancelRejectReason" type="CHAR">
+      <value enum="0" description="NOT_SUPPORTED"/>
+      <value enum="1" description="UNKNOWN_SECURITY"/>
+    </field>
     <field number="533" name="TotalAffectedOrders" type="INT"/>
     <field number="553" name="Username" type="STRING"/>
     <field number="554" name="Password" type="STRING"/>
@@ -350,5 +358,6 @@
     <field number="20030" name="ReplayAll" type="BOOLEAN"/>
     <field number="20031" name="HistoryChanged" type="BOOLEAN"/>
     <field number="20032" name="CancelOnDisconnectMs" type="INT"/>
+    <field number="20033" name="FirstLogon" type="BOOLEAN"/>
   </fields>
 </fix>

@@ -27,6 +27,10 @@ final class AllowedTags {
     private static final IntHashSet STATUS =
             setOf(HEADER, IGNORED, SCOPE, new int[] {Tag.ORDER_ID, Tag.ORD_STATUS_REQ_ID});
 
+    private static final IntHashSet MASS_CANCEL = setOf(HEADER, IGNORED, new int[] {
+        Tag.CL_ORD_ID, Tag.MASS_CANCEL_REQUEST_TYPE, Tag.SYMBOL, Tag.ACCOUNT, Tag.ORDER_SESSION
+    });
+
     private AllowedTags() {}
 
     static void check(FIXMessage message, char type) {
@@ -34,6 +38,7 @@ final class AllowedTags {
             case MsgType.NEW_ORDER -> NEW_ORDER;
             case MsgType.REPLACE -> REPLACE;
             case MsgType.CANCEL -> CANCEL;
+            case MsgType.MASS_CANCEL -> MASS_CANCEL;
             default -> STATUS;
         };
         for (int i = 0; i < message.getFieldCount(); i++) {

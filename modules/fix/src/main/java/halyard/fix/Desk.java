@@ -11,11 +11,13 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
 import halyard.gateway.core.ViewPart;
+import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's business. It turns requests into calls on the core, and the core's answers into messages. */
@@ -26,17 +28,22 @@ final class Desk implements Client {
 
     private final Seat seat;
     private final Runnable onTick;
+    private final BooleanSupplier responsive;
     private final Session session;
     private final Orders orders;
     private final RequestReader reader;
     private final ReportWriter writer;
     private final Reports reports;
 
-    Desk(Seat seat, Runnable onTick) {
+    Desk(Seat seat, Runnable onTick, BooleanSupplier responsive) {
+        this.responsive = responsive;
         this.seat = seat;
         this.onTick = onTick;
         int number = seat.logon().dropCopy() ? 0 : seat.logon().session();
         session = seat.core().open(seat.login(), number, List.of(), this);
+        if (seat.logon().graceMs() > 0) {
+            session.cancelOnDisconnect(seat.logon().graceMs());
+        }
         refusals = new Refusals(seat);
         orders = new Orders(seat);
         marks = new Marks(seat, session, orders);
@@ -53,7 +60,7 @@ final class Desk implements Client {
         }
         try {
             switch (MsgType.of(message)) {
-                case MsgType.NEW_ORDER, MsgType.CANCEL, MsgType.REPLACE, MsgType.STATUS_REQUEST ->
+                case MsgType.NEW_ORDER, MsgType.CANCEL, MsgType.REPLACE, MsgType.STATUS_REQUEST, MsgType.MASS_CANCEL ->
                     requests.add(reader.read(message, number));
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
@@ -75,6 +82,19 @@ final class Desk implements Client {
     @Override
     public void onTick() {
         onTick.run();
+    }
+
+    @Override
+    public boolean isResponsive() {
+        return responsive.getAsBoolean();
+    }
+
+    @Override
+    public void onMassCancelled(long number, MassCancelResult result) {
+        Request request = requests.take(number);
+        if (request != null) {
+            writer.massCancelled(request, result);
+        }
     }
 
     @Override

@@ -17,6 +17,7 @@ final class FixSession {
     /** A shard that is slower than this doesn't hold up the others. */
     private static final long SHARDS_LIMIT_NS = 1_000_000_000;
 
+    private static final long LOGON_LIMIT_NS = 4_000_000_000L;
     private static final long LOGOUT_LIMIT_NS = 1_000_000_000;
 
     private enum State {
@@ -39,7 +40,9 @@ final class FixSession {
     private long heardNs;
     private long spokeNs;
     private long numberAtTick;
+    /** It has been silent for too long, and has been sent a TestRequest. */
     private boolean testing;
+
     private boolean stirred;
 
     FixSession(FixServer server, Connection connection, GatewayCore core, Login login, Logon logon) {
@@ -51,7 +54,7 @@ final class FixSession {
         sequencing = new Sequencing(connection, server);
         heartbeatNs = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stateNs = core.awakeNs();
-        desk = new Desk(new Seat(server, connection, core, login, logon, this::stir), this::tick);
+        desk = new Desk(new Seat(server, connection, core, login, logon, this::stir), this::tick, () -> !testing);
         stir();
     }
 
@@ -92,6 +95,8 @@ final class FixSession {
         boolean late = core.awakeNs() - stateNs > (state == State.LOGGING_ON ? SHARDS_LIMIT_NS : LOGOUT_LIMIT_NS);
         if (state == State.LOGGING_ON && desk.marks.areFound(late)) {
             acceptLogon();
+        } else if (state == State.LOGGING_ON && core.awakeNs() - stateNs > LOGON_LIMIT_NS) {
+            connection.logOut("no shard has answered; log on again");
         } else if (state == State.LOGGING_OUT && (late || isSettled())) {
             connection.logOut("logged out");
         }
@@ -148,7 +153,11 @@ final class FixSession {
         if (logon.saysNextExpected()) {
             answer.put(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, sequencing.expected());
         }
-        answer.putFlag(Tag.HISTORY_CHANGED, desk.marks.areOfAnEarlierEra());
+        answer.putFlag(Tag.HISTORY_CHANGED, desk.marks.areOfAnEarlierEra())
+                .putFlag(Tag.FIRST_LOGON, desk.marks.areNew());
+        if (logon.graceMs() > 0) {
+            answer.put(Tag.CANCEL_ON_DISCONNECT_MS, logon.graceMs());
+        }
         sender.send();
         desk.marks.advance(true);
         connection.readOn();

@@ -9,6 +9,7 @@ import halyard.fix.wire.Outbox;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
 import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number its MsgSeqNum
  * @param saysNextExpected whether it has NextExpectedMsgSeqNum, so that its answer must too
+ * @param graceMs for cancel-on-disconnect, or 0
  */
 record Logon(
         String key,
@@ -26,7 +28,8 @@ record Logon(
         long number,
         boolean resets,
         boolean saysNextExpected,
-        boolean replaysAll) {
+        boolean replaysAll,
+        long graceMs) {
     static final String ORDERS = "HALYARD";
     static final String DROP_COPY = "HALYARD-COPY";
 
@@ -73,7 +76,8 @@ record Logon(
                 number,
                 resets,
                 saysNextExpected,
-                Fields.flag(message, Tag.REPLAY_ALL));
+                Fields.flag(message, Tag.REPLAY_ALL),
+                graceMs(message, target.contentEquals(DROP_COPY)));
     }
 
     /** Uses the names and the number that the client expects, as far as they can be told, so that it reads a refusal. */
@@ -90,6 +94,16 @@ record Logon(
 
     String targetCompId() {
         return dropCopy ? DROP_COPY : ORDERS;
+    }
+
+    private static long graceMs(FIXMessage message, boolean dropCopy) {
+        if (!Fields.has(message, Tag.CANCEL_ON_DISCONNECT_MS)) {
+            return 0;
+        }
+        long graceMs = Fields.number(message, Tag.CANCEL_ON_DISCONNECT_MS);
+        String problem = dropCopy ? "a drop copy has no orders" : Setting.Guard.problem(graceMs);
+        require(problem == null, Tag.CANCEL_ON_DISCONNECT_MS, "(CancelOnDisconnectMs): " + problem);
+        return graceMs;
     }
 
     private static String compId(@Nullable FIXMessage message, int tag, String otherwise) {

@@ -35,6 +35,15 @@ final class Marks {
         return shards.get(seat.shardOf(instrument));
     }
 
+    /** Instrument 0 means all. */
+    void onAnswer(int instrument) {
+        if (instrument == 0) {
+            shards.forEach(Progress::onAnswer);
+        } else {
+            of(instrument).onAnswer();
+        }
+    }
+
     void advance(boolean loggedOn) {
         for (int i = 0; i < shards.size(); i++) {
             if (shards.get(i).hasWork()) {
@@ -55,6 +64,10 @@ final class Marks {
 
     boolean areOfAnEarlierEra() {
         return shards.stream().anyMatch(Progress::isOfAnEarlierEra);
+    }
+
+    boolean areNew() {
+        return shards.stream().allMatch(shard -> shard.isUnused() || shard.isNew());
     }
 
     boolean areSettled() {

@@ -3,6 +3,8 @@ package halyard.fix;
 import halyard.gateway.core.Cursor;
 import halyard.gateway.core.Session;
 import halyard.venue.Instrument;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,17 +15,21 @@ final class Progress {
     /** The furthest back that a logon reads for the sake of open orders. Also how stale an idle session's mark gets. */
     private static final long REBUILD_POSITIONS = 2_000_000;
 
+    private static final long REPLAY_WAIT_NS = 400_000_000;
+    private static final int NO_ERA = Integer.MAX_VALUE;
+
     private final Seat seat;
     private final Session session;
     private final int shard;
     private @Nullable MarkStore store;
     private @Nullable Mark atLogon;
-    private int eraAtLogon = Integer.MAX_VALUE;
+    private int eraAtLogon = NO_ERA;
     private boolean started;
     /** Reports up to here only rebuild the orders. */
     private long confirmedAtLogon;
 
     private long caughtUpAt;
+    private long startedNs;
     private long maybeSentUpTo;
     private long lastReport;
     private boolean answered;
@@ -53,16 +59,18 @@ final class Progress {
         return eraAtLogon < seat.core().era(shard);
     }
 
+    boolean isNew() {
+        return atLogon() != null && eraAtLogon == NO_ERA;
+    }
+
     boolean isStarted() {
         return started;
     }
 
-    /** Whether all that happened before this logon has been replayed. */
-    boolean isCaughtUp() {
-        if (caughtUpAt > 0 && session.reportPosition(shard) >= caughtUpAt) {
-            caughtUpAt = 0;
-        }
-        return started && caughtUpAt == 0;
+    /** An ack that passed the replay would tell an order's story out of order, but a long replay must not stop trading. */
+    boolean takesRequests() {
+        return started
+                && (seat.core().awakeNs() - startedNs > REPLAY_WAIT_NS || session.reportPosition(shard) >= caughtUpAt);
     }
 
     boolean hasWork() {
@@ -135,14 +143,16 @@ final class Progress {
                         || session.reportPosition(shard) - askedUpTo > REBUILD_POSITIONS);
     }
 
-    /** Listing adds instruments only at the end, so a shard's first stays the same. */
+    /** Marks go on the shard's lowest instrument. One from the venue file is preferred, as no listing can displace it. */
     private @Nullable MarkStore findHome() {
-        for (Instrument instrument : seat.core().instruments().all()) {
-            if (seat.shardOf(instrument.id()) == shard) {
-                store = new MarkStore(seat, session, instrument.id());
-                break;
-            }
-        }
+        Stream.of(seat.server().venue().instruments(), seat.core().instruments().all())
+                .flatMap(instruments -> instruments.stream()
+                        .map(Instrument::id)
+                        .filter(id -> seat.shardOf(id) == shard)
+                        .min(Comparator.naturalOrder())
+                        .stream())
+                .findFirst()
+                .ifPresent(instrument -> store = new MarkStore(seat, session, instrument));
         return store;
     }
 
@@ -166,6 +176,7 @@ final class Progress {
         boolean all = seat.logon().replaysAll();
         long from = all ? 0 : mark.rebuildFrom();
         started = true;
+        startedNs = seat.core().awakeNs();
         confirmedAtLogon = all ? 0 : mark.position();
         askedUpTo = mark.position();
         caughtUpAt = writtenAt;

@@ -21,6 +21,10 @@ final class Refusals {
     static final int WRONG_QUANTITY = 13;
     static final int UNKNOWN_ACCOUNT = 15;
     static final int OTHER = 99;
+    /** Not one of them: the request gets a retryable reject. */
+    static final int MAYBE_LISTED = -1;
+
+    static final int RETRY_AFTER_MS = 20;
 
     // Values of BusinessRejectReason.
     private static final int BUSINESS_OTHER = 0;
@@ -82,31 +86,20 @@ final class Refusals {
     /** The message has the fields that its type requires. */
     void invalid(FIXMessage message, long number, Invalid problem) {
         char type = MsgType.of(message);
+        CharSequence id = Fields.required(message, Tag.CL_ORD_ID);
         Draft out;
-        if (type == MsgType.CANCEL || type == MsgType.REPLACE) {
-            out = begin(MsgType.CANCEL_REJECT, number)
-                    .put(Tag.ORIG_CL_ORD_ID, Fields.required(message, Tag.ORIG_CL_ORD_ID))
-                    .put(Tag.ORDER_SYMBOL, Fields.required(message, Tag.SYMBOL))
-                    .put(Tag.CXL_REJ_RESPONSE_TO, type == MsgType.CANCEL ? 1 : 2)
-                    .put(Tag.CXL_REJ_REASON, OTHER);
+        if (problem.reason == MAYBE_LISTED) {
+            out = business(number, type, NOT_AVAILABLE).put(Tag.BUSINESS_REJECT_REF_ID, id);
+            putRetry(out, RejectCause.UNREACHABLE.name(), RETRY_AFTER_MS, problem.text);
         } else {
-            boolean query = type == MsgType.STATUS_REQUEST;
-            out = begin(MsgType.EXECUTION_REPORT, number)
-                    .put(Tag.EXEC_ID, query ? "0" : execIdStem + number)
-                    .putChar(Tag.EXEC_TYPE, query ? ReportWriter.STATUS : ReportWriter.REJECTED)
-                    .put(Tag.ORD_REJ_REASON, problem.reason)
-                    .put(Tag.SYMBOL, Fields.required(message, Tag.SYMBOL))
-                    .put(Tag.SIDE, Fields.required(message, Tag.SIDE))
-                    .put(Tag.LEAVES_QTY, 0)
-                    .put(Tag.CUM_QTY, 0)
-                    .put(Tag.AVG_PX, 0);
+            out = type == MsgType.MASS_CANCEL
+                    ? invalidMassCancel(message, number, problem)
+                    : invalidAboutOrder(message, number, problem);
+            out.put(Tag.ORDER_ID, ReportWriter.NO_ORDER)
+                    .put(Tag.CL_ORD_ID, id)
+                    .put(Tag.TEXT, problem.text)
+                    .put(Tag.REQUEST_SEQ_NUM, number);
         }
-        out.put(Tag.ORDER_ID, ReportWriter.NO_ORDER)
-                .put(Tag.CL_ORD_ID, Fields.required(message, Tag.CL_ORD_ID))
-                .putChar(Tag.ORD_STATUS, problem.status)
-                .put(Tag.ACCOUNT, Fields.required(message, Tag.ACCOUNT))
-                .put(Tag.TEXT, problem.text)
-                .put(Tag.REQUEST_SEQ_NUM, number);
         sender.send();
     }
 
@@ -134,18 +127,55 @@ final class Refusals {
         sender.send();
     }
 
+    private Draft invalidMassCancel(FIXMessage message, long number, Invalid problem) {
+        return begin(MsgType.MASS_CANCEL_REPORT, number)
+                .put(Tag.MASS_CANCEL_REQUEST_TYPE, Fields.required(message, Tag.MASS_CANCEL_REQUEST_TYPE))
+                .put(Tag.MASS_CANCEL_RESPONSE, 0)
+                .put(Tag.MASS_CANCEL_REJECT_REASON, problem.reason == UNKNOWN_SYMBOL ? 1 : 0);
+    }
+
+    private Draft invalidAboutOrder(FIXMessage message, long number, Invalid problem) {
+        char type = MsgType.of(message);
+        Draft out;
+        if (type == MsgType.CANCEL || type == MsgType.REPLACE) {
+            out = begin(MsgType.CANCEL_REJECT, number)
+                    .put(Tag.ORIG_CL_ORD_ID, Fields.required(message, Tag.ORIG_CL_ORD_ID))
+                    .put(Tag.ORDER_SYMBOL, Fields.required(message, Tag.SYMBOL))
+                    .put(Tag.CXL_REJ_RESPONSE_TO, type == MsgType.CANCEL ? 1 : 2)
+                    .put(Tag.CXL_REJ_REASON, OTHER);
+        } else {
+            boolean query = type == MsgType.STATUS_REQUEST;
+            out = begin(MsgType.EXECUTION_REPORT, number)
+                    .put(Tag.EXEC_ID, query ? "0" : execIdStem + number)
+                    .putChar(Tag.EXEC_TYPE, query ? ReportWriter.STATUS : ReportWriter.REJECTED)
+                    .put(Tag.ORD_REJ_REASON, problem.reason)
+                    .put(Tag.SYMBOL, Fields.required(message, Tag.SYMBOL))
+                    .put(Tag.SIDE, Fields.required(message, Tag.SIDE))
+                    .put(Tag.LEAVES_QTY, 0)
+                    .put(Tag.CUM_QTY, 0)
+                    .put(Tag.AVG_PX, 0);
+        }
+        return out.putChar(Tag.ORD_STATUS, problem.status).put(Tag.ACCOUNT, Fields.required(message, Tag.ACCOUNT));
+    }
+
     private Draft retry(Request request, String cause, int afterMs, String what) {
-        return business(request, NOT_AVAILABLE)
-                .put(Tag.TEXT, what + "; it is safe to send it again with the same ClOrdID")
+        return putRetry(business(request, NOT_AVAILABLE), cause, afterMs, what);
+    }
+
+    private static Draft putRetry(Draft out, String cause, int afterMs, String what) {
+        return out.put(Tag.TEXT, what + "; it is safe to send it again with the same ClOrdID")
                 .put(Tag.RETRY_CAUSE, cause)
                 .put(Tag.RETRY_AFTER_MS, afterMs);
     }
 
     private Draft business(Request request, int reason) {
-        return begin(MsgType.BUSINESS_REJECT, request.number)
-                .put(Tag.REF_SEQ_NUM, request.number)
-                .putChar(Tag.REF_MSG_TYPE, request.type)
-                .put(Tag.BUSINESS_REJECT_REF_ID, request.action.clientId)
+        return business(request.number, request.type, reason).put(Tag.BUSINESS_REJECT_REF_ID, request.action.clientId);
+    }
+
+    private Draft business(long number, char type, int reason) {
+        return begin(MsgType.BUSINESS_REJECT, number)
+                .put(Tag.REF_SEQ_NUM, number)
+                .putChar(Tag.REF_MSG_TYPE, type)
                 .put(Tag.BUSINESS_REJECT_REASON, reason);
     }
 

@@ -9,6 +9,7 @@ import halyard.gateway.core.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancelResult;
 import halyard.orders.Outcome;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
@@ -27,6 +28,9 @@ final class ReportWriter {
 
     static final String NO_ORDER = "NONE";
 
+    // Values of OrdRejReason and CxlRejReason.
+    private static final int EXCHANGE_CLOSED = 2;
+    private static final int EXCEEDS_LIMIT = 3;
     private static final int TOO_LATE_TO_CANCEL = 0;
     private static final int UNKNOWN_ORDER = 1;
     private static final int OTHER = 99;
@@ -66,7 +70,11 @@ final class ReportWriter {
             out.put(Tag.ORIG_CL_ORD_ID, previousId);
         }
         if (type == REJECTED) {
-            out.put(Tag.ORD_REJ_REASON, OTHER).put(Tag.TEXT, explain(event.result.outcome));
+            out.put(Tag.ORD_REJ_REASON, rejectReason(event.result.outcome))
+                    .put(Tag.TEXT, explain(event.result.outcome));
+        }
+        if (event.action.isByVenue()) {
+            out.put(Tag.CANCEL_CAUSE, event.cancelCause.name());
         }
         putOutcome(out, event);
         send(out, event, event.action.session, event.reportNumber);
@@ -145,6 +153,23 @@ final class ReportWriter {
         sender.send();
     }
 
+    void massCancelled(Request request, MassCancelResult result) {
+        int instrument = request.action.instrument;
+        char scope = instrument == 0 ? RequestReader.ALL_INSTRUMENTS : RequestReader.ONE_INSTRUMENT;
+        MassCancelResult.Shard first = result.shards().get(0);
+        delivery = result.repeat() ? Delivery.REPEAT : Delivery.FIRST;
+        Draft out = begin(MsgType.MASS_CANCEL_REPORT)
+                .put(Tag.ORDER_ID, "M" + first.shard() + "-" + first.start())
+                .put(Tag.CL_ORD_ID, request.action.clientId)
+                .putChar(Tag.MASS_CANCEL_REQUEST_TYPE, scope)
+                .putChar(Tag.MASS_CANCEL_RESPONSE, scope)
+                .put(Tag.TOTAL_AFFECTED_ORDERS, result.cancelled());
+        if (instrument != 0) {
+            out.put(Tag.SYMBOL, seat.instrument(instrument).symbol());
+        }
+        sender.send();
+    }
+
     private Draft execution(Order order, char type, CharSequence execId) {
         return execution(order, order, type, execId);
     }
@@ -215,6 +240,14 @@ final class ReportWriter {
         return id == 0 ? NO_ORDER : instrument + "-" + id;
     }
 
+    private static int rejectReason(Outcome outcome) {
+        return switch (outcome) {
+            case REFUSED_HALTED, REFUSED_CANCEL_ONLY -> EXCHANGE_CLOSED;
+            case REFUSED_TOO_LARGE -> EXCEEDS_LIMIT;
+            default -> OTHER;
+        };
+    }
+
     private static String explain(Outcome outcome) {
         return switch (outcome) {
             case CANCELLED_UNFILLED -> "the rest could not fill at once";
@@ -223,6 +256,11 @@ final class ReportWriter {
             case RESERVED -> "no order has this ID, and one that comes with it will never trade";
             case REFUSED_WOULD_CROSS -> "a post-only order would have crossed";
             case REFUSED_NO_OPEN_ORDER -> "the order is finished, or was never made";
+            case REFUSED_HALTED -> "the instrument is halted";
+            case REFUSED_CANCEL_ONLY -> "the instrument takes only cancels";
+            case REFUSED_BLOCKED -> "the firm is blocked";
+            case REFUSED_TOO_LARGE -> "the quantity is over the instrument's limit";
+            case REFUSED_PRICE_BAND -> "the price is outside the instrument's band";
             default -> outcome.name();
         };
     }

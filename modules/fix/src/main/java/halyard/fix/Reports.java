@@ -41,17 +41,17 @@ final class Reports {
         ClientId previousId = known != null && !known.latestId.equals(name.id)
                 ? known.latestId
                 : Objects.requireNonNullElse(namedId, name.id);
-        if (isRefusal(result.outcome) || result.outcome == Outcome.RESERVED) {
+        if (result.outcome.isRefusal() || result.outcome == Outcome.RESERVED) {
             writer.refusedAmendment(event, previousId, orders.anyNamed(name));
             return;
         }
         Order order = known != null ? known : adopt(name, result.orderId, result.side, event, repeat);
-        if (!action.clientId.isEmpty()) {
+        if (!action.isByVenue()) {
             order.latestId = action.clientId.copy();
         }
         if (result.outcome == Outcome.CANCELLED) {
             order.end(Order.CANCELLED, result.filledQuantity);
-            writer.ack(event, order, ReportWriter.CANCELLED, action.clientId.isEmpty() ? null : previousId);
+            writer.ack(event, order, ReportWriter.CANCELLED, action.isByVenue() ? null : previousId);
         } else {
             long filled = result.fillCount == 0 ? result.filledQuantity : result.filledBefore;
             boolean replace = action.kind == ActionKind.REPLACE;
@@ -87,7 +87,7 @@ final class Reports {
         order.timeInForce = action.timeInForce;
         order.price = action.price;
         order.setQuantities(0, action.quantity);
-        boolean refused = isRefusal(event.result.outcome);
+        boolean refused = event.result.outcome.isRefusal();
         if (refused) {
             order.end(Order.REJECTED, 0);
         }
@@ -113,9 +113,5 @@ final class Reports {
             orders.add(order);
         }
         return order;
-    }
-
-    private static boolean isRefusal(Outcome outcome) {
-        return outcome.name().startsWith("REFUSED");
     }
 }

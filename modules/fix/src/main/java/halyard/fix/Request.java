@@ -1,7 +1,9 @@
 package halyard.fix;
 
+import halyard.fix.wire.MsgType;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ final class Request {
 
     @Nullable
     String statusRequestId;
+
+    @Nullable
+    MassCancel massCancel;
 
     boolean resubmission;
     long arrivedNs;
@@ -41,6 +46,11 @@ final class Request {
     Request(long number, char type) {
         this.number = number;
         this.type = type;
+    }
+
+    /** Whether an ack answers it. */
+    boolean isAction() {
+        return type != MsgType.STATUS_REQUEST && type != MsgType.MASS_CANCEL;
     }
 
     /** The ID of its order's NewOrderSingle. */

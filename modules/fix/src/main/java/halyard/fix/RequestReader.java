@@ -9,6 +9,8 @@ import halyard.fix.wire.Tag;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.venue.Instrument;
@@ -21,6 +23,10 @@ final class RequestReader {
     // Values of OrdType.
     static final char MARKET = '1';
     static final char LIMIT = '2';
+
+    // Values of MassCancelRequestType.
+    static final char ONE_INSTRUMENT = '1';
+    static final char ALL_INSTRUMENTS = '7';
 
     private static final int[] REQUIRED = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL};
     private static final String ID_RULE = " must be 1 to 36 printable ASCII characters";
@@ -36,6 +42,10 @@ final class RequestReader {
     Request read(FIXMessage message, long number) {
         var request = new Request(number, MsgType.of(message));
         AllowedTags.check(message, request.type);
+        if (request.type == MsgType.MASS_CANCEL) {
+            request.massCancel = readMassCancel(message, request.action);
+            return request;
+        }
         for (int tag : REQUIRED) {
             Fields.required(message, tag);
         }
@@ -63,7 +73,34 @@ final class RequestReader {
         return request;
     }
 
-    int readAccount(FIXMessage message) {
+    private MassCancel readMassCancel(FIXMessage message, Action action) {
+        boolean one = Fields.oneOf(message, Tag.MASS_CANCEL_REQUEST_TYPE, "17") == ONE_INSTRUMENT;
+        readClOrdId(message, action.clientId);
+        if (!one
+                && Fields.has(message, Tag.SYMBOL)
+                && !Fields.required(message, Tag.SYMBOL).contentEquals("[N/A]")) {
+            throw new Invalid(Refusals.OTHER, "MassCancelRequestType 7 (all) takes no Symbol; 1 does");
+        }
+        action.instrument = one ? readInstrument(message).id() : 0;
+        boolean namesSession = Fields.has(message, Tag.ORDER_SESSION);
+        if (Fields.has(message, Tag.ACCOUNT)) {
+            if (namesSession) {
+                throw new Invalid(Refusals.OTHER, "a mass cancel takes Account or OrderSession, not both");
+            }
+            return MassCancel.ofAccount(readAccount(message), action.instrument, action.clientId);
+        }
+        long session = namesSession
+                ? Fields.number(message, Tag.ORDER_SESSION)
+                : seat.logon().session();
+        if (session > SessionKey.MAX_NUMBER) {
+            throw new Invalid(Refusals.OTHER, "OrderSession must be 1 to 65535, or 0 for the whole firm");
+        }
+        return session == 0
+                ? MassCancel.ofFirm(action.instrument, action.clientId)
+                : MassCancel.ofSession((int) session, action.instrument, action.clientId);
+    }
+
+    private int readAccount(FIXMessage message) {
         long account = Fields.numberOrNegative(Fields.required(message, Tag.ACCOUNT));
         if (account > Integer.MAX_VALUE || !seat.login().firm().owns((int) account)) {
             throw new Invalid(Refusals.UNKNOWN_ACCOUNT, "the account is not the firm's");
@@ -71,17 +108,20 @@ final class RequestReader {
         return (int) account;
     }
 
-    Instrument readInstrument(FIXMessage message) {
+    private Instrument readInstrument(FIXMessage message) {
         Instrument instrument = seat.core()
                 .instruments()
                 .bySymbol(Fields.required(message, Tag.SYMBOL).toString());
+        if (instrument == null && !seat.core().knowsAllListings()) {
+            throw new Invalid(Refusals.MAYBE_LISTED, "this gateway can't tell yet whether the symbol is listed");
+        }
         if (instrument == null) {
             throw new Invalid(Refusals.UNKNOWN_SYMBOL, "there is no such instrument");
         }
         return instrument;
     }
 
-    static void readClOrdId(FIXMessage message, ClientId id) {
+    private static void readClOrdId(FIXMessage message, ClientId id) {
         if (!Fields.readId(message, Tag.CL_ORD_ID, id)) {
             throw new Invalid(Refusals.OTHER, "ClOrdID" + ID_RULE);
         }

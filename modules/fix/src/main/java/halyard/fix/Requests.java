@@ -19,12 +19,10 @@ import org.jspecify.annotations.Nullable;
  * the venue names its order: FIX names an order by its latest ClOrdID, and the venue by its first.
  */
 final class Requests {
-    private static final int MAX_WAITING = 8192;
-    private static final int MAX_UNANSWERED = 65_536;
+    private static final int MAX_WAITING = 16_384;
+    private static final int MAX_UNANSWERED = 131_072;
     /** With the core's own 1.5 s, this keeps the promise of an answer within 2 s. */
     private static final long WAIT_LIMIT_NS = 400_000_000;
-
-    private static final int RETRY_AFTER_MS = 20;
 
     private final Seat seat;
     private final Session session;
@@ -59,19 +57,21 @@ final class Requests {
     }
 
     void add(Request request) {
-        if (waiting.size() >= MAX_WAITING || byNumber.size() >= MAX_UNANSWERED) {
-            refusals.retry(request, RejectCause.OVERLOAD, RETRY_AFTER_MS, null);
+        // Orders leave half of the room to cancels.
+        int share = request.action.kind.isUrgent() || request.massCancel != null ? 1 : 2;
+        if (waiting.size() >= MAX_WAITING / share || byNumber.size() >= MAX_UNANSWERED / share) {
+            refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return;
         }
         request.arrivedNs = seat.core().awakeNs();
         byNumber.put(request.number, request);
-        if (isFromBeforeLogon(request)) {
+        if (isFromBeforeLogon(request) && request.isAction()) {
             lookUp(request, request.action.clientId);
         } else if (request.namedId != null) {
             resolve(request, request.namedId);
         }
         waiting.add(request);
-        if (request.type != MsgType.STATUS_REQUEST) {
+        if (request.isAction()) {
             byName.merge(nameOf(request.action, request.action.clientId), request, (older, newer) -> {
                 newer.twin = older;
                 return newer;
@@ -85,22 +85,10 @@ final class Requests {
     /** Sends on what need not wait any longer. Returns whether any still do. */
     boolean release() {
         for (Request request = waiting.peek(); request != null; request = waiting.peek()) {
-            Progress shard = marks.of(request.action.instrument);
-            // An ack that passed the replay would tell an order's story out of order.
-            boolean ready = !request.awaitsLookup && shard.isCaughtUp();
-            boolean hopeless = !shard.isStarted() && !seat.core().canReach(seat.shardOf(request.action.instrument));
-            if (!ready && !hopeless && seat.core().awakeNs() - request.arrivedNs < WAIT_LIMIT_NS) {
+            if (request.massCancel == null && mustWait(request)) {
                 return true;
             }
             waiting.remove();
-            if (request.follows != null) {
-                request.action.refId.set(request.follows.firstId());
-                request.failure = request.follows.failure;
-                request.follows = null;
-            }
-            if (request.awaitsLookup || !shard.isStarted()) {
-                request.failure = hopeless ? RejectCause.NO_PRIMARY : RejectCause.OVERLOAD;
-            }
             if (byNumber.containsKey(request.number)) {
                 send(request);
             }
@@ -115,8 +103,8 @@ final class Requests {
         if (request == null) {
             return null;
         }
-        marks.of(request.action.instrument).onAnswer();
-        if (request.type != MsgType.STATUS_REQUEST) {
+        marks.onAnswer(request.action.instrument);
+        if (request.isAction()) {
             byName.computeIfPresent(
                     nameOf(request.action, request.action.clientId), (name, newest) -> without(request, newest));
         }
@@ -131,6 +119,25 @@ final class Requests {
             request = request.twin;
         }
         return request == null ? null : take(request.number);
+    }
+
+    /** When it need not, its order's first ID or its failure is known. */
+    private boolean mustWait(Request request) {
+        Progress shard = marks.of(request.action.instrument);
+        boolean hopeless = !shard.isStarted() && !seat.core().canReach(seat.shardOf(request.action.instrument));
+        boolean ready = !request.awaitsLookup && shard.takesRequests();
+        if (!ready && !hopeless && seat.core().awakeNs() - request.arrivedNs < WAIT_LIMIT_NS) {
+            return true;
+        }
+        if (request.follows != null) {
+            request.action.refId.set(request.follows.firstId());
+            request.failure = request.follows.failure;
+            request.follows = null;
+        }
+        if (request.awaitsLookup || !shard.isStarted()) {
+            request.failure = hopeless ? RejectCause.NO_PRIMARY : RejectCause.OVERLOAD;
+        }
+        return false;
     }
 
     /** It may have had a reject that the client has acted on, so it is never sequenced now. */
@@ -190,10 +197,15 @@ final class Requests {
         Action action = request.action;
         if (request.failure != null) {
             take(request.number);
-            refusals.retry(request, request.failure, RETRY_AFTER_MS, null);
+            refusals.retry(request, request.failure, Refusals.RETRY_AFTER_MS, null);
         } else if (request.missing && isFromBeforeLogon(request)) {
             take(request.number);
             refusals.lostWithConnection(request);
+        } else if (request.massCancel != null && isFromBeforeLogon(request)) {
+            take(request.number);
+            refusals.inDoubt(request);
+        } else if (request.massCancel != null) {
+            session.massCancel(request.number, request.massCancel);
         } else if (request.type == MsgType.STATUS_REQUEST) {
             session.queryOrder(request.number, action.account, action.instrument, action.refId);
         } else {

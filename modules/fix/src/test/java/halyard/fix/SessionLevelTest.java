@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +22,7 @@ class SessionLevelTest extends SharedVenue {
         "35=A|98=0|108=0|554=acme-key, 1, 1, HeartBtInt",
         "35=A|98=0|108=30|554=acme-key, 70000, 1, session's number",
         "35=A|98=0|108=30|554=acme-key, 1, 9, NextExpectedMsgSeqNum",
+        "35=A|98=0|108=30|554=acme-key|20032=5, 1, 1, grace period",
         "35=0, 1, 1, Logon"
     })
     void aBadLogonIsToldWhy(String fields, int session, int number, String words) throws IOException {
@@ -122,6 +124,51 @@ class SessionLevelTest extends SharedVenue {
             manyFields.ask("35=0" + "|58=x".repeat(200)).has("35=5").says("128 fields");
             noise.sendBytes("x".repeat(70_000));
             noise.next().has("35=5").says("garbled");
+        }
+    }
+
+    @Test
+    void mangledRequestsEachGetAValidAnswer() {
+        String symbol = venue().newSymbol();
+        List<String> requests = List.of(
+                order("a", 1, symbol, "buy", "1", "5"),
+                "35=G|11=b|41=a|38=8|44=5|40=2|54=1|1=1|55=" + symbol,
+                "35=F|11=c|41=b|20012=1|1=1|55=" + symbol,
+                "35=H|11=b|54=1|790=x|1=1|55=" + symbol,
+                "35=q|11=m|530=1|20011=9|55=" + symbol);
+        List<String> values = List.of(
+                "",
+                "0",
+                "-1",
+                "Y",
+                "a",
+                "b",
+                " ",
+                ".",
+                "\u00ff",
+                "99999999999999999999",
+                "2147483648",
+                "x".repeat(500));
+        var random = new SplittableRandom(1);
+        try (var client = venue().trader(NORTH)) {
+            for (int i = 0; i < 600; i++) {
+                String[] fields = requests.get(i % requests.size()).split("\\|", -1);
+                int victim = random.nextInt(1, fields.length);
+                String tag = random.nextInt(4) == 0 ? "58" : fields[victim].split("=", 2)[0];
+                fields[victim] = tag + "=" + values.get(random.nextInt(values.size()));
+                String number = Long.toString(client.number);
+
+                Received answer = client.ask(String.join("|", fields));
+                while (answer.get(20016).equals("MASS_CANCEL")) {
+                    answer = client.next();
+                }
+
+                assertThat(answer.get(35)).isIn("3", "8", "9", "r");
+                assertThat(answer.get(45) + answer.get(20023)).as("%s", answer).isIn("", number);
+                if (answer.get(20007).equals("CANCELLED_ON_ARRIVAL")) {
+                    client.next().has("150=4|97=" + answer.get(97));
+                }
+            }
         }
     }
 

@@ -101,6 +101,9 @@ final class ReportReader {
             ack.kind = ActionKind.valueOf(text(message, Tag.ACTION_KIND));
             ack.outcome = Outcome.valueOf(text(message, Tag.OUTCOME));
             Fields.readId(message, Tag.CL_ORD_ID, ack.clientId);
+            if (Fields.has(message, Tag.CANCEL_CAUSE)) {
+                ack.clientId.clear();
+            }
             ack.refId.clear();
             if (ack.kind != ActionKind.NEW) {
                 Fields.readId(message, Tag.FIRST_CL_ORD_ID, ack.refId);

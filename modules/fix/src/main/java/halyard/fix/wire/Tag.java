@@ -73,12 +73,15 @@ public final class Tag {
     public static final int ORDER_SYMBOL = 20013;
     public static final int ORDER_LEAVES_QTY = 20014;
     public static final int ORDER_CUM_QTY = 20015;
+    public static final int CANCEL_CAUSE = 20016;
     public static final int RETRY_CAUSE = 20020;
     public static final int RETRY_AFTER_MS = 20021;
     public static final int TRY_SITE = 20022;
     public static final int REQUEST_SEQ_NUM = 20023;
     public static final int REPLAY_ALL = 20030;
     public static final int HISTORY_CHANGED = 20031;
+    public static final int CANCEL_ON_DISCONNECT_MS = 20032;
+    public static final int FIRST_LOGON = 20033;
 
     private Tag() {}
 }
