@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,9 +71,7 @@ public final class OnDemandCore implements Duty {
             return nowNs + IDLE_LIMIT_NS;
         }
         long dueNs = live.work(nowNs);
-        connected = connected
-                || nowNs - builtNs > CONNECT_LIMIT_NS
-                || IntStream.range(0, host.venue().current().shardCount()).allMatch(live::canReach);
+        connected = connected || nowNs - builtNs > CONNECT_LIMIT_NS || live.knowsAllListings();
         if (connected && !waiting.isEmpty()) {
             while (!waiting.isEmpty()) {
                 waiting.remove().accept(live);
