@@ -78,6 +78,7 @@ public final class VenueWatch {
                 return;
             }
             requireSameVenue(read);
+            requireOldHoldersShutOut(read);
             if (!read.equals(current)) {
                 adopt(read, log);
             }
@@ -93,6 +94,21 @@ public final class VenueWatch {
         }
         if (read.credentials().isEmpty() && !first.credentials().isEmpty()) {
             throw new InvalidVenueException("it has lost its [credentials]");
+        }
+    }
+
+    /** Two running processes that both passed for one replica could each back a different primary. */
+    private void requireOldHoldersShutOut(Venue read) {
+        for (EngineNode was : current.engines()) {
+            boolean stays = read.engines().stream()
+                    .anyMatch(is -> is.name().equals(was.name())
+                            && is.site() == was.site()
+                            && is.address().equals(was.address())
+                            && is.shards().equals(was.shards()));
+            if (!stays && read.credentials().agreesWith(current.credentials(), was.name())) {
+                throw new InvalidVenueException(was.name() + " has another address, site or shards, so it needs new"
+                        + " credentials; run 'halyard credentials " + was.name() + "'");
+            }
         }
     }
 

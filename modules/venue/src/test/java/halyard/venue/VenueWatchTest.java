@@ -65,6 +65,20 @@ class VenueWatchTest {
     }
 
     @Test
+    void anEngineMovesOnlyTogetherWithNewCredentials() {
+        String address = watch.current().engines().get(0).address().toString();
+
+        files.edit(text -> text.replace(address, "elsewhere.test:7000"));
+        files.show(watch);
+        assertThat(heard).hasSize(1);
+        assertThat(files.log).singleElement().asString().contains("halyard credentials north");
+
+        Authority.renew(files.file, List.of("north"));
+        files.show(watch);
+        assertThat(watch.current().engines().get(0).address().host()).isEqualTo("elsewhere.test");
+    }
+
+    @Test
     void aListenerThatFailsKeepsTheChangeFromNoOther() {
         watch.listen(venue -> {
             if (heard.size() > 1) {
