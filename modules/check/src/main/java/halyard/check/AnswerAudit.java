@@ -8,6 +8,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** Follows the attempts on one connection. Each must be answered in time, unless the connection ends first. */
 final class AnswerAudit {
+    final MassCancelCalls massCancels;
     private final Findings findings;
     private final IdAudit.Dealer ids;
     private final long limitMicros;
@@ -17,6 +18,7 @@ final class AnswerAudit {
     AnswerAudit(Evidence evidence, IdAudit.Dealer ids) {
         findings = evidence.findings;
         this.ids = ids;
+        massCancels = new MassCancelCalls(evidence);
         limitMicros = evidence.settings.answerLimit().toNanos() / 1000;
     }
 
@@ -39,6 +41,7 @@ final class AnswerAudit {
 
     /** A reject or an invalid, which refuse the attempt, or an unknown. One for a query is ignored. */
     void onAnswer(long request, boolean refused, long now) {
+        massCancels.onAnswer(request, refused, now);
         Attempt attempt = byRequest.remove(request);
         if (attempt != null) {
             byId.computeIfPresent(
@@ -50,6 +53,7 @@ final class AnswerAudit {
 
     void onEnd(long now, String ending) {
         byId.values().forEach(attempts -> attempts.forEach(attempt -> settle(attempt, now, ending)));
+        massCancels.onEnd(now);
         byId.clear();
         byRequest.clear();
     }

@@ -1,6 +1,7 @@
 package halyard.check;
 
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
@@ -10,6 +11,8 @@ import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
+import halyard.clientprotocol.sbe.MassCancelDecoder;
+import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.RejectDecoder;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
@@ -64,6 +67,8 @@ final class ConnectionAudit {
     private boolean hasSubscribed;
     private int session;
     private int shardCount = 1;
+    private int firstAccount;
+    private int lastAccount;
 
     ConnectionAudit(Evidence evidence, Client client, AnswerAudit answers) {
         this.evidence = evidence;
@@ -149,6 +154,14 @@ final class ConnectionAudit {
                                 .request(),
                         false,
                         now);
+            case MassCancelDecoder.TEMPLATE_ID ->
+                answers.massCancels.onRequest(
+                        new MassCancelDecoder().wrapAndApplyHeader(frame, 0, header), firstAccount, lastAccount, now);
+            case MassCancelledDecoder.TEMPLATE_ID ->
+                answers.massCancels.onDone(
+                        new MassCancelledDecoder().wrapAndApplyHeader(frame, 0, header), shardCount, now);
+            case CancelOnDisconnectDecoder.TEMPLATE_ID ->
+                evidence.massCancels.onCancelOnDisconnect(session, firstAccount, lastAccount);
             case HeartbeatDecoder.TEMPLATE_ID ->
                 onHeartbeat(new HeartbeatDecoder().wrapAndApplyHeader(frame, 0, header), now);
             case CloseDecoder.TEMPLATE_ID -> {
@@ -202,6 +215,8 @@ final class ConnectionAudit {
 
     private void onAccepted(LogonAcceptedDecoder accepted) {
         shardCount = Math.max(1, accepted.shardCount());
+        firstAccount = accepted.firstAccount();
+        lastAccount = accepted.lastAccount();
         if (session == 0) {
             return;
         }

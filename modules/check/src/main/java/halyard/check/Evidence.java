@@ -21,6 +21,7 @@ final class Evidence {
     final int idPileCount;
     final int groupCount;
     final EpochAudit epochs = new EpochAudit();
+    final MassCancels massCancels = new MassCancels(findings);
     final Coverage coverage = new Coverage();
     final Queue<Watermark> watermarks = new ConcurrentLinkedQueue<>();
     final AtomicInteger snapshotCount = new AtomicInteger();

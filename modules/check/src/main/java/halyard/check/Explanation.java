@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Looks for the rulings that explain an ack and its feed update. It first asks the rules alone. Failing that, it takes
  * the venue's word for what the record can't show, and for nothing else: whose an anonymous order is, what it has
- * filled, whether it is post-only, and whether someone else has used or reserved an ID.
+ * filled, whether it is post-only, whether someone else has used or reserved an ID, and what an operator has set.
  */
 final class Explanation {
     /** The different rulings that fit, one for each attempt that may have been the sequenced one. */
@@ -106,7 +106,14 @@ final class Explanation {
         }
         long obstacle = assuming ? possibleObstacle(named == null ? action.side : named.side()) : 0;
         return new MatchingRules(book, order -> order.owner().account() == ack.account || order.id() == obstacle)
-                .decide(action, step.sequence, named);
+                .decide(action, step.sequence, named, assuming ? possibleRefusal() : null);
+    }
+
+    /** Of an operator's settings, only a halt stops a cancel or a reduce. */
+    private @Nullable Outcome possibleRefusal() {
+        return ack.outcome == Outcome.REFUSED_HALTED || (ack.outcome.isByRule() && !ack.kind.isUrgent())
+                ? ack.outcome
+                : null;
     }
 
     /** An order's public name is the sequence number of its new. */

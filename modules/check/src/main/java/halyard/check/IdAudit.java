@@ -3,6 +3,9 @@ package halyard.check;
 import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
+import halyard.orders.Outcome;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +17,7 @@ final class IdAudit {
     private static final int ATTEMPT = 0;
     private static final int ACK = 1;
     private static final int REFERENCE = 2;
+    private static final int VENUE_CANCEL = 3;
 
     /** Files facts under their IDs. */
     static final class Dealer {
@@ -32,6 +36,10 @@ final class IdAudit {
         }
 
         void ack(SeenAck ack) {
+            if (ack.isByVenue()) {
+                ack.code(begin(new ScopedId(ack.account, ack.stamp.instrument, ack.refId), VENUE_CANCEL));
+                return;
+            }
             ack.code(begin(new ScopedId(ack.account, ack.stamp.instrument, ack.clientId), ACK));
             if (ack.hasRef()) {
                 Coder out = begin(new ScopedId(ack.account, ack.stamp.instrument, ack.refId), REFERENCE);
@@ -60,6 +68,9 @@ final class IdAudit {
         final List<SeenAck> acks = new ArrayList<>(1);
         /** The sequence numbers of the actions that named this ID as their ref. */
         final List<Long> references = new ArrayList<>(0);
+
+        /** The reports that the venue cancelled the order with this ID. */
+        final List<SeenAck> venueCancels = new ArrayList<>(0);
 
         long firstCancel = Long.MAX_VALUE;
     }
@@ -100,6 +111,12 @@ final class IdAudit {
                 story(new ScopedId(ack.account, ack.stamp.instrument, ack.clientId))
                         .acks
                         .add(ack);
+            } else if (tag == VENUE_CANCEL) {
+                var ack = new SeenAck();
+                ack.code(coder);
+                story(new ScopedId(ack.account, ack.stamp.instrument, ack.refId))
+                        .venueCancels
+                        .add(ack);
             } else {
                 var id = new ScopedId((int) in.readVarLong(), in.readVarInt(), new ClientId());
                 id.id().read(in);
@@ -112,6 +129,9 @@ final class IdAudit {
     }
 
     private void check(ScopedId id, Story story) {
+        if (!story.venueCancels.isEmpty()) {
+            checkVenueCancels(story);
+        }
         if (story.acks.isEmpty()) {
             if (story.attempts.stream().anyMatch(attempt -> !attempt.refused)) {
                 findings.count(Verdict.IN_DOUBT);
@@ -141,6 +161,25 @@ final class IdAudit {
                         "came unmarked to both session " + first.session + " and session " + later.session);
             }
         }
+    }
+
+    /** The venue cancels an order once, and tells the session that sent it. */
+    private void checkVenueCancels(Story story) {
+        SeenAck cancel = story.venueCancels.get(0);
+        if (cancel.repeat || cancel.outcome != Outcome.CANCELLED) {
+            findings.report(Promise.RIGHT, cancel, "has no client ID, and is no first report of a cancelled order");
+        }
+        for (SeenAck other : story.venueCancels) {
+            if (!other.sameOutcomeAs(cancel)) {
+                findings.report(Promise.RIGHT, other, "differs from " + cancel);
+            }
+            if (story.acks.stream().anyMatch(order -> !order.repeat && order.session != other.session)) {
+                findings.report(Promise.RIGHT, other, "went to session " + other.session + ", whose order it is not");
+            }
+        }
+        story.references.add(cancel.stamp.sequence);
+        var terms = new Terms(cancel.session, Side.BUY, TimeInForce.GTC, 0, 0);
+        history.acked(new AckedAction(cancel, List.of(terms), true, false));
     }
 
     /** Finds the attempts that an ack may be for. A first ack goes to the session whose attempt was sequenced. */

@@ -49,6 +49,9 @@ final class InstrumentAudit {
     void finish() {
         long highest = marks.isEmpty() ? 0 : marks.getLast().sequence;
         passMarksThrough(Long.MAX_VALUE, List.of());
+        if (passed != null) {
+            replay.onEnd(passed.sequence, passed.watermark.position());
+        }
         long unacked = Math.max(highest, previous == null ? 0 : previous.stamp.sequence) - ackedCount;
         long inDoubt = evidence.inDoubt.getOrDefault(instrument, 0L);
         if (evidence.settings.wholeHistory() && unacked > inDoubt) {

@@ -11,12 +11,14 @@ final class Replay {
     private final Findings findings;
     private final int instrument;
     private @Nullable KnownBook book = new KnownBook(List.of());
+    private final SweepAudit sweeps;
     private long sequence;
 
     Replay(Evidence evidence, int instrument) {
         this.evidence = evidence;
         this.instrument = instrument;
         findings = evidence.findings;
+        sweeps = new SweepAudit(evidence, instrument);
     }
 
     void onSnapshot(long snapshotSequence, List<SnapshotOrder> orders, long seenAt) {
@@ -39,6 +41,7 @@ final class Replay {
     void onAction(Step step, Sighting survivor, boolean everyIdIsKnown) {
         book = sequence == step.sequence - 1 ? book : null;
         sequence = step.sequence;
+        sweeps.onAction(step, survivor.stamp.position, book);
         List<FeedEvent> events =
                 step.updates.isEmpty() ? null : step.updates.get(0).events();
         Ruling ruling = null;
@@ -59,6 +62,13 @@ final class Replay {
         }
         List<RestingOrder> makers = follow(survivor, events, ruling);
         new FillAudit(evidence, step, survivor, events, makers, ruling).run();
+    }
+
+    /** A subscriber knew that the instrument was at this sequence number up to a position. */
+    void onEnd(long lastSequence, long position) {
+        if (lastSequence == sequence) {
+            sweeps.passTo(position + 1, true, book);
+        }
     }
 
     /** Only the feed tells how much of an anonymous order's filled quantity is new. */

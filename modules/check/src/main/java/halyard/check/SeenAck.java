@@ -4,13 +4,19 @@ import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
+import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Outcome;
 
 /** An ack. */
 final class SeenAck extends Sighting {
+    private static final int LAST_KIND = Wire.KINDS.length - 1;
+
     ActionKind kind = ActionKind.NEW;
     Outcome outcome = Outcome.RESTED;
+    /** For a cancel that the venue made, which has no client ID. */
+    CancelCause cancelCause = CancelCause.NONE;
+
     boolean repeat;
     int account;
     final ClientId clientId = new ClientId();
@@ -35,7 +41,10 @@ final class SeenAck extends Sighting {
         openQuantity = ack.openQuantity();
         filledQuantity = ack.filledQuantity();
         fillCount = ack.fillCount();
-        int refOffset = Wire.readId(ack.buffer(), ack.limit(), clientId);
+        boolean nameless = kind == ActionKind.CANCEL && ack.clientIdLength() == 0;
+        cancelCause = nameless ? CancelCause.of(ack.cancelCauseRaw()) : CancelCause.NONE;
+        clientId.clear();
+        int refOffset = isByVenue() ? ack.limit() + 1 : Wire.readId(ack.buffer(), ack.limit(), clientId);
         if (hasRef()) {
             Wire.readId(ack.buffer(), refOffset, refId);
         }
@@ -43,7 +52,10 @@ final class SeenAck extends Sighting {
 
     @Override
     void codeBody(Coder coder) {
-        kind = coder.constant(Wire.KINDS, kind);
+        // The causes follow the kinds, so that records from before there were any read the same.
+        int code = coder.integer(isByVenue() ? LAST_KIND + cancelCause.ordinal() : kind.ordinal());
+        cancelCause = CancelCause.of(Math.max(0, code - LAST_KIND));
+        kind = isByVenue() ? ActionKind.CANCEL : Wire.KINDS[code];
         outcome = coder.constant(Wire.OUTCOMES, outcome);
         repeat = coder.flag(repeat);
         fillCount = coder.integer(fillCount);
@@ -53,7 +65,9 @@ final class SeenAck extends Sighting {
         // The same bytes as in the attempt, so the compressor finds them there.
         account = coder.integer(account);
         coder.integer(stamp.instrument);
-        coder.id(clientId);
+        if (!isByVenue()) {
+            coder.id(clientId);
+        }
         if (hasRef()) {
             coder.id(refId);
         }
@@ -70,6 +84,10 @@ final class SeenAck extends Sighting {
         return fillCount > 0;
     }
 
+    boolean isByVenue() {
+        return cancelCause != CancelCause.NONE;
+    }
+
     boolean hasRef() {
         return kind != ActionKind.NEW;
     }
@@ -82,6 +100,7 @@ final class SeenAck extends Sighting {
     boolean sameOutcomeAs(SeenAck other) {
         return stamp.sameAs(other.stamp)
                 && kind == other.kind
+                && cancelCause == other.cancelCause
                 && (!hasRef() || refId.equals(other.refId))
                 && outcome == other.outcome
                 && orderId == other.orderId
@@ -92,7 +111,8 @@ final class SeenAck extends Sighting {
 
     @Override
     public String toString() {
-        return (repeat ? "the repeated ack" : "the ack") + " of account " + account + "'s " + kind + " " + clientId
+        return (repeat ? "the repeated ack" : "the ack") + " of account " + account + "'s " + kind + " "
+                + (isByVenue() ? "on " + cancelCause : clientId)
                 + (hasRef() ? " of " + refId : "") + " at " + stamp + " [" + outcome + ", order " + orderId + ", open "
                 + openQuantity + ", filled " + filledQuantity + ", " + fillCount + " fills]";
     }

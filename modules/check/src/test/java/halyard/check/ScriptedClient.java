@@ -2,6 +2,7 @@ package halyard.check;
 
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.FeedHeartbeatEncoder;
 import halyard.clientprotocol.sbe.FeedUpdateEncoder;
 import halyard.clientprotocol.sbe.FillReportEncoder;
@@ -9,9 +10,12 @@ import halyard.clientprotocol.sbe.HeartbeatEncoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
+import halyard.clientprotocol.sbe.MassCancelEncoder;
+import halyard.clientprotocol.sbe.MassCancelledEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OutcomeCode;
 import halyard.clientprotocol.sbe.RejectEncoder;
+import halyard.clientprotocol.sbe.ScopeCode;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SnapshotPartEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
@@ -45,6 +49,7 @@ final class ScriptedClient {
     private final long[] cursorNumbers = new long[ScriptedVenue.SHARDS];
     private int connection = -1;
     private long request;
+    private long massCancel;
 
     ScriptedClient(ScriptedVenue venue, int number, int session) {
         this.venue = venue;
@@ -138,6 +143,32 @@ final class ScriptedClient {
                 .limit());
     }
 
+    void askToCancelAccount(int account, String id) {
+        massCancel = ++request;
+        emit(new MassCancelEncoder()
+                .wrapAndApplyHeader(blank(), 0, HEADER)
+                .request(massCancel)
+                .scope(ScopeCode.ACCOUNT)
+                .target(account)
+                .instrument(1)
+                .clientId(id)
+                .limit());
+    }
+
+    void massCancelled(long start, long end, long cancelled) {
+        var answer = new MassCancelledEncoder()
+                .wrapAndApplyHeader(blank(), 0, HEADER)
+                .request(massCancel);
+        answer.shardsCount(1)
+                .next()
+                .shard(0)
+                .start(start)
+                .end(end)
+                .epoch(venue.epoch)
+                .cancelled(cancelled);
+        emit(answer.limit());
+    }
+
     void reject() {
         emit(new RejectEncoder()
                 .wrapAndApplyHeader(blank(), 0, HEADER)
@@ -171,6 +202,7 @@ final class ScriptedClient {
                 .kind(KindCode.get((short) action.kind.ordinal()))
                 .outcome(OutcomeCode.get((short) result.outcome.ordinal()))
                 .repeat(bool(reportNumber == 0))
+                .cancelCause(action.isByVenue() ? CancelCauseCode.MASS_CANCEL : CancelCauseCode.NONE)
                 .clientId(action.clientId.toString())
                 .refId(action.refId.toString())
                 .limit());

@@ -7,6 +7,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
 import halyard.orders.Fill;
 import halyard.orders.Result;
+import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.orders.Side;
 import halyard.referencebook.ReferenceBooks;
@@ -122,6 +123,15 @@ final class ScriptedVenue {
         }
         subscribers.forEach(subscriber -> subscriber.update(entry));
         return entry;
+    }
+
+    /** Takes a position of shard 0 for an entry that has no sequence number. */
+    long control() {
+        return ++positions[0];
+    }
+
+    void set(Setting setting) {
+        books.set(setting);
     }
 
     void heartbeats() {

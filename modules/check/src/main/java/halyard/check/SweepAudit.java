@@ -1,0 +1,81 @@
+package halyard.check;
+
+import halyard.orders.Side;
+import halyard.referencebook.RestingOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks on one instrument that each mass cancel took all that it covered, and that the venue cancelled nothing else. */
+final class SweepAudit {
+    /** {@code lastCovered} is the last sequence number that the record shows before its start. */
+    private record Running(MassCancels.Done done, long lastCovered, boolean exact) {}
+
+    private final Evidence evidence;
+    private final int instrument;
+    private final ArrayDeque<MassCancels.Done> coming;
+    private final List<Running> running = new ArrayList<>();
+    private long sequence;
+
+    SweepAudit(Evidence evidence, int instrument) {
+        this.evidence = evidence;
+        this.instrument = instrument;
+        coming = new ArrayDeque<>(evidence.massCancels.doneOn(instrument));
+    }
+
+    /** Comes before each action. The book is as it was just before it, or null if that is not known. */
+    void onAction(Step step, long position, @Nullable KnownBook book) {
+        if (!coming.isEmpty() || !running.isEmpty()) {
+            passTo(position, step.sequence == sequence + 1, book);
+        }
+        sequence = step.sequence;
+        if (!step.acked.isEmpty() && evidence.settings.wholeHistory()) {
+            requireCause(step.acked.get(0).ack());
+        }
+    }
+
+    /** The instrument had no further action before this position, if {@code gapless}. */
+    void passTo(long position, boolean gapless, @Nullable KnownBook book) {
+        while (!coming.isEmpty() && coming.getFirst().part().start() < position) {
+            running.add(new Running(coming.removeFirst(), sequence, gapless));
+        }
+        for (Running sweep : running) {
+            if (sweep.done.part().end() < position && book != null) {
+                requireGone(sweep, book);
+            }
+        }
+        running.removeIf(sweep -> sweep.done.part().end() < position);
+    }
+
+    private void requireGone(Running sweep, KnownBook book) {
+        MassCancels.Asked asked = sweep.done.asked();
+        for (Side side : Wire.SIDES) {
+            for (RestingOrder order : book.orders.queue(side)) {
+                RestingOrder.Owner owner = order.owner();
+                if (order.id() <= sweep.lastCovered && asked.isOwner(owner.account(), owner.session())) {
+                    evidence.findings.report(
+                            Promise.RIGHT,
+                            sweep.done.seenAt(),
+                            asked.request() + " was called done, but left account " + owner.account() + "'s "
+                                    + owner.name() + " open on instrument " + instrument);
+                }
+            }
+        }
+    }
+
+    private void requireCause(SeenAck ack) {
+        boolean asked = switch (ack.cancelCause) {
+            case MASS_CANCEL ->
+                running.stream()
+                                .anyMatch(sweep -> sweep.done.asked().isOwner(ack.account, ack.session)
+                                        && (ack.orderId <= sweep.lastCovered || !sweep.exact))
+                        || evidence.massCancels.isInDoubtFor(instrument, ack.account, ack.session);
+            case DISCONNECT -> evidence.massCancels.isGuarded(ack.account, ack.session);
+            case NONE, BLOCK -> true;
+        };
+        if (!asked) {
+            evidence.findings.report(Promise.RIGHT, ack, "cancels an order that nothing asked to be cancelled");
+        }
+    }
+}
