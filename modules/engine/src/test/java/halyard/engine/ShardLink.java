@@ -12,12 +12,17 @@ import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.Control;
+import halyard.orders.MassCancel;
 import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.ChangeRulesEncoder;
+import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
@@ -25,14 +30,18 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
+import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
+import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.SubmitEncoder;
+import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.agrona.DirectBuffer;
@@ -66,6 +75,7 @@ final class ShardLink implements LinkHandler {
     private final EventReader events = new EventReader();
     private final List<String> makerIds = new ArrayList<>();
     private final List<String> orders = new ArrayList<>();
+    private List<Setting> rules = List.of();
     private boolean answered;
     private long attempts;
 
@@ -132,6 +142,44 @@ final class ShardLink implements LinkHandler {
         return attempts++;
     }
 
+    /** Returns once the settings are final. */
+    void change(List<Setting> settings) {
+        answered = false;
+        byte[] bytes = Setting.encode(settings);
+        send(frame -> new ChangeRulesEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .putSettings(bytes, 0, bytes.length)
+                .limit());
+        shard.await(() -> answered);
+    }
+
+    List<Setting> rules() {
+        answered = false;
+        send(frame -> new QueryRulesEncoder().wrapAndApplyHeader(frame, 0, out).limit());
+        shard.await(() -> answered);
+        return rules;
+    }
+
+    /** Sends it twice, so that it is answered as a repeat once it has ended. */
+    Control.Swept massCancel(int session, MassCancel request) {
+        answered = false;
+        var bytes = new ExpandableArrayBuffer();
+        var writer = new ByteWriter().wrap(bytes, 0);
+        request.write(writer);
+        for (int i = 0; i < 2; i++) {
+            send(frame -> new SubmitMassCancelEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .attempt(attempts++)
+                    .epoch(replica.epoch())
+                    .sentNs(loop.nanoTime())
+                    .session(session)
+                    .putRequest(bytes, 0, writer.offset())
+                    .limit());
+        }
+        shard.await(() -> answered);
+        return Objects.requireNonNull(events.endedMassCancel());
+    }
+
     Repeat resubmit(Action action) {
         answered = false;
         makerIds.clear();
@@ -193,6 +241,16 @@ final class ShardLink implements LinkHandler {
                         .wrapAndApplyHeader(next, 0, out)
                         .request(0)
                         .limit());
+            }
+            case CommandResultDecoder.TEMPLATE_ID ->
+                answered = new CommandResultDecoder()
+                                .wrapAndApplyHeader(frame, 0, in)
+                                .accepted()
+                        == Bool.YES;
+            case ShardRulesDecoder.TEMPLATE_ID -> {
+                new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, in).wrapSettings(bytes);
+                rules = Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity()));
+                answered = true;
             }
             case RefusalDecoder.TEMPLATE_ID ->
                 refusal = new RefusalDecoder().wrapAndApplyHeader(frame, 0, in).reason();

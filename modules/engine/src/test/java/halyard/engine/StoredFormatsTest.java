@@ -7,8 +7,13 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.journal.StateFile;
 import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import halyard.orders.Result;
+import halyard.orders.Setting;
+import halyard.orders.Side;
 import halyard.orders.Site;
+import halyard.orders.TradingState;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.FileDisk;
@@ -35,6 +40,16 @@ class StoredFormatsTest {
     private static final int ACTIONS = 600;
     private static final List<Action> FLOW =
             IntStream.rangeClosed(1, ACTIONS).mapToObj(FixedFlow::action).toList();
+
+    // From format 2, these follow the flow. They leave its books alone.
+    private static final int SWEPT_ORDERS = 240;
+    private static final MassCancel MASS_CANCEL = MassCancel.ofAccount(9, 0, ClientId.of("all-of-9"));
+    private static final List<Setting> SETTINGS = List.of(
+            new Setting.Listing(4, "LATE", "0.25", "100"),
+            new Setting.Limits(4, 1000, 10, 2000),
+            new Setting.Trading(5, TradingState.HALTED),
+            new Setting.Block(3, true),
+            new Setting.Rate(2, 500));
 
     private final FakeWorld world = new FakeWorld(1);
 
@@ -72,6 +87,12 @@ class StoredFormatsTest {
                     .containsExactlyInAnyOrderElementsOf(ShardLink.ordersIn(books));
         }
 
+        if (format >= 2) {
+            assertThat(shard.connect(shard.primary()).rules()).containsExactlyInAnyOrderElementsOf(SETTINGS);
+            assertThat(shard.connect(shard.primary()).massCancel(9, MASS_CANCEL).cancelled())
+                    .isEqualTo(SWEPT_ORDERS);
+        }
+
         shard.trade(List.of(FixedFlow.action(ACTIONS + 1)));
         shard.assertSameState();
     }
@@ -82,6 +103,14 @@ class StoredFormatsTest {
         List<FakeDisk> disks = TestShard.emptyDisks(world);
         var shard = new TestShard(world, disks, ReplicaSettings.tiny());
         shard.trade(FLOW);
+        shard.connect(shard.primary()).change(SETTINGS);
+        world.runFor(100 * TestShard.MS); // The block's sweep takes a position too.
+        List<Action> swept = IntStream.range(0, SWEPT_ORDERS)
+                .mapToObj(i -> TestShard.order(9, "swept-" + i, Side.BUY, 5, 100 + i))
+                .toList();
+        swept.forEach(order -> order.instrument = 4);
+        shard.trade(swept);
+        shard.connect(shard.primary()).massCancel(9, MASS_CANCEL);
         world.runFor(2000 * TestShard.MS);
         shard.kill();
 

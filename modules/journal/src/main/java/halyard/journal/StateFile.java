@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateFile {
     /** The version of everything in a replica's folder that has no version of its own. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     static final String NAME = "state";
     private static final long MAGIC = 0x44524159_4C414801L;
@@ -137,9 +137,9 @@ public final class StateFile {
             return null;
         }
         int version = slot.getInt();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "the data folder has format " + version + ", and this release reads format " + FORMAT_VERSION);
+        if (version < 1 || version > FORMAT_VERSION) {
+            throw new IllegalStateException("the data folder has format " + version
+                    + ", and this release reads formats 1 to " + FORMAT_VERSION);
         }
         return new ReplicaIdentity(slot.getLong(), slot.getInt(), slot.getInt(), slot.getInt());
     }
