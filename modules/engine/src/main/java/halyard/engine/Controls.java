@@ -134,8 +134,8 @@ final class Controls {
         if (setting instanceof Setting.Guard) {
             throw new IllegalArgumentException("only a session itself asks for cancel-on-disconnect");
         }
-        boolean ofFirm = setting instanceof Setting.Block || setting instanceof Setting.Rate;
-        if (!ofFirm && Sharding.shardOf(setting.subject(), parts.venue().shardCount()) != parts.shard()) {
+        if (!setting.isOfFirm()
+                && Sharding.shardOf(setting.subject(), parts.venue().shardCount()) != parts.shard()) {
             throw new IllegalArgumentException("the instrument is in another shard");
         }
         if (setting instanceof Setting.Listing listing) {

@@ -35,7 +35,7 @@ public final class Rules {
         Setting before = setting.isDefault() ? table.remove(setting.subject()) : table.put(setting.subject(), setting);
         long change = hashOf(setting) - hashOf(before);
         hash += change;
-        gatewayHash += setting instanceof Setting.Listing || setting instanceof Setting.Rate ? change : 0;
+        gatewayHash += setting.isForGateways() ? change : 0;
         restricts = !(tradings.isEmpty() && limits.isEmpty() && blocks.isEmpty());
         return before == null ? !setting.isDefault() : !before.equals(setting);
     }

@@ -19,6 +19,16 @@ public sealed interface Setting extends Control {
     /** Whether it says what holds when there is no setting. */
     boolean isDefault();
 
+    /** Whether it is about a firm, and so is given to every shard. */
+    default boolean isOfFirm() {
+        return this instanceof Block || this instanceof Rate;
+    }
+
+    /** Whether the gateways enforce it, and not the matcher. */
+    default boolean isForGateways() {
+        return this instanceof Listing || this instanceof Rate;
+    }
+
     /** An instrument beyond the venue file's. It is the one setting that can't be replaced. */
     record Listing(int instrument, String symbol, String tick, String lot) implements Setting {
         private static final Pattern SYMBOL = Pattern.compile("[!-~]{1,32}");

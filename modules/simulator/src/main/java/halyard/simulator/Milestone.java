@@ -27,6 +27,14 @@ public enum Milestone {
     OPEN_ORDERS("open-order answers verified", null),
     LATE_SNAPSHOT("snapshots with resting orders", null),
     FAR_RESUME("streams resumed from their very start", null),
+    MASS_CANCELLED("orders taken by mass cancels", null),
+    MASS_CANCEL_REPEAT("mass cancels answered with their first outcome", null),
+    INHERITED_SWEEP("sweeps that a later primary finished", null),
+    DISCONNECT_CANCELLED("orders cancelled on disconnect", null),
+    BLOCK_CANCELLED("orders cancelled by a block", null),
+    RULE_REFUSAL("refusals by an operator's rule, verified", null),
+    RATE_LIMIT_REJECT("rejects past a rate limit", null),
+    LISTED_TRADE("orders on an instrument listed under faults", null),
     VERIFIED_ACTION("actions verified against the reference book", null);
 
     private final String wording;

@@ -1,9 +1,11 @@
 package halyard.simulator;
 
 import halyard.fakeruntime.FakeLoop;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
@@ -12,6 +14,7 @@ import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
 import halyard.venue.Venue;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -57,6 +60,19 @@ final class Operator implements LinkHandler {
                         .limit()));
     }
 
+    /** Returns at once. {@code then} later hears the replica's objection, or an empty text. */
+    static void changeRules(SimulatedVenue venue, SimulatedReplica at, List<Setting> settings, Consumer<String> then) {
+        byte[] bytes = Setting.encode(settings);
+        var operator = new Operator(
+                venue.venue,
+                at.shard,
+                link -> link.commit(new ChangeRulesEncoder()
+                        .wrapAndApplyHeader(link.claim(MAX_FRAME + bytes.length), 0, new MessageHeaderEncoder())
+                        .putSettings(bytes, 0, bytes.length)
+                        .limit()));
+        operator.await(venue, operator.dial(venue, at), venue.world.nowNs() + SimulatedVenue.SECOND, then);
+    }
+
     @Override
     public void onOpen(Link link) {
         link.commit(new HelloEncoder()
@@ -85,10 +101,24 @@ final class Operator implements LinkHandler {
         answer = Objects.requireNonNullElse(answer, "the link closed");
     }
 
+    private FakeLoop dial(SimulatedVenue venue, SimulatedReplica at) {
+        FakeLoop loop = venue.world.newLoop("operator", at.site.ordinal());
+        loop.connect(venue.venue.replicaAddress(at.shard, at.site), MAX_FRAME, this);
+        return loop;
+    }
+
+    private void await(SimulatedVenue venue, FakeLoop loop, long deadlineNs, Consumer<String> then) {
+        if (answer == null && venue.world.nowNs() < deadlineNs) {
+            venue.world.after(SimulatedVenue.MS, () -> await(venue, loop, deadlineNs, then));
+        } else {
+            loop.kill();
+            then.accept(Objects.requireNonNullElse(answer, "no answer"));
+        }
+    }
+
     private static String call(SimulatedVenue venue, Venue identity, SimulatedReplica at, Consumer<Link> command) {
         var operator = new Operator(identity, at.shard, command);
-        FakeLoop loop = venue.world.newLoop("operator", at.site.ordinal());
-        loop.connect(venue.venue.replicaAddress(at.shard, at.site), MAX_FRAME, operator);
+        FakeLoop loop = operator.dial(venue, at);
         venue.world.runUntil(() -> operator.answer != null, SimulatedVenue.SECOND);
         loop.kill();
         return Objects.requireNonNullElse(operator.answer, "no answer");

@@ -12,14 +12,20 @@ import halyard.client.Failure;
 import halyard.client.FeedListener;
 import halyard.client.FeedUpdate;
 import halyard.client.GatewayAddress;
+import halyard.client.Listing;
+import halyard.client.Reply;
 import halyard.client.Subscription;
 import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
+import halyard.orders.CancelCause;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +35,11 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     record Answer(
             long timeNs, int epoch, long position, long sequence, long orderId, Outcome outcome, boolean repeat) {}
 
+    /** An order that the venue cancelled. */
+    record VenueCancel(long timeNs, String order, CancelCause cause) {}
+
     final Site site;
+    final List<VenueCancel> venueCancels = new ArrayList<>();
     /** Why the venue refused its cursors, which fails the run unless a loss was accepted. */
     final List<String> refusals = new ArrayList<>();
 
@@ -38,6 +48,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     private final Long2ObjectHashMap<Answer> answers = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Failure> failures = new Long2ObjectHashMap<>();
     private final ClientCore core;
+    private @Nullable Listing listing;
     private long nextTag;
     private int rejects;
     private boolean subscribed;
@@ -64,6 +75,33 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         return tag;
     }
 
+    /** The answer comes later, to {@code then}. */
+    void massCancel(MassCancel cancel, Consumer<MassCancelResult> then) {
+        core.massCancel(cancel, new Reply<>() {
+            @Override
+            public void onAnswer(MassCancelResult result) {
+                venue.tally.add(Milestone.MASS_CANCEL_REPEAT, result.repeat() ? 1 : 0);
+                then.accept(result);
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                throw new SimulationFailure(cancel + " failed: " + failure.reason());
+            }
+        });
+    }
+
+    /** Its process ends, and its connection with it. */
+    void leave() {
+        core.close();
+        loop.wake();
+    }
+
+    /** Its machine stops without a word. */
+    void vanish() {
+        loop.pause();
+    }
+
     void subscribe(Subscription subscription) {
         subscribed = true;
         core.subscribe(subscription, this);
@@ -85,6 +123,10 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         return failures.get(tag);
     }
 
+    boolean knowsSymbol(String symbol) {
+        return listing != null && listing.instrumentsBySymbol().containsKey(symbol);
+    }
+
     /** How many attempts were rejected, whether or not they were sent again. */
     int rejects() {
         return rejects;
@@ -99,10 +141,28 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     }
 
     @Override
+    public void onReport(Ack ack) {
+        if (ack.cancelCause != CancelCause.NONE) {
+            venueCancels.add(new VenueCancel(venue.world.nowNs(), ack.refId.toString(), ack.cancelCause));
+        }
+    }
+
+    @Override
+    public void onConnected(GatewayAddress gateway, Listing latest) {
+        listing = latest;
+    }
+
+    @Override
+    public void onListing(Listing latest) {
+        listing = latest;
+    }
+
+    @Override
     public void onReject(long tag, Action action, int attempt, RejectCause cause) {
         rejects++;
         venue.tally.add(Milestone.OVERLOAD_REJECT, cause == RejectCause.OVERLOAD ? 1 : 0);
         venue.tally.add(Milestone.DISK_FULL_REJECT, cause == RejectCause.DISK_FULL ? 1 : 0);
+        venue.tally.add(Milestone.RATE_LIMIT_REJECT, cause == RejectCause.RATE_LIMIT ? 1 : 0);
     }
 
     @Override

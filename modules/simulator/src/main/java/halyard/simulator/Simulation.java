@@ -83,7 +83,12 @@ public final class Simulation {
 
     private void tradeUnderFaults() {
         var faults = new RandomFaults(venue);
+        // Every other seed, so that the rest keep all of their trading for the faults.
+        RandomControls controls = world.seed() % 2 == 0 ? null : new RandomControls(venue, trading);
         trading.start();
+        if (controls != null) {
+            controls.start();
+        }
         faults.start();
         world.runFor(random.nextLong(SECOND, 6 * SECOND));
         if (world.seed() % 8 == 0) {
@@ -92,6 +97,9 @@ public final class Simulation {
             faults.stop();
         }
         venue.healEverything();
+        if (controls != null) {
+            controls.stop();
+        }
         if (random.nextInt(3) == 0) {
             goOnWithTwoSoundSites();
         }
@@ -103,6 +111,9 @@ public final class Simulation {
         trading.stop();
         world.runFor(RandomTrading.MAX_DELAY_NS);
         venue.settle();
+        if (controls != null) {
+            controls.finish();
+        }
     }
 
     /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone. */

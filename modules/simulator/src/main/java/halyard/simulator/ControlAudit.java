@@ -1,0 +1,206 @@
+package halyard.simulator;
+
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.CancelCause;
+import halyard.orders.Control;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
+import halyard.orders.Result;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.orders.Side;
+import halyard.referencebook.ReferenceBooks;
+import halyard.referencebook.RestingOrder;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Replays each shard's history on the reference book, for what a record of clients can't show: operators' settings. */
+final class ControlAudit {
+    private record Sweep(
+            CancelCause cause,
+            int epoch,
+            Predicate<RestingOrder.Owner> owners,
+            int instrument,
+            Map<Integer, Long> sequences) {
+        boolean covers(int on, RestingOrder.Owner owner, long orderId) {
+            return (instrument == 0 || instrument == on)
+                    && owners.test(owner)
+                    && orderId <= sequences.getOrDefault(on, 0L);
+        }
+    }
+
+    private record Accepted(int shard, Setting setting) {}
+
+    private record Answered(MassCancel request, MassCancelResult.Shard part) {}
+
+    private final SimulatedVenue venue;
+    private final List<Accepted> accepted = new ArrayList<>();
+    private final Set<Answered> answered = new HashSet<>();
+
+    ControlAudit(SimulatedVenue venue) {
+        this.venue = venue;
+    }
+
+    /** The history must hold the setting as often as an operator was told so. */
+    void expect(int shard, Setting setting) {
+        accepted.add(new Accepted(shard, setting));
+    }
+
+    void expect(MassCancel request, MassCancelResult result) {
+        result.shards().forEach(part -> answered.add(new Answered(request, part)));
+    }
+
+    /** Whether no sweep is under way, and no session is guarded. */
+    boolean isQuiet() {
+        return IntStream.range(0, venue.venue.shardCount())
+                .mapToObj(this::replay)
+                .allMatch(replay -> replay.sweeps.isEmpty() && replay.guarded.isEmpty());
+    }
+
+    /** {@code hasLeft} picks the sessions that can have no open order any more. */
+    void verify(IntPredicate hasLeft) {
+        for (int shard = 0; shard < venue.venue.shardCount(); shard++) {
+            Replay replay = replay(shard);
+            venue.tally.addAll(replay.tally);
+            replay.accepted.forEach(accepted::remove);
+            answered.removeAll(replay.answered);
+            replay.requireGone(
+                    new Sweep(CancelCause.DISCONNECT, 0, owner -> hasLeft.test(owner.session()), 0, replay.sequences));
+        }
+        require(accepted.isEmpty(), "settings were accepted and are not in the history: " + accepted);
+        require(answered.isEmpty(), "mass cancels were answered otherwise than they ended: " + answered);
+    }
+
+    private Replay replay(int shard) {
+        var replay = new Replay(shard);
+        HistoryReader.read(venue, shard, replay::onEvent);
+        return replay;
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new SimulationFailure(otherwise);
+        }
+    }
+
+    private static final class Replay {
+        final Tally tally = new Tally();
+        final List<Accepted> accepted = new ArrayList<>();
+        final Set<Answered> answered = new HashSet<>();
+        final Map<Long, Sweep> sweeps = new TreeMap<>();
+        final Set<Integer> guarded = new HashSet<>();
+        final Map<Integer, Long> sequences = new TreeMap<>();
+
+        private final int shard;
+        private final ReferenceBooks books = new ReferenceBooks();
+        private final Set<Integer> blocked = new HashSet<>();
+        private final Set<MassCancel> started = new HashSet<>();
+        private long uncounted;
+
+        Replay(int shard) {
+            this.shard = shard;
+        }
+
+        void onEvent(EventReader event) {
+            if (event.kind == EventKind.ACTION) {
+                onAction(event);
+            } else if (event.kind == EventKind.CONTROL) {
+                onControl(event, Objects.requireNonNull(event.control));
+            }
+        }
+
+        void requireGone(Sweep sweep) {
+            for (int instrument : sequences.keySet()) {
+                for (Side side : Side.values()) {
+                    books.orders(instrument, side)
+                            .forEach(order -> require(
+                                    !sweep.covers(instrument, order.owner(), order.id()),
+                                    order + " outlived " + sweep.cause));
+                }
+            }
+        }
+
+        private void onAction(EventReader event) {
+            Action action = event.action;
+            var expected = new Result();
+            books.apply(action, expected, fill -> {});
+            require(
+                    expected.outcome == event.result.outcome && expected.openQuantity == event.result.openQuantity,
+                    action + " was " + event.result.outcome + ", and the rules give " + expected.outcome);
+            sequences.put(action.instrument, expected.sequence);
+            tally.add(Milestone.RULE_REFUSAL, expected.outcome.isByRule() ? 1 : 0);
+            if (action.isByVenue()) {
+                var owner = new RestingOrder.Owner(action.account, action.session, action.refId);
+                require(
+                        sweeps.values().stream()
+                                .anyMatch(sweep -> sweep.cause == event.cancelCause
+                                        && sweep.covers(action.instrument, owner, expected.orderId)),
+                        action + " belongs to no sweep");
+                uncounted++;
+            }
+        }
+
+        private void onControl(EventReader event, Control control) {
+            if (control instanceof Control.StartMassCancel start) {
+                MassCancel request = start.request();
+                require(started.add(request), request + " was sequenced twice");
+                start(event, CancelCause.MASS_CANCEL, request.instrument(), owner -> switch (request.scope()) {
+                    case ACCOUNT -> owner.account() == request.target();
+                    case SESSION -> SessionKey.number(owner.session()) == request.target();
+                    case FIRM -> true;
+                });
+            } else if (control instanceof Control.Disconnect gone && guarded.remove(gone.session())) {
+                start(event, CancelCause.DISCONNECT, 0, owner -> owner.session() == gone.session());
+            } else if (control instanceof Control.Swept swept) {
+                onSwept(event, swept);
+            } else if (control instanceof Setting setting) {
+                onSetting(event, setting);
+            }
+        }
+
+        private void onSetting(EventReader event, Setting setting) {
+            books.set(setting);
+            accepted.add(new Accepted(shard, setting));
+            Set<Integer> subjects = setting instanceof Setting.Guard
+                    ? guarded
+                    : setting instanceof Setting.Block ? blocked : new HashSet<>();
+            if (setting.isDefault()) {
+                subjects.remove(setting.subject());
+            } else if (subjects.add(setting.subject()) && setting instanceof Setting.Block) {
+                start(event, CancelCause.BLOCK, 0, owner -> true);
+            }
+        }
+
+        private void start(EventReader event, CancelCause cause, int instrument, Predicate<RestingOrder.Owner> owners) {
+            sweeps.put(event.position, new Sweep(cause, event.epoch, owners, instrument, Map.copyOf(sequences)));
+        }
+
+        private void onSwept(EventReader event, Control.Swept swept) {
+            Sweep sweep = Objects.requireNonNull(sweeps.remove(swept.sweep()), "a sweep ended that never began");
+            requireGone(sweep);
+            uncounted -= swept.cancelled();
+            require(uncounted == 0 || (uncounted > 0 && !sweeps.isEmpty()), swept + " has a wrong count");
+            answered.add(new Answered(
+                    swept.request(),
+                    new MassCancelResult.Shard(shard, swept.sweep(), event.position, event.epoch, swept.cancelled())));
+            tally.add(Milestone.INHERITED_SWEEP, sweep.epoch == event.epoch ? 0 : 1);
+            tally.add(
+                    switch (swept.cause()) {
+                        case DISCONNECT -> Milestone.DISCONNECT_CANCELLED;
+                        case BLOCK -> Milestone.BLOCK_CANCELLED;
+                        case MASS_CANCEL, NONE -> Milestone.MASS_CANCELLED;
+                    },
+                    swept.cancelled());
+        }
+    }
+}
