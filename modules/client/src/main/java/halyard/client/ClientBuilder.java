@@ -1,5 +1,6 @@
 package halyard.client;
 
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Security;
@@ -14,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** Sets up a {@link HalyardClient}. It needs at least one gateway and a key, and a session in order to trade. */
 public final class ClientBuilder {
     Consumer<Execution> onFill = fill -> {};
+    Consumer<Cancellation> onCancel = cancellation -> {};
     Consumer<String> onNotice = line -> {};
     Duration connectTimeout = Duration.ofSeconds(10);
     Security security = Security.NONE;
+    long graceMs;
 
     private final List<GatewayAddress> gateways = new ArrayList<>();
     private @Nullable Site home;
@@ -103,6 +106,23 @@ public final class ClientBuilder {
         return this;
     }
 
+    /** Hears each of the session's orders that a mass cancel, a disconnect or a block takes, once and in order. */
+    public ClientBuilder onCancel(Consumer<Cancellation> listener) {
+        onCancel = listener;
+        return this;
+    }
+
+    /** Has the venue cancel the session's orders once it has been connected nowhere for this long: 500 ms to an hour. */
+    public ClientBuilder cancelOnDisconnect(Duration grace) {
+        long asked = TimeUnit.MILLISECONDS.convert(grace);
+        String problem = Setting.Guard.problem(asked);
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        graceMs = asked;
+        return this;
+    }
+
     /** Hears a line for the log whenever the client connects, loses its gateway or stops by itself. */
     public ClientBuilder onNotice(Consumer<String> listener) {
         onNotice = listener;
@@ -115,6 +135,9 @@ public final class ClientBuilder {
      * @throws HalyardException if none does in time, or the key or the cursors are refused
      */
     public HalyardClient connect() {
+        if (graceMs != 0 && session == 0) {
+            throw new IllegalArgumentException("cancel-on-disconnect needs a session");
+        }
         Site site = home != null
                 ? home
                 : gateways.isEmpty() ? Site.NORTH : gateways.get(0).site();

@@ -50,7 +50,7 @@ public final class HalyardClient implements AutoCloseable {
     HalyardClient(ClientSettings settings, ClientBuilder builder) {
         this.settings = settings;
         onFill = builder.onFill;
-        onCancel = cancellation -> {};
+        onCancel = builder.onCancel;
         onNotice = builder.onNotice;
         windowFull = new Failure(
                 Failure.Kind.REJECTED,
@@ -59,6 +59,9 @@ public final class HalyardClient implements AutoCloseable {
         loop = new NettyLoop("halyard-client-" + settings.session(), 0, this::onCrash);
         loop.secureWith(builder.security, builder::onFailedHandshake);
         core = new ClientCore(loop, settings, new Events());
+        if (builder.graceMs != 0) {
+            core.cancelOnDisconnect(builder.graceMs);
+        }
     }
 
     public static ClientBuilder builder() {
@@ -149,7 +152,7 @@ public final class HalyardClient implements AutoCloseable {
         return Objects.requireNonNull(listing);
     }
 
-    /** Disconnects and fails whatever is outstanding, as unknown if it was sent. Orders in the book stay there. */
+    /** Disconnects and fails whatever is outstanding, as unknown if it was sent. Orders stay, but for cancel-on-disconnect. */
     @Override
     public void close() {
         stop(CLOSED);

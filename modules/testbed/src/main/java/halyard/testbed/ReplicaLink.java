@@ -2,18 +2,24 @@ package halyard.testbed;
 
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
+import halyard.orders.ByteReader;
+import halyard.orders.Rules;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.BlockingLink;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
+import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.venue.Venue;
 import java.io.EOFException;
 import java.io.IOException;
@@ -26,7 +32,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's short, blocking conversation with one replica. */
 final class ReplicaLink implements AutoCloseable {
@@ -34,12 +42,12 @@ final class ReplicaLink implements AutoCloseable {
     /** Less than the silence after which a replica closes the link, so no ping is needed. */
     private static final Duration COMMAND_LIMIT = Duration.ofSeconds(4);
 
-    private static final int MAX_FRAME_LENGTH = 1 << 17;
+    private static final int MAX_FRAME_LENGTH = 64 << 20;
 
     record Answer(boolean accepted, String message) {}
 
     private final BlockingLink connection;
-    private final UnsafeBuffer out = new UnsafeBuffer(new byte[64]);
+    private final ExpandableArrayBuffer out = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     private ReplicaLink(Venue venue, int shard, Site site) throws IOException {
@@ -88,6 +96,39 @@ final class ReplicaLink implements AutoCloseable {
                         .wrapAndApplyHeader(link.out, 0, link.header)
                         .missingSite((short) missing.ordinal())
                         .encodedLength());
+    }
+
+    /** Is accepted once the settings are final. */
+    static Answer changeRules(Venue venue, int shard, Site primary, List<Setting> settings) {
+        byte[] bytes = Setting.encode(settings);
+        return command(
+                venue,
+                shard,
+                primary,
+                link -> new ChangeRulesEncoder()
+                        .wrapAndApplyHeader(link.out, 0, link.header)
+                        .putSettings(bytes, 0, bytes.length)
+                        .encodedLength());
+    }
+
+    /** Null if the replica doesn't answer. */
+    static @Nullable Rules rules(Venue venue, int shard, Site site) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
+            link.greet(venue, shard, site);
+            link.send(new QueryRulesEncoder()
+                    .wrapAndApplyHeader(link.out, 0, link.header)
+                    .encodedLength());
+            DirectBuffer frame = link.receive(ShardRulesDecoder.TEMPLATE_ID, STATUS_LIMIT);
+            var bytes = new UnsafeBuffer();
+            new ShardRulesDecoder()
+                    .wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder())
+                    .wrapSettings(bytes);
+            var rules = new Rules();
+            Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity())).forEach(rules::apply);
+            return rules;
+        } catch (IOException e) {
+            return null;
+        }
     }
 
     @Override
