@@ -1,5 +1,5 @@
 import { byId, html, show } from "./dom.js";
-import { bytes, capital, compact, whole } from "./format.js";
+import { bytes, capital, whole } from "./format.js";
 import { answers, serves } from "./venue.js";
 
 /** @import { Layout, Replica, Shard } from "./api.js" */
@@ -50,7 +50,7 @@ function row({ id, primary, epoch, replicas }, layout) {
 function cell(replica, leading, riskyLagBytes) {
   const { phase, position, lagBytes, note } = replica;
   const lagTone = lagBytes > riskyLagBytes ? "bad" : lagBytes > riskyLagBytes / 2 ? "warn" : "quiet";
-  const behind = leading && answers(replica) ? `${compact(Math.max(0, leading.position - position))} behind` : "";
+  const behind = leading && answers(replica) ? `${whole(Math.max(0, leading.position - position))} behind` : "";
   return html(
     "td",
     "replica",

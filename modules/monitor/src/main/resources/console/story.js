@@ -1,5 +1,6 @@
 // The venue's state in one sentence, and a list of its changes.
 
+import { SITES } from "./api.js";
 import { byId, html } from "./dom.js";
 import { capital, list, shardNames, timeOfDay } from "./format.js";
 import { serves, toneOf } from "./venue.js";
@@ -9,6 +10,8 @@ import { serves, toneOf } from "./venue.js";
 /** @typedef {{text: string, tone: string}} Line */
 
 const MAX_LINES = 200;
+/** In a planned handover, a backup is without a primary for a moment. That is no news. */
+const PICTURES_TO_BE_DEGRADED = 4;
 
 /**
  * @param {Picture} venue
@@ -40,12 +43,20 @@ export function headline(venue) {
 export class Story {
   /** @type {Picture | undefined} */
   #last;
+  #degradedFor = SITES.map(() => 0);
 
-  /** @param {Picture} venue */
-  follow(venue) {
+  /** @param {Picture} seen */
+  follow(seen) {
     const last = this.#last;
-    const bothKnown = last !== undefined && last.shards.length > 0 && venue.shards.length > 0;
-    const lines = bothKnown ? changes(last, venue) : last?.shards.length === venue.shards.length ? [] : [headline(venue)];
+    const sites = seen.sites.map((site, index) => {
+      this.#degradedFor[index] = site.state === "degraded" ? this.#degradedFor[index] + 1 : 0;
+      const passing = site.state === "degraded" && this.#degradedFor[index] < PICTURES_TO_BE_DEGRADED;
+      return passing && last ? last.sites[index] : site;
+    });
+    const venue = { ...seen, sites };
+    // The page has just opened, or has just lost or found every gateway.
+    const isFreshStart = last === undefined || last.shards.length !== venue.shards.length;
+    const lines = isFreshStart ? [headline(venue)] : changes(last, venue);
     this.#last = venue;
     const story = byId("story");
     for (const { text, tone } of lines) {
