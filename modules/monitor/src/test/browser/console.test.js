@@ -93,7 +93,7 @@ test("the metrics pass promtool, and hold every name that the alerts use", async
   assert.match(engine, /^halyard_replica_position\{shard="0",site="north"\} [1-9]/m);
   assert.match(gateway, /^halyard_gateway_ack_seconds_count\{interface="binary",site="north"\} [1-9]/m);
 
-  const rules = await readFile(new URL("../../../prometheus/alerts.yml", import.meta.url), "utf8");
+  const rules = await readFile(new URL("../../../../../docs/alerts.yml", import.meta.url), "utf8");
   const absent = [...new Set(rules.match(/halyard_\w+/g))].filter((name) => !(engine + gateway).includes(`\n${name}{`));
   assert.deepEqual(absent, ["halyard_replica_note"], "only notes wait for trouble");
   for (const monitor of Object.values(monitors)) {
@@ -104,11 +104,13 @@ test("the metrics pass promtool, and hold every name that the alerts use", async
 test("a cut link shows, with the replica that it leaves without a primary", async () => {
   await cluster.halyard("fault", "cut", "north", "west");
   await sees("#headline", "The link between North and West is down");
+  await sees("#story li:nth-child(-n+2)", "The link between North and West is down");
   await sees("#shards .note", "has lost the primary");
   assert.match(await scrape("west-engine"), /^halyard_replica_note\{note="has lost the primary",/m);
   assert.equal((await fetch(`${monitors["west-engine"]}/readyz`)).status, 503);
   await cluster.halyard("fault", "heal");
   await sees("#headline", "with three copies");
+  await sees("#story", "The link between North and West is up");
 });
 
 test("the book stays live when the site that served the page is cut off", async () => {

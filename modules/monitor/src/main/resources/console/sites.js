@@ -9,7 +9,7 @@ const HEIGHT = 74;
 const CENTRES = { north: { x: 370, y: 39 }, south: { x: 370, y: 177 }, west: { x: 90, y: 108 } };
 /** In the order of the picture's links. */
 const LINK_SHAPES = [
-  { line: { x1: 370, y1: 76, x2: 370, y2: 140 }, label: { x: 402, y: 112 } },
+  { line: { x1: 370, y1: 76, x2: 370, y2: 140 }, label: { x: 408, y: 112 } },
   { line: { x1: 178, y1: 92, x2: 282, y2: 39 }, label: { x: 212, y: 52 } },
   { line: { x1: 178, y1: 124, x2: 282, y2: 177 }, label: { x: 212, y: 174 } },
 ];

@@ -1,6 +1,5 @@
 // The venue's state in one sentence, and a list of its changes.
 
-import { SITES } from "./api.js";
 import { byId, html } from "./dom.js";
 import { capital, list, shardNames, timeOfDay } from "./format.js";
 import { serves, toneOf } from "./venue.js";
@@ -10,8 +9,8 @@ import { serves, toneOf } from "./venue.js";
 /** @typedef {{text: string, tone: string}} Line */
 
 const MAX_LINES = 200;
-/** In a planned handover, a backup is without a primary for a moment. That is no news. */
-const PICTURES_TO_BE_DEGRADED = 4;
+/** A handover leaves a backup without a primary for a moment, and a site's two links are not seen to fail at once. */
+const PICTURES_TO_BE_NEWS = 4;
 
 /**
  * @param {Picture} venue
@@ -43,26 +42,50 @@ export function headline(venue) {
 export class Story {
   /** @type {Picture | undefined} */
   #last;
-  #degradedFor = SITES.map(() => 0);
+  /** @type {Map<string, number>} */
+  #picturesInARow = new Map();
+  /** @type {Set<string>} */
+  #linksToldDown = new Set();
 
   /** @param {Picture} seen */
   follow(seen) {
     const last = this.#last;
     const sites = seen.sites.map((site, index) => {
-      this.#degradedFor[index] = site.state === "degraded" ? this.#degradedFor[index] + 1 : 0;
-      const passing = site.state === "degraded" && this.#degradedFor[index] < PICTURES_TO_BE_DEGRADED;
-      return passing && last ? last.sites[index] : site;
+      const degraded = site.state === "degraded";
+      return this.#hasLasted(site.site, degraded) || !degraded || !last ? site : last.sites[index];
     });
     const venue = { ...seen, sites };
     // The page has just opened, or has just lost or found every gateway.
     const isFreshStart = last === undefined || last.shards.length !== venue.shards.length;
-    const lines = isFreshStart ? [headline(venue)] : changes(last, venue);
+    const lines = isFreshStart ? [headline(venue)] : [...changes(last, venue), ...this.#linkChanges(venue)];
     this.#last = venue;
     const story = byId("story");
     for (const { text, tone } of lines) {
       story.prepend(html("li", "", html("time", "quiet", timeOfDay(Date.now()).slice(0, 8)), html("span", tone, text)));
     }
     [...story.children].slice(MAX_LINES).forEach((line) => line.remove());
+  }
+
+  /** @param {Picture} venue */
+  #linkChanges(venue) {
+    return venue.links.flatMap((link) => {
+      const name = linkName(link);
+      if (this.#hasLasted(name, isCutAlone(link, venue)) && !this.#linksToldDown.has(name)) {
+        this.#linksToldDown.add(name);
+        return [{ text: `${name} is down`, tone: "bad" }];
+      }
+      return link.state === "up" && this.#linksToldDown.delete(name) ? [{ text: `${name} is up`, tone: "good" }] : [];
+    });
+  }
+
+  /**
+   * @param {string} subject
+   * @param {boolean} isTroubled
+   */
+  #hasLasted(subject, isTroubled) {
+    const count = isTroubled ? (this.#picturesInARow.get(subject) ?? 0) + 1 : 0;
+    this.#picturesInARow.set(subject, count);
+    return count >= PICTURES_TO_BE_NEWS;
   }
 }
 
@@ -75,12 +98,6 @@ function changes(before, now) {
   const lines = now.sites
     .filter(({ state }, index) => state !== before.sites[index].state)
     .map(({ site, state }) => ({ text: `${capital(site)} is ${state}`, tone: toneOf(state) }));
-  now.links.forEach((link, index) => {
-    const [was, is] = [isCutAlone(before.links[index], before), isCutAlone(link, now)];
-    if (was !== is && (is || link.state === "up")) {
-      lines.push({ text: `${linkName(link)} is ${link.state}`, tone: is ? "bad" : "good" });
-    }
-  });
   const moved = now.shards.filter(({ id, primary, epoch }) => {
     const was = before.shards[id];
     return primary !== was.primary || (primary !== null && epoch !== was.epoch);

@@ -1,4 +1,4 @@
-# Example alerts. They expect one venue, scraped as the job "halyard" about every 5 s. docs/monitoring.md says what to do.
+# Example alerts. They expect one venue, scraped as the job "halyard" about every 5 s. monitoring.md says what to do.
 groups:
   - name: halyard
     interval: 5s

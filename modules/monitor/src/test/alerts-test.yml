@@ -1,5 +1,5 @@
 # Each story says which alerts fire, so it also says that no other does.
-rule_files: [alerts.yml]
+rule_files: [../../../../docs/alerts.yml]
 evaluation_interval: 5s
 
 tests:
