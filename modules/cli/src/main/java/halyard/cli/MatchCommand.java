@@ -5,7 +5,6 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import halyard.book.Books;
 import halyard.book.FillListener;
 import halyard.flow.FlowFile;
-import halyard.flow.FlowRow;
 import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
 import halyard.orders.Action;
@@ -73,9 +72,8 @@ final class MatchCommand implements Callable<Integer> {
         long hashSeed = new SplittableRandom().nextLong();
         var ids = new SeenIds(hashSeed);
         var books = new Books(hashSeed);
-        var row = new FlowRow();
         var result = new Result();
-        Action action = row.action;
+        var action = new Action();
         String[] symbols = FlowScope.DEFAULT.symbols();
         FillListener printer = fill -> trades.writeRecord(
                 symbols[action.instrument],
@@ -86,9 +84,16 @@ final class MatchCommand implements Callable<Integer> {
                 fill.makerId.toString(),
                 Integer.toString(action.account),
                 (action.hasRef() ? action.refId : action.clientId).toString());
-        while (flow.next(row)) {
-            if (ids.admit(action)) {
-                books.apply(action, result, printer);
+        var rows = new ReadAhead(flow);
+        var group = new Action[Books.PREFETCH_GROUP];
+        for (int count = rows.next(group); count > 0; count = rows.next(group)) {
+            ids.prefetch(group, count);
+            books.prefetch(group, count);
+            for (int i = 0; i < count; i++) {
+                action.set(group[i]);
+                if (ids.admit(action)) {
+                    books.apply(action, result, printer);
+                }
             }
         }
     }

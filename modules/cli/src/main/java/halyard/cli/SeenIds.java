@@ -1,6 +1,7 @@
 package halyard.cli;
 
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import java.util.ArrayList;
@@ -35,8 +36,20 @@ final class SeenIds {
     private final ByteWriter writer = new ByteWriter();
     private int keyStart = PAGE_BYTES;
 
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private long prefetched;
+
     SeenIds(long hashSeed) {
         this.hashSeed = hashSeed;
+    }
+
+    /** Makes the next actions quicker to admit, since their cache misses then overlap. It changes nothing. */
+    void prefetch(Action[] actions, int count) {
+        for (int i = 0; i < count; i++) {
+            Action action = actions[i];
+            prefetched += homeEntry(action, action.clientId);
+            prefetched += action.kind == ActionKind.CANCEL ? homeEntry(action, action.refId) : 0;
+        }
     }
 
     /** Returns false for a repeat. Otherwise records the action and decides its {@link Action#reservation}. */
@@ -51,6 +64,12 @@ final class SeenIds {
             case REDUCE, REPLACE -> false;
         };
         return true;
+    }
+
+    private long homeEntry(Action scope, ClientId id) {
+        long hash = id.hash(hashSeed, scope.account, scope.instrument);
+        long[] entries = segments[(int) hash & (segments.length - 1)];
+        return entries[home(hash, entries)];
     }
 
     /** Brings an ID to at least this state, and returns the one that it had. */

@@ -11,8 +11,10 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -60,6 +62,30 @@ class MatchCommandTest {
         assertThat(run.out()).isEqualTo(TRADES_HEADER + "I0001,2,10,3,1,a,2,b\n");
         assertThat(run.err()).startsWith("line 3: ").contains("quantity", "skipped 1 malformed row");
         assertThat(run.status()).isEqualTo(1);
+    }
+
+    @Test
+    void everyRowBeforeTheLineWhereAStreamBreaksIsMatched(@TempDir Path folder) throws IOException {
+        var text = new StringBuilder("account,instrument,action,client_id,side,price,quantity\n");
+        for (int i = 0; i < 9000; i++) {
+            text.append(1 + i % 2).append(",I0001,new,a-").append(i).append(i % 2 == 0 ? ",buy,5,1\n" : ",sell,5,1\n");
+        }
+        var packed = new ByteArrayOutputStream();
+        try (var gzip = new GZIPOutputStream(packed)) {
+            gzip.write(text.toString().getBytes(StandardCharsets.UTF_8));
+        }
+        Path file = Files.write(folder.resolve("cut.gz"), Arrays.copyOf(packed.toByteArray(), packed.size() - 4));
+        var trades = new ByteArrayOutputStream();
+        var err = new StringWriter();
+
+        int status = new CommandLine(new MatchCommand(trades))
+                .setErr(new PrintWriter(err, true))
+                .execute(file.toString());
+
+        assertThat(status).isNotZero();
+        int rows = Integer.parseInt(err.toString().split("from line | on: ", -1)[1]) - 2;
+        assertThat(rows).isGreaterThan(8192);
+        assertThat(trades.toString(StandardCharsets.UTF_8)).hasLineCount(1 + rows / 2);
     }
 
     @Test
