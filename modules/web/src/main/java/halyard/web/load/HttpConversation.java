@@ -48,6 +48,7 @@ final class HttpConversation implements Conversation {
     private final String authorization;
     private final Connection watcher;
     private final List<Connection> pool = new ArrayList<>();
+    /** The last to be used is the next, as in most clients' pools. */
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final Set<Connection> written = new LinkedHashSet<>();
     private int greeted;
@@ -68,7 +69,7 @@ final class HttpConversation implements Conversation {
     @Override
     public void submit(long request, Action action, boolean resubmission) {
         turn = (turn + 1) % CONNECTIONS;
-        Connection connection = idle.isEmpty() ? pool.get(turn) : idle.remove();
+        Connection connection = idle.isEmpty() ? pool.get(turn) : idle.removeLast();
         byte[] body = translator
                 .write(JsonOut.start(), action, resubmission)
                 .integer("session", logon.session())
