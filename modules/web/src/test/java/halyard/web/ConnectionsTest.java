@@ -12,6 +12,8 @@ import halyard.web.net.Peers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionsTest extends VenueTest {
@@ -109,15 +111,46 @@ class ConnectionsTest extends VenueTest {
         String keyless = "GET /v1/depth?instrument=I19 HTTP/1.1\r\n\r\n";
         try (var socket = new RawSocket(south.address())) {
             socket.write(get("/v1/venue")).response();
-            socket.write(keyless.repeat(1000) + get("/v1/depth?instrument=I19"));
+            socket.write(keyless.repeat(2500) + get("/v1/depth?instrument=I19"));
 
             List<String> statuses = new ArrayList<>();
-            for (int i = 0; i < 1000; i++) {
+            for (int i = 0; i < 2500; i++) {
                 statuses.add(socket.response().substring(9, 12));
             }
             assertThat(statuses).containsOnly("200", "429");
             assertThat(socket.response()).startsWith("HTTP/1.1 200");
         }
+    }
+
+    @Test
+    void aFeedReaderThatFallsBehindMissesNothing() throws IOException {
+        int count = 30_000;
+        try (var reader = new RawSocket(north.address());
+                var trader = new RawSocket(north.address())) {
+            reader.upgrade().frame("{'type':'logon','key':'key-1'}").frame("{'type':'subscribe','instruments':['I9']}");
+            reader.readThrough("\"type\":\"snapshot\"");
+            for (int sent = 0; sent < count; sent += 1000) {
+                var batch = new StringBuilder();
+                for (int i = sent; i < sent + 1000; i++) {
+                    batch.append(post("/v1/orders", order(109, "I9", "n" + i, "buy", "1", "1")));
+                }
+                trader.write(batch.toString());
+                for (int i = 0; i < 1000; i++) {
+                    assertThat(trader.response()).startsWith("HTTP/1.1 200");
+                }
+                reader.frame("{'type':'ping'}");
+            }
+
+            String feed = reader.readThrough("\"order_id\":\"" + count + "\"");
+            assertThat(Pattern.compile("\"order_id\":\"([0-9]+)")
+                            .matcher(feed)
+                            .results()
+                            .map(id -> Integer.valueOf(id.group(1)))
+                            .toList())
+                    .isEqualTo(IntStream.rangeClosed(1, count).boxed().toList());
+        }
+        assertThat(north.get("/v1/orders?account=109").ok().get("orders").size())
+                .isEqualTo(count);
     }
 
     /** One test, because each of these takes ten seconds to show. */

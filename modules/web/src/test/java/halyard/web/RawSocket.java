@@ -15,6 +15,15 @@ import java.util.regex.Pattern;
 
 /** For what a well-made HTTP client would never do. */
 final class RawSocket implements AutoCloseable {
+    static final String UPGRADE = """
+            GET /v1/stream HTTP/1.1\r
+            Connection: Upgrade\r
+            Upgrade: websocket\r
+            Sec-WebSocket-Version: 13\r
+            Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+            \r
+            """;
+
     private static final Pattern LENGTH = Pattern.compile("content-length: ([0-9]+)");
 
     private final Socket socket = new Socket();
@@ -42,35 +51,35 @@ final class RawSocket implements AutoCloseable {
     }
 
     RawSocket upgrade() throws IOException {
-        write("""
-                GET /v1/stream HTTP/1.1\r
-                Connection: Upgrade\r
-                Upgrade: websocket\r
-                Sec-WebSocket-Version: 13\r
-                Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
-                \r
-                """);
+        write(UPGRADE);
         response();
         return this;
     }
 
-    /** A short text frame, masked with zeros. */
+    /** A text frame, masked with zeros. */
     RawSocket frame(String json) throws IOException {
-        return write("\u0081" + (char) (0x80 | json.length()) + "\0\0\0\0" + json.replace('\'', '"'));
+        int size = json.length();
+        String length = size < 126 ? "" + (char) (0x80 | size) : "\u00fe" + (char) (size >> 8) + (char) (size & 0xFF);
+        return write("\u0081" + length + "\0\0\0\0" + json.replace('\'', '"'));
     }
 
     /** One response's head and body. */
     String response() throws IOException {
-        var head = new StringBuilder();
-        while (head.indexOf("\r\n\r\n", head.length() - 4) < 0) {
+        String head = readThrough("\r\n\r\n");
+        Matcher length = LENGTH.matcher(head);
+        return head + new String(in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0), ISO_8859_1);
+    }
+
+    String readThrough(String end) throws IOException {
+        var text = new StringBuilder();
+        while (text.indexOf(end, text.length() - end.length()) < 0) {
             int next = in.read();
             if (next < 0) {
                 throw new EOFException();
             }
-            head.append((char) next);
+            text.append((char) next);
         }
-        Matcher length = LENGTH.matcher(head);
-        return head + new String(in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0), ISO_8859_1);
+        return text.toString();
     }
 
     /** All that comes until the gateway closes or resets the connection. */

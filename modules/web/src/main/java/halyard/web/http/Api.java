@@ -17,6 +17,7 @@ import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
 import halyard.web.market.MarketData;
+import halyard.web.net.Allowance;
 import halyard.web.net.Peer;
 import halyard.web.socket.SocketServer;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -36,8 +37,7 @@ public final class Api {
     private static final int DEFAULT_SESSION = SessionKey.MAX_NUMBER;
 
     private static final String BEARER = "Bearer ";
-    private static final long KEYLESS_INTERVAL_NS = 2_000_000;
-    private static final long KEYLESS_BURST_NS = 1_000_000_000;
+    private static final int KEYLESS_PER_SECOND = 500;
     private static final int LIMIT_RETRY_MS = 100;
 
     private final Host host;
@@ -47,8 +47,7 @@ public final class Api {
     private final SocketServer sockets;
     private final SharedSessions sessions;
     private final byte[] description = readDescription();
-    /** When the allowance of requests without a key would be whole again. */
-    private long keylessWholeNs;
+    private final Allowance keylessRequests = new Allowance(KEYLESS_PER_SECOND);
 
     public Api(Host host, Loop loop, OnDemandCore cores, MarketData market, SocketServer sockets) {
         this.host = host;
@@ -114,7 +113,7 @@ public final class Api {
                 fields.requireAllRead();
                 market.instruments(json -> exchange.respond(HttpResponseStatus.OK, json));
             }
-            case DEPTH -> market.depth(fields, exchange);
+            case DEPTH -> market.depth(fields, exchange.connection.peer.isStranger(), exchange);
             case TRADES -> market.trades(fields, exchange);
             case OPENAPI -> exchange.respond(HttpResponseStatus.OK, description);
             default -> {
@@ -204,12 +203,10 @@ public final class Api {
     }
 
     private boolean admitKeyless(Exchange exchange) {
-        long nowNs = loop.nanoTime();
-        if (keylessWholeNs - nowNs > KEYLESS_BURST_NS) {
+        if (!keylessRequests.take(loop.nanoTime())) {
             exchange.reject(RejectCause.OVERLOAD, LIMIT_RETRY_MS, null);
             return false;
         }
-        keylessWholeNs = Math.max(keylessWholeNs, nowNs) + KEYLESS_INTERVAL_NS;
         return true;
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * {@link BadRequest}. A field that nothing reads is an error, since a misspelt one would change what an order means.
  */
 public final class Fields {
-    // Strangers choose the names, so the parser must not remember them for good.
+    private static final int MAX_NAME_LENGTH = 64;
+    // Strangers choose the names, and the parser keeps a table of those that it has seen.
     private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(MAX_NAME_LENGTH)
+                    .build())
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
             .build();
@@ -48,7 +53,7 @@ public final class Fields {
             return fields;
         } catch (JsonProcessingException e) {
             throw new BadRequest("this is not JSON: " + e.getOriginalMessage());
-        } catch (IOException e) {
+        } catch (IOException | IndexOutOfBoundsException | IllegalStateException e) {
             throw new BadRequest("JSON must be in UTF-8");
         }
     }

@@ -50,6 +50,7 @@ final class HttpConversation implements Conversation {
     private final List<Connection> pool = new ArrayList<>();
     /** The last to be used is the next, as in most clients' pools. */
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
+
     private final Set<Connection> written = new LinkedHashSet<>();
     private int greeted;
     private int turn;

@@ -12,6 +12,7 @@ import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
 import halyard.web.json.Requests;
+import halyard.web.net.Allowance;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ public final class MarketData {
     private static final int DEFAULT_LEVELS = 10;
     private static final int MAX_LEVELS = 1000;
     private static final int MAX_BOOKS = 4096;
+    /** Each new book costs a replica a snapshot. */
+    private static final int STRANGERS_BOOKS_PER_SECOND = 10;
 
     private final OnDemandCore cores;
     private final int shardCount;
@@ -31,6 +34,7 @@ public final class MarketData {
     private final Map<Integer, BookView> books = new HashMap<>();
     private final Map<Integer, Tape> tapes = new HashMap<>();
     private final BookView.Budget budget = new BookView.Budget();
+    private final Allowance strangersBooks = new Allowance(STRANGERS_BOOKS_PER_SECOND);
     private byte[] listing = {};
     private @Nullable Instruments listed;
     private int listedVersion;
@@ -53,11 +57,14 @@ public final class MarketData {
     }
 
     /** Throws {@link BadRequest} for what is wrong at first sight. */
-    public void depth(Fields fields, Reply reply) {
+    public void depth(Fields fields, boolean forStranger, Reply reply) {
         int levels = (int) fields.number(Field.LEVELS, 1, MAX_LEVELS, DEFAULT_LEVELS);
         ask(fields, reply, (core, instrument) -> {
             int id = instrument.id();
-            if (!books.containsKey(id) && (books.size() >= MAX_BOOKS || core.isFull())) {
+            if (!books.containsKey(id)
+                    && (books.size() >= MAX_BOOKS
+                            || core.isFull()
+                            || (forStranger && !strangersBooks.take(loop.nanoTime())))) {
                 FeedView.rejectForRoom(reply);
                 return;
             }

@@ -125,7 +125,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** Counts an answer that waits for its turn, or with a negative length, no longer does. */
     public void hold(int length) {
         held += length;
-        if (open && length > FLUSH_BYTES) {
+        if (length > FLUSH_BYTES) {
             recount();
         }
     }
@@ -147,6 +147,8 @@ public final class Peer extends ChannelInboundHandlerAdapter {
             open = false;
             passGathered();
             peers.forget(this);
+            peers.addBacklog(-counted);
+            counted = 0;
             Sockets.closeGently(channel);
             peers.later(this::announceClosed);
         }
@@ -156,6 +158,10 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     void abort() {
         channel.close();
         close();
+    }
+
+    long countedBacklog() {
+        return counted;
     }
 
     void finishTurn() {
@@ -170,7 +176,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     void sweep() {
         recount();
-        if (peers.nowNs() - drainedNs > STALL_LIMIT_NS) {
+        if (open && peers.nowNs() - drainedNs > STALL_LIMIT_NS) {
             abort();
         } else if (open && protocol != null) {
             protocol.onSweep();
@@ -198,8 +204,6 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         close();
-        peers.addBacklog(-counted);
-        counted = 0;
     }
 
     @Override
@@ -248,14 +252,15 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     }
 
     private void recount() {
+        if (!open) {
+            return;
+        }
         long now = backlog() + held;
         if (now < counted || now == held) {
             drainedNs = peers.nowNs();
         }
         peers.addBacklog(now - counted);
         counted = now;
-        if (!peers.affords(now)) {
-            abort();
-        }
+        peers.limitBacklog(this);
     }
 }

@@ -4,6 +4,8 @@ import halyard.runtime.NettyLoop;
 import halyard.venue.Firm;
 import io.netty.channel.socket.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,8 +16,7 @@ public final class Peers {
     private static final long SWEEP_NS = 500_000_000;
     private static final long PEER_BACKLOG = 64 << 20;
     private static final long TOTAL_BACKLOG = 128 << 20;
-    /** What a connection may keep when the total is over its limit. */
-    private static final long SMALL_BACKLOG = 16 << 10;
+    private static final long STRANGERS_BACKLOG = TOTAL_BACKLOG / 4;
 
     /** How many connections may be open: without a key, with one firm's keys, and with any. */
     public record Limits(int strangers, int perFirm, int members) {
@@ -91,8 +92,17 @@ public final class Peers {
         backlog += bytes;
     }
 
-    boolean affords(long peerBacklog) {
-        return peerBacklog <= (backlog > TOTAL_BACKLOG ? SMALL_BACKLOG : PEER_BACKLOG);
+    /** Past the total, whoever holds the most is dropped, and strangers go first. */
+    void limitBacklog(Peer grown) {
+        if (grown.countedBacklog() > PEER_BACKLOG) {
+            grown.abort();
+        }
+        while (backlog > TOTAL_BACKLOG) {
+            boolean strangersFirst =
+                    strangers.stream().mapToLong(Peer::countedBacklog).sum() > STRANGERS_BACKLOG;
+            Collections.max(strangersFirst ? strangers : members, Comparator.comparingLong(Peer::countedBacklog))
+                    .abort();
+        }
     }
 
     void later(Runnable task) {

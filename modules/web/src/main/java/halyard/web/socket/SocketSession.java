@@ -215,7 +215,7 @@ final class SocketSession implements Client {
                 fields.requireAllRead();
                 answer(request, server.market.describe(core.instruments().all()));
             }
-            case "depth" -> server.market.depth(fields, new Answer(request));
+            case "depth" -> server.market.depth(fields, false, new Answer(request));
             case "trades" -> server.market.trades(fields, new Answer(request));
             case "subscribe" -> subscribe(request, fields);
             case "unsubscribe" -> {
