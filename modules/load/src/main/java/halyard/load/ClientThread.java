@@ -52,6 +52,7 @@ final class ClientThread implements AutoCloseable {
         this.troubles = troubles;
         loop = new NettyLoop(name, 0, troubles::onCrash);
         dialling = settings.dialect == null ? loop : new DialectLoop(loop, settings.venue, settings.dialect);
+        loop.secureWith(settings.venue.credentials().ofClient(), settings.warnings);
         loop.wakePromptly();
         loop.start(started -> {
             recorder = record == null ? null : record.recorderFor(dialling);

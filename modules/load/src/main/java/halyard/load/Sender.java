@@ -40,6 +40,9 @@ final class Sender implements Duty {
     private final ByteReader in = new ByteReader();
     private final Action action = new Action();
     private final @Nullable RejectedOrders rejectedOrders;
+    /** Over an interface without streams, a first ack comes as a repeat too. */
+    private final boolean acksAreRepeats;
+
     private long startNs;
     private long startWallMicros;
     private boolean sending;
@@ -52,6 +55,7 @@ final class Sender implements Duty {
         this.pace = pace;
         this.loop = loop;
         this.settings = settings;
+        acksAreRepeats = settings.dialect != null && !settings.dialect.hasStreams();
         this.rows = rows;
         this.samples = samples;
         rejectedOrders = settings.forgetRejected ? new RejectedOrders() : null;
@@ -128,7 +132,7 @@ final class Sender implements Duty {
                     Sample.ACKED,
                     tag,
                     ack.instrument,
-                    ack.repeat ? 0 : ack.position,
+                    ack.repeat && !acksAreRepeats ? 0 : ack.position,
                     (ack.timeMicros - startWallMicros) * 1000);
         }
 
