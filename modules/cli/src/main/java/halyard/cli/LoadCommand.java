@@ -110,6 +110,9 @@ final class LoadCommand implements Callable<Integer> {
     @Nullable
     Integer threads;
 
+    @Option(names = "--beat-micros", paramLabel = "N", description = "Sends due rows together this often. Default: 0")
+    int beatMicros;
+
     @Option(
             names = "--patience",
             paramLabel = "S",
@@ -204,6 +207,7 @@ final class LoadCommand implements Callable<Integer> {
         var settings = new LoadSettings(venue, FirmKeys.read(keys == null ? beside : keys, venue))
                 .wholeFeeds(!noWholeFeed)
                 .speed(speed)
+                .beat(Duration.ofNanos(1000L * beatMicros))
                 .retry(!noRetry && !dropRejected)
                 .forgetRejected(dropRejected)
                 .via(via.equalsIgnoreCase("binary") ? null : Dialect.named(via))

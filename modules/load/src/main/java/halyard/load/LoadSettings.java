@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoadSettings {
     private static final int MAX_THREADS = 64;
     private static final int MAX_SESSIONS_PER_SITE = 1000;
+    private static final Duration MAX_BEAT = Duration.ofMillis(10);
 
     final Venue venue;
     final Function<Firm, String> keys;
@@ -35,6 +36,7 @@ public final class LoadSettings {
     boolean wholeFeeds = true;
     Part part = Part.WHOLE;
     int sessionsPerSite;
+    long beatNs;
     long patienceNs = TimeUnit.SECONDS.toNanos(20);
 
     @Nullable
@@ -126,6 +128,13 @@ public final class LoadSettings {
                 sessions >= 1 && sessions <= MAX_SESSIONS_PER_SITE,
                 "the sessions must be 1 to " + MAX_SESSIONS_PER_SITE);
         this.sessionsPerSite = sessions;
+        return this;
+    }
+
+    /** Sends a thread's due rows together this often, for a network that is short of packets. The wait counts as latency. */
+    public LoadSettings beat(Duration beat) {
+        require(!beat.isNegative() && beat.compareTo(MAX_BEAT) <= 0, "the beat must be 0 to 10,000 microseconds");
+        this.beatNs = beat.toNanos();
         return this;
     }
 

@@ -48,6 +48,7 @@ final class Sender implements Duty {
     private boolean sending;
     private long turnNs;
     private long dueNs;
+    private long nextBeatNs;
     private int outstanding;
     private int warnings;
 
@@ -82,6 +83,9 @@ final class Sender implements Duty {
         if (!sending) {
             return NOT_SENDING;
         }
+        if (nowNs < nextBeatNs) {
+            return nextBeatNs;
+        }
         turnNs = nowNs - startNs;
         dueNs = nowNs + IDLE_NS;
         int share = ROWS_PER_TURN / rows.length;
@@ -89,7 +93,11 @@ final class Sender implements Duty {
         for (RingBuffer queue : rows) {
             more |= queue.controlledRead(onRow, share) == share;
         }
-        return more ? nowNs : dueNs;
+        if (more) {
+            return nowNs;
+        }
+        nextBeatNs = nowNs + settings.beatNs;
+        return Math.max(dueNs, nextBeatNs);
     }
 
     private ControlledMessageHandler.Action onRow(int typeId, MutableDirectBuffer row, int offset, int length) {
