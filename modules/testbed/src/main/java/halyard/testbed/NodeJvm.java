@@ -6,10 +6,16 @@ import java.util.List;
 
 /** The JVM flags of each kind of node. Memory limits are caps, set so that one machine can hold all three sites. */
 public final class NodeJvm {
+    private static final long MAX_FIRST_HEAP_MB = 2048;
 
     private NodeJvm() {}
 
+    /** For a node on a machine of its own. It touches its heap at the start: doing so later stalled shards for 300 ms. */
     public static List<String> flags(NodeKind kind, Machine machine) {
+        return flags(kind, machine, 1);
+    }
+
+    private static List<String> flags(NodeKind kind, Machine machine, int firstHeapDivisor) {
         List<String> flags = new ArrayList<>(List.of(
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "-XX:+ExitOnOutOfMemoryError",
@@ -19,9 +25,18 @@ public final class NodeJvm {
         long memoryMb = machine.memoryMb();
         flags.addAll(
                 switch (kind) {
-                    case ENGINE -> collected(machine, share(memoryMb / 16, 512, 8192), Math.max(1024, memoryMb / 4));
+                    case ENGINE ->
+                        collected(
+                                machine,
+                                firstHeapDivisor,
+                                share(memoryMb / 16, 512, 8192),
+                                Math.max(1024, memoryMb / 4));
                     case GATEWAY ->
-                        collected(machine, share(memoryMb / 32, 256, 2048), share(memoryMb / 16, 512, 8192));
+                        collected(
+                                machine,
+                                firstHeapDivisor,
+                                share(memoryMb / 32, 256, 2048),
+                                share(memoryMb / 16, 512, 8192));
                     case LINK -> List.of("-XX:+UseSerialGC", "-Xmn8m", "-Xmx256m", "-XX:MaxDirectMemorySize=1g");
                 });
         return flags;
@@ -29,7 +44,7 @@ public final class NodeJvm {
 
     /** For a node that shares the machine with the eleven others. */
     static List<String> flagsInLocalCluster(NodeKind kind, Machine machine) {
-        List<String> flags = new ArrayList<>(flags(kind, machine));
+        List<String> flags = flags(kind, machine, 8);
         if (machine.cores() < 4) {
             // Twelve optimizing compilers would take these cores from the work that they are meant to speed up.
             flags.add("-XX:TieredStopAtLevel=1");
@@ -43,7 +58,7 @@ public final class NodeJvm {
     }
 
     /** A pause of the collector would look like a lost primary, and ZGC has none to speak of. */
-    private static List<String> collected(Machine machine, long heapMb, long directMb) {
+    private static List<String> collected(Machine machine, int firstHeapDivisor, long heapMb, long directMb) {
         return List.of(
                 "-XX:+UseZGC",
                 "-XX:-ZProactive",
@@ -57,7 +72,7 @@ public final class NodeJvm {
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-DisplayVMOutput",
                 "-XX:+AlwaysPreTouch",
-                "-Xms" + heapMb / 8 + "m",
+                "-Xms" + Math.min(heapMb / firstHeapDivisor, MAX_FIRST_HEAP_MB) + "m",
                 "-Xmx" + heapMb + "m",
                 "-XX:MaxDirectMemorySize=" + directMb + "m");
     }
