@@ -50,7 +50,8 @@ final class ReportWriter {
 
     private final Seat seat;
     private final Sender sender;
-    private final StringBuilder text = new StringBuilder();
+    private final StringBuilder execIdText = new StringBuilder();
+    private final StringBuilder orderIdText = new StringBuilder();
 
     ReportWriter(Seat seat) {
         this.seat = seat;
@@ -89,8 +90,8 @@ final class ReportWriter {
                         order,
                         TRADE,
                         execId(event).append(own.maker ? "-M" : "-T").append(own.index))
-                .put(Tag.LAST_QTY, instrument.lot().format(event.fill.quantity))
-                .put(Tag.LAST_PX, instrument.tick().format(event.fill.price))
+                .put(Tag.LAST_QTY, instrument.lot(), event.fill.quantity)
+                .put(Tag.LAST_PX, instrument.tick(), event.fill.price)
                 .put(Tag.LAST_LIQUIDITY_IND, own.maker ? 1 : 2)
                 .put(Tag.FILL_INDEX, own.index);
         send(out, event, own.session, own.reportNumber);
@@ -133,8 +134,8 @@ final class ReportWriter {
                 .put(Tag.TEXT, explain(event.result.outcome))
                 .put(Tag.FIRST_CL_ORD_ID, action.refId);
         if (stays) {
-            out.put(Tag.ORDER_LEAVES_QTY, instrument.lot().format(event.result.openQuantity))
-                    .put(Tag.ORDER_CUM_QTY, instrument.lot().format(event.result.filledQuantity));
+            out.put(Tag.ORDER_LEAVES_QTY, instrument.lot(), event.result.openQuantity)
+                    .put(Tag.ORDER_CUM_QTY, instrument.lot(), event.result.filledQuantity);
         }
         putOutcome(out, event);
         send(out, event, action.session, event.reportNumber);
@@ -186,16 +187,15 @@ final class ReportWriter {
                 .put(Tag.SYMBOL, instrument.symbol())
                 .putChar(Tag.SIDE, sideCode(order.side));
         if (order.quantity != Order.UNKNOWN) {
-            out.put(Tag.ORDER_QTY, instrument.lot().format(order.quantity));
+            out.put(Tag.ORDER_QTY, instrument.lot(), order.quantity);
         }
         if (order.price == Action.MARKET_PRICE) {
             out.putChar(Tag.ORD_TYPE, RequestReader.MARKET);
         } else if (order.price != Order.UNKNOWN) {
-            out.putChar(Tag.ORD_TYPE, RequestReader.LIMIT)
-                    .put(Tag.PRICE, instrument.tick().format(order.price));
+            out.putChar(Tag.ORD_TYPE, RequestReader.LIMIT).put(Tag.PRICE, instrument.tick(), order.price);
         }
-        return out.put(Tag.LEAVES_QTY, instrument.lot().format(order.open))
-                .put(Tag.CUM_QTY, instrument.lot().format(order.filled))
+        return out.put(Tag.LEAVES_QTY, instrument.lot(), order.open)
+                .put(Tag.CUM_QTY, instrument.lot(), order.filled)
                 .put(Tag.AVG_PX, priced.averagePrice(order.filled, instrument.tick()))
                 .put(Tag.FIRST_CL_ORD_ID, order.name.id);
     }
@@ -228,16 +228,18 @@ final class ReportWriter {
 
     /** The epoch keeps it unique even when an operator's override gives sequence numbers out again. */
     private StringBuilder execId(EventReader event) {
-        text.setLength(0);
-        return text.append(event.action.instrument)
+        execIdText.setLength(0);
+        return execIdText
+                .append(event.action.instrument)
                 .append('-')
                 .append(event.epoch)
                 .append('-')
                 .append(event.result.sequence);
     }
 
-    private static String orderId(int instrument, long id) {
-        return id == 0 ? NO_ORDER : instrument + "-" + id;
+    private CharSequence orderId(int instrument, long id) {
+        orderIdText.setLength(0);
+        return id == 0 ? NO_ORDER : orderIdText.append(instrument).append('-').append(id);
     }
 
     private static int rejectReason(Outcome outcome) {

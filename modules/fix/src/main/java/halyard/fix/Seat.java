@@ -5,7 +5,6 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.orders.Sharding;
 import halyard.venue.Instrument;
-import java.util.Objects;
 
 /**
  * What all the parts of one session know.
@@ -27,6 +26,7 @@ record Seat(FixServer server, Connection connection, GatewayCore core, Login log
 
     /** One that the venue file has dropped, or whose listing is still on its way, is named by its ID, in whole steps. */
     Instrument instrument(int id) {
-        return Objects.requireNonNullElseGet(core.instruments().byId(id), () -> new Instrument(id, "#" + id));
+        Instrument listed = core.instruments().byId(id);
+        return listed != null ? listed : new Instrument(id, "#" + id);
     }
 }

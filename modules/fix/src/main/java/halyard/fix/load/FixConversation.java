@@ -97,12 +97,12 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
         }
         if (action.hasQuantity()) {
             int tag = action.kind == ActionKind.REDUCE ? Tag.REDUCE_QTY : Tag.ORDER_QTY;
-            out.put(tag, instrument.lot().format(action.quantity));
+            out.put(tag, instrument.lot(), action.quantity);
         }
         if (action.hasPrice() && action.price == Action.MARKET_PRICE) {
             out.put(Tag.ORD_TYPE, 1);
         } else if (action.hasPrice()) {
-            out.put(Tag.ORD_TYPE, 2).put(Tag.PRICE, instrument.tick().format(action.price));
+            out.put(Tag.ORD_TYPE, 2).put(Tag.PRICE, instrument.tick(), action.price);
         }
         sender().send();
     }

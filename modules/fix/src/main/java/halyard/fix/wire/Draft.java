@@ -3,6 +3,7 @@ package halyard.fix.wire;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXTimestamp;
 import halyard.orders.ClientId;
+import halyard.venue.Step;
 import org.agrona.AsciiSequenceView;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -18,6 +19,7 @@ public final class Draft {
     private final UnsafeBuffer idText = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH + Long.BYTES]);
     private final AsciiSequenceView idView = new AsciiSequenceView();
     private final FIXTimestamp time = new FIXTimestamp();
+    private final Decimals decimals = new Decimals();
     private long timeMillis;
 
     public Draft put(int tag, long value) {
@@ -34,6 +36,10 @@ public final class Draft {
 
     public Draft put(int tag, ClientId id) {
         return put(tag, idView.wrap(idText, 0, id.getText(idText, 0)));
+    }
+
+    public Draft put(int tag, Step step, long count) {
+        return put(tag, decimals.format(step, count));
     }
 
     public Draft putChar(int tag, char value) {
