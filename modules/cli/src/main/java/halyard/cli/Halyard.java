@@ -32,6 +32,8 @@ import picocli.CommandLine.TypeConversionException;
             KeyCommand.class,
             HandoverCommand.class,
             ResumeCommand.class,
+            InstrumentCommand.class,
+            FirmCommand.class,
             FlowCommand.class,
             FloorCommand.class,
             SimulateCommand.class,

@@ -152,7 +152,7 @@ final class Submissions {
         }
         observer.onReject(submission.tag, submission.action, submission.attempts, cause);
         submission.lastCause = cause;
-        laneOf(submission.action).onSetback(cause != RejectCause.OVERLOAD && cause != RejectCause.DISK_FULL);
+        laneOf(submission.action).onSetback(isOutage(cause));
         endTurn(submission, false);
         if (settings.retries() != Retries.ALL && !submission.inDoubt) {
             fail(submission, Failure.rejected(cause));
@@ -264,6 +264,10 @@ final class Submissions {
         } else {
             enqueue(submission, loop.nanoTime() + delayNs);
         }
+    }
+
+    private static boolean isOutage(RejectCause cause) {
+        return cause == RejectCause.NO_PRIMARY || cause == RejectCause.EPOCH_ENDED || cause == RejectCause.UNREACHABLE;
     }
 
     private long backoffNs(Submission submission, long atLeastNs) {
