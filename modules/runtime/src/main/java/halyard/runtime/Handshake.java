@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.channels.ClosedChannelException;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLSession;
@@ -66,7 +67,8 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!refused && !(cause instanceof ClosedChannelException)) {
+        // A caller that gives a dial up, or a probe of the port, is no news.
+        if (!refused && !(rootOf(cause) instanceof ClosedChannelException)) {
             onRefusal.accept(describe(cause));
         }
         refused = true;
@@ -85,10 +87,14 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
     /** Netty's own words for bytes that are not TLS quote them, and they may be a firm's key. */
     static String describe(Throwable failure) {
-        Throwable cause = failure;
-        while (cause.getCause() != null) {
-            cause = cause.getCause();
-        }
-        return cause instanceof NotSslRecordException ? "it does not speak TLS" : String.valueOf(cause.getMessage());
+        Throwable cause = rootOf(failure);
+        return cause instanceof NotSslRecordException
+                ? "it does not speak TLS"
+                : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    }
+
+    private static Throwable rootOf(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return cause == null ? failure : rootOf(cause);
     }
 }

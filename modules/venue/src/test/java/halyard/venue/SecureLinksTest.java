@@ -10,6 +10,8 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.BlockingLink;
 import halyard.runtime.Identity;
+import halyard.runtime.Link;
+import halyard.runtime.NettyLoop;
 import halyard.runtime.Role;
 import halyard.runtime.Roster;
 import halyard.runtime.Roster.Callee;
@@ -22,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,6 +142,34 @@ class SecureLinksTest {
         assertThat(node.accepted).hasValue(0);
 
         assertThat(ask(client, gateway, "key")).isEqualTo("gateway [] key");
+    }
+
+    @Test
+    void aDialThatIsGivenUpInMidHandshakeIsNoFailure() throws Exception {
+        var node = keep(new EchoNode("gateway", credentials.ofNode("gateway").encryptingLoopback(), gateway, true));
+        List<String> notices = new CopyOnWriteArrayList<>();
+        var done = new CompletableFuture<Boolean>();
+        NettyLoop loop = keep(new NettyLoop("client", 0, done::completeExceptionally));
+        loop.secureWith(credentials.ofClient().encryptingLoopback(), notices::add);
+        List<Link> dials = new ArrayList<>();
+        // Each turn gives up one of the latest dials, so some end at each stage.
+        loop.start(started -> nowNs -> {
+            if (dials.size() == 300) {
+                done.complete(true);
+                return Long.MAX_VALUE;
+            }
+            dials.add(started.connect(gateway, 100, node));
+            if (dials.size() > 3) {
+                dials.get(dials.size() - 1 - started.random().nextInt(4)).close();
+            }
+            return nowNs + 200_000;
+        });
+        done.get();
+
+        assertThat(ask(credentials.ofClient().encryptingLoopback(), gateway, "a"))
+                .isEqualTo("gateway [] a");
+        assertThat(notices).isEmpty();
+        assertThat(node.notices).isEmpty();
     }
 
     @Test
