@@ -1,0 +1,159 @@
+package halyard.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.testbed.ClusterPlan;
+import halyard.venue.VenueFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Follows docs/deployment.md, with a folder for each machine. The hosts have names, so TLS is on; the processes' own
+ * hosts file maps them to loopback.
+ */
+@Timeout(300)
+class DeploymentTest {
+    private static final List<String> OTHERS = List.of("south-engine-1", "west-engine-1", "north-gateway-1");
+
+    private final Path root;
+    private final VenueFolder admin;
+    private final List<Process> processes = new ArrayList<>();
+
+    DeploymentTest(@TempDir Path root) {
+        this.root = root;
+        admin = new VenueFolder(root.resolve("admin"));
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        for (Process process : processes) {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void aVenueTradesOverTlsAndAMachineIsReplacedWhileTheRestRun() throws Exception {
+        Files.writeString(
+                root.resolve("hosts"),
+                "127.0.0.11 old.test\n127.0.0.12 south.test\n127.0.0.13 west.test\n127.0.0.14 new.test\n127.0.0.15 gate.test\n");
+        Object port = Objects.requireNonNull(
+                new ClusterPlan(1, null, null, null).onFreePorts().basePort());
+        Run.of(
+                        "init",
+                        "--dir=" + admin.root(),
+                        "--shards=1",
+                        "--base-port=" + port,
+                        "--engines=north=old.test",
+                        "--engines=south=south.test",
+                        "--engines=west=west.test",
+                        "--gateways=north=gate.test")
+                .succeeds();
+        edit("warm_up_seconds = 12", "warm_up_seconds = 0");
+        edit("takeover_timeout_ms = 120", "takeover_timeout_ms = 400");
+        startNode("north-engine-1", "old");
+        for (String node : OTHERS) {
+            startNode(node, node);
+        }
+        awaitLog("north-gateway-1", "sending to");
+        tradeAndCheck("before");
+
+        // The old machine is not even dead.
+        edit("old.test", "new.test");
+        Run.of("credentials", "north-engine-1", "--venue", admin.venueFile()).succeeds();
+        for (String node : OTHERS) {
+            give(node, admin.venueFile());
+        }
+        startNode("north-engine-1", "new");
+
+        awaitLog("new", "has caught up");
+        awaitLog("south-engine-1", "its credentials are not in the venue file");
+        awaitLog("old", "hears neither peer");
+        give("old", admin.venueFile());
+        assertThat(processes.get(0).waitFor()).isOne();
+        processes.get(OTHERS.indexOf("west-engine-1") + 1).destroyForcibly().waitFor();
+        tradeAndCheck("after");
+        assertThat(log("north-gateway-1").split("has read a change", 2)[1]).contains("following north");
+    }
+
+    private void tradeAndCheck(String name) throws Exception {
+        Path venueFile = give("client", admin.venueFile());
+        give("client", admin.authorityCertificate());
+        give("client", admin.firmKeys());
+        String record = root.resolve(name + ".record").toString();
+        Process load = start(
+                name,
+                "load",
+                "--venue=" + venueFile,
+                "--profile=normal",
+                "--rate=500",
+                "--rows=500",
+                "--threads=1",
+                "--no-warm-up",
+                "--record=" + record);
+
+        assertThat(load.waitFor()).as(log(name)).isZero();
+        assertThat(log(name)).contains("offered 500  acked 500");
+        Run.of("check", record).succeeds();
+    }
+
+    private void edit(String from, String to) throws IOException {
+        Files.writeString(admin.venueFile(), Files.readString(admin.venueFile()).replace(from, to));
+    }
+
+    private Path give(String machine, Path file) throws IOException {
+        Path copy = root.resolve(machine).resolve(admin.root().relativize(file));
+        Files.createDirectories(copy.getParent());
+        return Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+    }
+
+    private void startNode(String node, String machine) throws IOException {
+        give(machine, admin.credentialsOf(node));
+        start(
+                machine,
+                "node",
+                "--venue=" + give(machine, admin.venueFile()),
+                "--name=" + node,
+                "--exit-with=" + ProcessHandle.current().pid());
+    }
+
+    private Process start(String logName, String... words) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Djdk.net.hosts.file=" + root.resolve("hosts"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Halyard.class.getName()));
+        command.addAll(List.of(words));
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(root.resolve(logName + ".log").toFile())
+                .start();
+        processes.add(process);
+        return process;
+    }
+
+    private String log(String name) throws IOException {
+        return Files.readString(root.resolve(name + ".log"));
+    }
+
+    private void awaitLog(String name, String words) throws Exception {
+        long deadlineNs = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+        while (!log(name).contains(words) && System.nanoTime() < deadlineNs) {
+            Thread.sleep(100);
+        }
+        assertThat(log(name)).contains(words);
+    }
+}
