@@ -10,13 +10,24 @@ import halyard.orders.Site;
  * @param idMemoryMb the cap on each replica's memory for client IDs
  * @param journalSegmentMb the size of a journal file
  * @param warmUpSeconds the longest that a starting node rehearses, to have its code compiled before the first order
+ * @param beatMicros the least time between a busy thread's turns, so that it sends fewer and fuller packets
  */
-public record Tuning(int takeoverTimeoutMs, int spinMicros, int idMemoryMb, int journalSegmentMb, int warmUpSeconds) {
+public record Tuning(
+        int takeoverTimeoutMs,
+        int spinMicros,
+        int idMemoryMb,
+        int journalSegmentMb,
+        int warmUpSeconds,
+        int beatMicros) {
     public static final Tuning DEFAULT = new Tuning(120, 0, 1024, 32, 12);
+
+    public Tuning(int takeoverTimeoutMs, int spinMicros, int idMemoryMb, int journalSegmentMb, int warmUpSeconds) {
+        this(takeoverTimeoutMs, spinMicros, idMemoryMb, journalSegmentMb, warmUpSeconds, 0);
+    }
 
     /** The least time between a busy loop's turns. West is 70 ms from any ack, so it can afford to save its cores. */
     public long beatNs(Site site) {
-        return site == Site.WEST ? 400_000 : 0;
+        return Math.max(beatMicros * 1000L, site == Site.WEST ? 400_000 : 0);
     }
 
     public long spinNs(Site site) {

@@ -272,14 +272,20 @@ final class VenueParser {
     private Tuning tuning() {
         Table table = root.table("tuning", "tuning")
                 .allowing(
-                        "takeover_timeout_ms", "spin_micros", "id_memory_mb", "journal_segment_mb", "warm_up_seconds");
+                        "takeover_timeout_ms",
+                        "spin_micros",
+                        "id_memory_mb",
+                        "journal_segment_mb",
+                        "warm_up_seconds",
+                        "beat_micros");
         Tuning defaults = Tuning.DEFAULT;
         return new Tuning(
                 table.integerOr(defaults.takeoverTimeoutMs(), "takeover_timeout_ms", 10, 60_000),
                 table.integerOr(defaults.spinMicros(), "spin_micros", 0, 1_000_000),
                 table.integerOr(defaults.idMemoryMb(), "id_memory_mb", 16, 1 << 20),
                 table.integerOr(defaults.journalSegmentMb(), "journal_segment_mb", 1, 1024),
-                table.integerOr(defaults.warmUpSeconds(), "warm_up_seconds", 0, 600));
+                table.integerOr(defaults.warmUpSeconds(), "warm_up_seconds", 0, 600),
+                table.integerOr(defaults.beatMicros(), "beat_micros", 0, 2000));
     }
 
     /** Host names have no letter case, and the keys of a routes table lose theirs. */

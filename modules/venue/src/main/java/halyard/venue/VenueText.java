@@ -33,7 +33,8 @@ final class VenueText {
                 .put("spin_micros", venue.tuning().spinMicros())
                 .put("id_memory_mb", venue.tuning().idMemoryMb())
                 .put("journal_segment_mb", venue.tuning().journalSegmentMb())
-                .put("warm_up_seconds", venue.tuning().warmUpSeconds());
+                .put("warm_up_seconds", venue.tuning().warmUpSeconds())
+                .put("beat_micros", venue.tuning().beatMicros());
         for (EngineNode engine : venue.engines()) {
             out.node("[[engine]]", engine.name(), engine.site(), engine.address(), engine.services())
                     .put("shards", engine.shards());
