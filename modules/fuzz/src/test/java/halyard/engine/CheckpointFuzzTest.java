@@ -9,7 +9,11 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
+import halyard.orders.CancelCause;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import halyard.orders.Result;
+import halyard.orders.Setting;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,11 +36,15 @@ class CheckpointFuzzTest {
         }
         var records = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(records, 0);
+        state.books.rules().apply(new Setting.Listing(2, "B", "0.5", "1"));
+        state.books.rules().apply(new Setting.Limits(1, 100, 5, 500));
+        state.sweeps.add(Sweep.start(
+                3, CancelCause.MASS_CANCEL, 1, MassCancel.ofAccount(1, 0, ClientId.of("all")), state.books));
         CheckpointFile.writeStart(state, out);
         state.books
                 .view(OrderFilter.ALL, order -> CheckpointFile.writeOrder(order, out))
                 .advance(Integer.MAX_VALUE);
-        CheckpointFile.writeEnd(state.books.stateHash(), out);
+        CheckpointFile.writeEnd(state.books.stateHash() + state.controlsHash(), out);
         return Stream.of(Arrays.copyOf(records.byteArray(), out.offset()));
     }
 

@@ -4,8 +4,10 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ByteWriter;
 import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradingState;
 import java.util.List;
 
 /** Well-formed actions to start the fuzzer from. */
@@ -47,6 +49,17 @@ final class Actions {
             actions.forEach(action -> action.write(out));
             return out.offset();
         });
+    }
+
+    /** One of each kind. */
+    static List<Setting> settings() {
+        return List.of(
+                new Setting.Listing(3, "C", "0.05", "10"),
+                new Setting.Trading(2, TradingState.HALTED),
+                new Setting.Limits(2, 100, 5, 500),
+                new Setting.Block(2, true),
+                new Setting.Rate(1, 1000),
+                new Setting.Guard(SessionKey.of(1, 9), 500));
     }
 
     private static Action amend(ActionKind kind, String id, String refId, long quantity, long price) {

@@ -8,6 +8,8 @@ import halyard.client.Failure;
 import halyard.client.GatewayAddress;
 import halyard.client.Reply;
 import halyard.client.Subscription;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.runtime.Loop;
@@ -36,6 +38,8 @@ final class BusyClient {
         core.submit(Actions.order(1, "maker-" + round, Side.SELL, TimeInForce.GTC, 2, 50), 2);
         core.submit(Actions.order(2, "taker-" + round, Side.BUY, TimeInForce.IOC, 2, 50), 3);
         core.submit(Actions.order(101, "not-ours", Side.BUY, TimeInForce.IOC, 1, 1), 4);
+        core.submit(Actions.order(5, "swept-" + round, Side.BUY, TimeInForce.GTC, 1, 1), 5);
+        core.massCancel(MassCancel.ofAccount(5, 0, ClientId.of("all-" + round)), ignored());
         return core;
     }
 

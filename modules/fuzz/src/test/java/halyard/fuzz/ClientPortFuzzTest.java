@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
+import halyard.clientprotocol.sbe.MassCancelEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestEncoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestEncoder;
+import halyard.clientprotocol.sbe.ScopeCode;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.clientprotocol.sbe.UnsubscribeEncoder;
 import java.util.stream.Stream;
@@ -43,11 +46,23 @@ class ClientPortFuzzTest {
                 .limit());
         byte[] unsubscribe = Frames.encode(frame ->
                 new UnsubscribeEncoder().wrapAndApplyHeader(frame, 0, header).limit());
+        byte[] massCancel = Frames.encode(frame -> new MassCancelEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .scope(ScopeCode.ACCOUNT)
+                .target(3)
+                .clientId("all")
+                .limit());
+        byte[] guard = Frames.encode(frame -> new CancelOnDisconnectEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .graceMs(500)
+                .limit());
         Stream<byte[]> actions =
                 Stream.concat(Stream.of(logon), Actions.varied().stream().map(Trader::submit));
         return Stream.of(
                 Frames.join(actions.toArray(byte[][]::new)),
                 Frames.join(resumingLogon, status, open),
+                Frames.join(logon, massCancel, massCancel),
+                Frames.join(logon, guard, Trader.submit(Actions.varied().get(0))),
                 Frames.join(logon, subscribe(0)),
                 Frames.join(logon, subscribe(1), unsubscribe));
     }

@@ -3,20 +3,57 @@ package halyard.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import halyard.events.EventBlock;
 import halyard.events.EventReader;
+import halyard.events.EventWriter;
+import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.Control;
 import halyard.orders.MalformedDataException;
+import halyard.orders.MassCancel;
 import halyard.orders.Result;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CodecFuzzTest {
     static Stream<byte[]> events() {
+        return Stream.concat(actionEvents(), controlEvents());
+    }
+
+    private static Stream<byte[]> controlEvents() {
+        var request = MassCancel.ofAccount(3, 1, ClientId.of("all"));
+        Stream<Control> steps = Stream.of(
+                new Control.StartMassCancel(1, request),
+                new Control.Disconnect(1),
+                new Control.CancelOrder(7, 3, 1, request.id()),
+                new Control.EndSweep(7),
+                new Control.Swept(7, CancelCause.MASS_CANCEL, 1, request, 2));
+        Stream<Consumer<EventWriter>> controls =
+                Stream.concat(Actions.settings().stream(), steps).map(control -> writer -> writer.control(control));
+        Consumer<EventWriter> cancel = writer -> writer.venueCancel(
+                CancelCause.BLOCK,
+                Actions.varied().stream().filter(Action::hasRef).findFirst().orElseThrow(),
+                new Result(),
+                1);
+        return Stream.concat(controls, Stream.of(cancel)).map(event -> {
+            var blocks = new ArrayList<byte[]>();
+            var writer = new EventWriter((block, length) ->
+                    blocks.add(Arrays.copyOfRange(block.byteArray(), EventBlock.HEADER_LENGTH, length)));
+            event.accept(writer);
+            writer.flush();
+            return blocks.get(0);
+        });
+    }
+
+    private static Stream<byte[]> actionEvents() {
         return Actions.varied().stream()
                 .map(action -> Frames.encode(buffer -> {
                     var out = new ByteWriter().wrap(buffer, 0);

@@ -13,6 +13,7 @@ import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
+import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
@@ -29,6 +30,7 @@ import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
 import halyard.venue.GatewayNode;
@@ -48,7 +50,8 @@ class DialledLinkFuzzTest {
         HistoryPageDecoder.TEMPLATE_ID,
         OrderStateDecoder.TEMPLATE_ID,
         ViewStartDecoder.TEMPLATE_ID,
-        ViewPageDecoder.TEMPLATE_ID
+        ViewPageDecoder.TEMPLATE_ID,
+        ShardRulesDecoder.TEMPLATE_ID
     };
     private static final int[] TO_A_PEER = {
         ReplicaStatusDecoder.TEMPLATE_ID,
@@ -67,7 +70,8 @@ class DialledLinkFuzzTest {
         OpenOrdersDecoder.TEMPLATE_ID,
         SubscribedDecoder.TEMPLATE_ID,
         SnapshotPartDecoder.TEMPLATE_ID,
-        FeedUpdateDecoder.TEMPLATE_ID
+        FeedUpdateDecoder.TEMPLATE_ID,
+        MassCancelledDecoder.TEMPLATE_ID
     };
     /** Enough that the journal no longer reaches back to its start. */
     private static final int ORDERS_BEFORE_A_COPY = 400;

@@ -6,6 +6,10 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
 import halyard.shardprotocol.sbe.CopyHistoryEncoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
@@ -14,13 +18,18 @@ import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
+import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
+import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
 import halyard.shardprotocol.sbe.SubmitDecoder;
 import halyard.shardprotocol.sbe.SubmitEncoder;
+import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
+import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +38,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** What gateways, operators and copying peers send to a replica. */
 class ReplicaPortFuzzTest {
     private static final int EPOCH_AT = MessageHeaderEncoder.ENCODED_LENGTH + SubmitEncoder.epochEncodingOffset();
+
+    private static final Set<Integer> SUBMITS = Set.of(SubmitDecoder.TEMPLATE_ID, SubmitMassCancelDecoder.TEMPLATE_ID);
 
     private static @Nullable FuzzedVenue shared;
 
@@ -84,7 +95,8 @@ class ReplicaPortFuzzTest {
                         .limit()));
         byte[] nextPage = Frames.encode(frame ->
                 new NextPageEncoder().wrapAndApplyHeader(frame, 0, header).limit());
-        return Stream.concat(requests, Actions.varied().stream().map(ReplicaPortFuzzTest::submit))
+        return Stream.of(requests, controls(), Actions.varied().stream().map(ReplicaPortFuzzTest::submit))
+                .flatMap(each -> each)
                 .map(request -> Frames.join(hello(), request, nextPage));
     }
 
@@ -98,7 +110,8 @@ class ReplicaPortFuzzTest {
         for (byte[] frame : Frames.split(input)) {
             var bytes = new UnsafeBuffer(frame);
             if (frame.length >= EPOCH_AT + Integer.BYTES
-                    && new MessageHeaderDecoder().wrap(bytes, 0).templateId() == SubmitDecoder.TEMPLATE_ID) {
+                    && SUBMITS.contains(
+                            new MessageHeaderDecoder().wrap(bytes, 0).templateId())) {
                 bytes.putInt(EPOCH_AT, bytes.getInt(EPOCH_AT) + venue.epoch()); // So that 0 gets sequenced.
             }
             if (!PeerPortFuzzTest.isHello(frame)) {
@@ -113,7 +126,36 @@ class ReplicaPortFuzzTest {
         shared = venue;
     }
 
-    private static byte[] hello() {
+    private static Stream<byte[]> controls() {
+        var header = new MessageHeaderEncoder();
+        byte[] request = Frames.encode(buffer -> {
+            var out = new ByteWriter().wrap(buffer, 0);
+            MassCancel.ofFirm(0, ClientId.of("all")).write(out);
+            return out.offset();
+        });
+        byte[] massCancel = Frames.encode(frame -> new SubmitMassCancelEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .session(SessionKey.of(1, 9))
+                .putRequest(request, 0, request.length)
+                .limit());
+        byte[] query = Frames.encode(frame ->
+                new QueryRulesEncoder().wrapAndApplyHeader(frame, 0, header).limit());
+        Stream<byte[]> changes = Actions.settings().stream().map(setting -> {
+            byte[] bytes = Setting.encode(List.of(setting));
+            return Frames.encode(frame -> setting instanceof Setting.Guard
+                    ? new PresenceEncoder()
+                            .wrapAndApplyHeader(frame, 0, header)
+                            .putGuards(bytes, 0, bytes.length)
+                            .limit()
+                    : new ChangeRulesEncoder()
+                            .wrapAndApplyHeader(frame, 0, header)
+                            .putSettings(bytes, 0, bytes.length)
+                            .limit());
+        });
+        return Stream.concat(Stream.of(massCancel, query), changes);
+    }
+
+    static byte[] hello() {
         return Frames.encode(frame -> new HelloEncoder()
                 .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
                 .venueId(FuzzedVenue.VENUE.id())

@@ -18,7 +18,6 @@ import halyard.clientprotocol.sbe.TimeInForceCode;
 import halyard.clientprotocol.sbe.UnknownDecoder;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
-import halyard.orders.ClientId;
 import halyard.venue.GatewayNode;
 import org.agrona.DirectBuffer;
 
@@ -75,11 +74,12 @@ final class Trader {
             switch (header.wrap(frame, 0).templateId()) {
                 case AckDecoder.TEMPLATE_ID -> {
                     var ack = new AckDecoder().wrapAndApplyHeader(frame, 0, header);
-                    ClientId id = ClientId.of(ack.clientId());
+                    String id = ack.clientId();
+                    assertThat(id).matches(ack.cancelCauseRaw() == 0 ? "[ -~]{1,36}" : "");
                     if (ack.kind() != KindCode.NEW) {
                         assertThat(ack.refId()).matches("[ -~]{1,36}");
                     }
-                    if (id.equals(action.clientId) && ack.account() == action.account) {
+                    if (id.equals(action.clientId.toString()) && ack.account() == action.account) {
                         return ack.position();
                     }
                 }

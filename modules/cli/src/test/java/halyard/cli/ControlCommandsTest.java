@@ -1,0 +1,196 @@
+package halyard.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.client.Cancellation;
+import halyard.client.ClientBuilder;
+import halyard.client.Cursors;
+import halyard.client.HalyardClient;
+import halyard.client.Request;
+import halyard.client.RestingOrder;
+import halyard.client.Retries;
+import halyard.orders.CancelCause;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
+import halyard.orders.OrderStatus;
+import halyard.orders.Outcome;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.testbed.ClusterFolder;
+import halyard.testbed.ClusterPlan;
+import halyard.venue.Venue;
+import halyard.venue.VenueFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The safety controls on real processes, through the commands and the Java client. Each test has a firm of its own. */
+@Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@SuppressWarnings("NullAway.Init") // JUnit sets the fields.
+class ControlCommandsTest {
+    @TempDir
+    static Path folder;
+
+    private static ClusterFolder cluster;
+
+    private final BlockingQueue<Cancellation> cancellations = new LinkedBlockingQueue<>();
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = ClusterFolder.openOrCreate(folder, new ClusterPlan(2, null, null, null).onFreePorts());
+        Path file = new VenueFolder(folder).venueFile();
+        Files.writeString(file, Files.readString(file).replaceFirst("warm_up_seconds = .*", "warm_up_seconds = 0"));
+        run("up").succeeds();
+    }
+
+    @AfterAll
+    static void stop() {
+        run("down");
+    }
+
+    @Test
+    @Order(1)
+    void anInstrumentIsListedLimitedAndHaltedWhileClientsStayConnected() throws InterruptedException {
+        try (HalyardClient client = builder(1, 1).connect()) {
+            String listed = run("instrument list Acme --tick 0.05 --lot 10").succeeds();
+            assertThat(run("instrument list Acme --tick 0.05 --lot 10").succeeds())
+                    .isEqualTo(listed);
+            run("instrument list ACME --tick 0.01 --lot 10").failsWith("listed already, with tick 0.05");
+            run("instrument list i0001 --tick 0.01 --lot 1").failsWith("I0001 is listed already");
+            while (!client.listing().instrumentsBySymbol().containsKey("Acme")) {
+                Thread.sleep(10);
+            }
+            assertThat(buy(client, "Acme", "a", 1, 200)).isEqualTo(Outcome.RESTED);
+
+            run("instrument limits acme --max-price 10.01").failsWith("not a multiple of 0.05");
+            run("instrument limits acme --min-price 9 --max-price 11").succeeds();
+            assertThat(run("instrument limits acme --max-quantity 500").succeeds())
+                    .containsPattern("Acme .* 0.05 +10 +open +500 +9.00 +11.00");
+            assertThat(buy(client, "Acme", "b", 51, 200)).isEqualTo(Outcome.REFUSED_TOO_LARGE);
+            assertThat(buy(client, "Acme", "c", 50, 221)).isEqualTo(Outcome.REFUSED_PRICE_BAND);
+            assertThat(buy(client, "Acme", "d", 50, 220)).isEqualTo(Outcome.RESTED);
+
+            run("instrument halt --all").succeeds();
+            assertThat(buy(client, "I0002", "e", 1, 200)).isEqualTo(Outcome.REFUSED_HALTED);
+            assertThat(client.orderStatus(1, "I0002", "e").join().status()).isEqualTo(OrderStatus.REFUSED);
+            run("instrument open --all").succeeds();
+            run("instrument cancel-only acme").succeeds();
+            assertThat(buy(client, "Acme", "f", 1, 200)).isEqualTo(Outcome.REFUSED_CANCEL_ONLY);
+            assertThat(client.submit(Request.cancel(1, "Acme", "g", "a")).join().outcome())
+                    .isEqualTo(Outcome.CANCELLED);
+            run("instrument halt nothing").failsWith("no instrument is listed as nothing");
+        }
+    }
+
+    @Test
+    @Order(2)
+    void aMassCancelAndABlockTakeOneFirmsOrdersAndNoOthers() throws InterruptedException {
+        try (HalyardClient client = builder(2, 1).connect();
+                HalyardClient other = builder(3, 1).connect()) {
+            buy(other, "I0001", "theirs", 1, 50);
+            buy(client, "I0001", "a", 1, 50);
+            buy(client, "I0002", "b", 1, 50);
+            var theirs = MassCancel.ofAccount(other.listing().firstAccount(), 0, ClientId.of("all"));
+            assertThatThrownBy(() -> client.massCancel(theirs).join()).hasMessageContaining("not the firm's");
+
+            var all = MassCancel.ofSession(1, 0, ClientId.of("all"));
+            MassCancelResult first = client.massCancel(all).join();
+            assertThat(first.cancelled()).isEqualTo(2);
+            assertThat(List.of(cancellations.take(), cancellations.take()))
+                    .map(Cancellation::clientId)
+                    .containsExactlyInAnyOrder("a", "b");
+            buy(client, "I0001", "c", 1, 50);
+            assertThat(client.massCancel(all).join()).isEqualTo(new MassCancelResult(first.shards(), true));
+
+            assertThat(run("firm block firm-2").succeeds()).containsPattern("firm-2 .* blocked");
+            assertThat(cancellations.take())
+                    .extracting(Cancellation::clientId, Cancellation::cause)
+                    .containsExactly("c", CancelCause.BLOCK);
+            assertThat(buy(client, "I0002", "d", 1, 50)).isEqualTo(Outcome.REFUSED_BLOCKED);
+            run("firm unblock firm-2").succeeds();
+            assertThat(buy(client, "I0002", "e", 1, 50)).isEqualTo(Outcome.RESTED);
+            assertThat(other.openOrders().join()).map(RestingOrder::clientId).containsExactly("theirs");
+        }
+    }
+
+    @Test
+    @Order(3)
+    void aSessionPastItsRateIsRejected() {
+        assertThat(run("firm rate firm-4 2").succeeds()).contains("2/s");
+        try (HalyardClient client = builder(4, 1).retries(Retries.IN_DOUBT).connect()) {
+            int account = client.listing().firstAccount();
+            CompletableFuture<?>[] orders = IntStream.range(0, 100)
+                    .mapToObj(i -> client.submit(Request.limit(account, "I0001", "r" + i, Side.BUY, 1, 50)))
+                    .toArray(CompletableFuture<?>[]::new);
+
+            assertThatThrownBy(() -> orders[99].join()).hasMessageContaining("RATE_LIMIT");
+        }
+    }
+
+    @Test
+    @Order(4)
+    void whenASiteDiesOnlyTheSessionThatStaysAwayLosesItsOrders() throws InterruptedException {
+        Duration grace = Duration.ofSeconds(3);
+        try (HalyardClient mover = builder(5, 1).cancelOnDisconnect(grace).connect()) {
+            Cursors cursors;
+            try (HalyardClient dying = builder(5, 2).cancelOnDisconnect(grace).connect()) {
+                buy(mover, "I0001", "stays", 1, 50);
+                buy(dying, "I0001", "goes-1", 1, 50);
+                buy(dying, "I0002", "goes-2", 1, 50);
+                cursors = dying.reportCursors();
+            }
+            run("fault kill north").succeeds();
+
+            try (HalyardClient back = builder(5, 2).resumeFrom(cursors).connect()) {
+                assertThat(List.of(cancellations.take(), cancellations.take()))
+                        .allMatch(cancellation -> cancellation.cause() == CancelCause.DISCONNECT)
+                        .map(Cancellation::clientId)
+                        .containsExactlyInAnyOrder("goes-1", "goes-2");
+                Thread.sleep(1000);
+                assertThat(back.openOrders().join()).map(RestingOrder::clientId).containsExactly("stays");
+            }
+            assertThat(run("instrument halt I0001").succeeds()).containsPattern("I0001 .* halted");
+        }
+    }
+
+    private ClientBuilder builder(int firm, int session) {
+        Venue venue = cluster.venue();
+        ClientBuilder builder = HalyardClient.builder();
+        venue.gateways()
+                .forEach(node -> builder.gateway(node.site(), node.address().toString()));
+        return builder.home(Site.NORTH)
+                .key(cluster.keyOf(venue.firms().get(firm - 1)))
+                .session(session)
+                .onCancel(cancellations::add);
+    }
+
+    private static Outcome buy(HalyardClient client, String symbol, String id, long lots, long ticks) {
+        return client.submit(Request.limit(client.listing().firstAccount(), symbol, id, Side.BUY, lots, ticks))
+                .join()
+                .outcome();
+    }
+
+    private static Run run(String words) {
+        return Run.of(Stream.concat(Arrays.stream(words.split(" ")), Stream.of("--dir", folder))
+                .toArray());
+    }
+}
