@@ -31,6 +31,9 @@ final class Requests {
     private final Refusals refusals;
     private final Action probe = new Action();
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+    /** Cancels that needed a lookup. The venue lets a cancel move either way, so they hold nothing else up. */
+    private final ArrayDeque<Request> aside = new ArrayDeque<>();
+
     private final Long2ObjectHashMap<Request> byNumber = new Long2ObjectHashMap<>();
     /** The newest with each ID, of those that an ack answers. */
     private final Map<Name, Request> byName = new HashMap<>();
@@ -59,7 +62,7 @@ final class Requests {
     void add(Request request) {
         // Orders leave half of the room to cancels.
         int share = request.action.kind.isUrgent() || request.massCancel != null ? 1 : 2;
-        if (waiting.size() >= MAX_WAITING / share || byNumber.size() >= MAX_UNANSWERED / share) {
+        if (waiting.size() + aside.size() >= MAX_WAITING / share || byNumber.size() >= MAX_UNANSWERED / share) {
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return;
         }
@@ -70,7 +73,7 @@ final class Requests {
         } else if (request.namedId != null) {
             resolve(request, request.namedId);
         }
-        waiting.add(request);
+        (request.awaitsLookup && request.action.kind == ActionKind.CANCEL ? aside : waiting).add(request);
         if (request.isAction()) {
             byName.merge(nameOf(request.action, request.action.clientId), request, (older, newer) -> {
                 newer.twin = older;
@@ -84,11 +87,16 @@ final class Requests {
 
     /** Sends on what need not wait any longer. Returns whether any still do. */
     boolean release() {
-        for (Request request = waiting.peek(); request != null; request = waiting.peek()) {
+        boolean cancelsWait = release(aside);
+        return release(waiting) || cancelsWait;
+    }
+
+    private boolean release(ArrayDeque<Request> queue) {
+        for (Request request = queue.peek(); request != null; request = queue.peek()) {
             if (request.massCancel == null && mustWait(request)) {
                 return true;
             }
-            waiting.remove();
+            queue.remove();
             if (byNumber.containsKey(request.number)) {
                 send(request);
             }
@@ -125,7 +133,8 @@ final class Requests {
     private boolean mustWait(Request request) {
         Progress shard = marks.of(request.action.instrument);
         boolean hopeless = !shard.isStarted() && !seat.core().canReach(seat.shardOf(request.action.instrument));
-        boolean ready = !request.awaitsLookup && shard.takesRequests();
+        boolean unresolved = request.awaitsLookup || (request.follows != null && request.follows.awaitsLookup);
+        boolean ready = !unresolved && shard.takesRequests();
         if (!ready && !hopeless && seat.core().awakeNs() - request.arrivedNs < WAIT_LIMIT_NS) {
             return true;
         }
@@ -134,7 +143,7 @@ final class Requests {
             request.failure = request.follows.failure;
             request.follows = null;
         }
-        if (request.awaitsLookup || !shard.isStarted()) {
+        if (unresolved || !shard.isStarted()) {
             request.failure = hopeless ? RejectCause.NO_PRIMARY : RejectCause.OVERLOAD;
         }
         return false;
