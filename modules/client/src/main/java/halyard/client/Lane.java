@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Submissions that wait to be sent, oldest first, so that the head's backoff holds back the rest. Only so many may be
- * unanswered at once. Acks widen that window and rejects narrow it, so retries can't outrun a shard's answers.
+ * unanswered at once. Prompt acks widen that window, and rejects and slow acks narrow it, so retries can't outrun the
+ * answers of a shard or a gateway.
  */
 final class Lane {
     private static final int NARROWEST = 16;
@@ -18,6 +19,11 @@ final class Lane {
     private static final long RELEASE_NS = 50_000_000;
 
     private static final long RELEASE_STEP_NS = 1_000_000;
+    /** A longer outage than the promised one leaves any amount of backlog, which only answers can pace. */
+    private static final long LONGEST_RELEASED_OUTAGE_NS = 2_000_000_000L;
+    /** Attempts that take longer are waiting in sockets, where nothing rejects them. */
+    private static final long SLOW_NS = 250_000_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     // Most come in order. A heap of a million would cost some microseconds for each that leaves.
@@ -28,6 +34,11 @@ final class Lane {
     private int unanswered;
     private boolean afterOutage;
     private long unrejectedSinceNs = NEVER;
+    private long backlogSinceNs = NEVER;
+    // A round lasts until the attempts that were unanswered at its start have their answers.
+    private long roundStartNs;
+    private int leftInRound;
+    private boolean slow;
 
     void add(Submission submission) {
         Submission last = inOrder.peekLast();
@@ -52,8 +63,9 @@ final class Lane {
     /** Takes the right to send one, if there is any. */
     boolean takeTurn(long nowNs) {
         unrejectedSinceNs = Math.min(unrejectedSinceNs, nowNs);
+        noteTime(nowNs);
         long backlog = (long) inOrder.size() + outOfOrder.size() + unanswered;
-        long released = afterOutage ? backlog * Math.min(RELEASE_NS, nowNs - unrejectedSinceNs) / RELEASE_NS : 0;
+        long released = isReleasing() ? backlog * Math.min(RELEASE_NS, nowNs - unrejectedSinceNs) / RELEASE_NS : 0;
         boolean free = unanswered < Math.min(WIDEST, window + released);
         unanswered += free ? 1 : 0;
         return free;
@@ -61,17 +73,40 @@ final class Lane {
 
     /** When a turn may come free without an answer. */
     long nextTurnNs(long nowNs) {
-        return afterOutage && unanswered < WIDEST ? nowNs + RELEASE_STEP_NS : NEVER;
+        return isReleasing() && unanswered < WIDEST ? nowNs + RELEASE_STEP_NS : NEVER;
     }
 
     /** Gives back a turn, once its attempt has been answered or lost. */
     void endTurn(boolean acked) {
         unanswered--;
-        window = acked ? Math.min(WIDEST, window + 1) : Math.max(NARROWEST, window - 2);
+        leftInRound = Math.max(0, leftInRound - 1);
+        window = acked && !slow ? Math.min(WIDEST, window + 1) : Math.max(NARROWEST, window - 2);
         if (acked && unanswered == 0 && head() == null) {
             window = FIRST_WINDOW;
             afterOutage = false;
+            backlogSinceNs = NEVER;
+            slow = false;
         }
+    }
+
+    private void noteTime(long nowNs) {
+        Submission head = head();
+        if (backlogSinceNs == NEVER) {
+            // Without a gateway no turn is asked for, but what was in doubt has been due since the connection ended.
+            backlogSinceNs = head != null && head.attempts > 0 ? head.notBeforeNs : nowNs;
+        }
+        boolean late = nowNs - roundStartNs > SLOW_NS;
+        if (leftInRound > 0) {
+            slow |= late;
+        } else {
+            slow &= late && unanswered > 0;
+            roundStartNs = nowNs;
+            leftInRound = unanswered;
+        }
+    }
+
+    private boolean isReleasing() {
+        return afterOutage && !slow && unrejectedSinceNs - backlogSinceNs < LONGEST_RELEASED_OUTAGE_NS;
     }
 
     private Queue<Submission> front() {
