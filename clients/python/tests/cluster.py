@@ -1,9 +1,11 @@
 """A real local cluster for the tests, with TLS switched on although it listens on loopback."""
 
+import contextlib
 import json
 import os
 import random
 import shutil
+import socket
 import subprocess
 import tempfile
 from pathlib import Path
@@ -12,14 +14,23 @@ ROOT = Path(__file__).resolve().parents[3]
 _TLS = "-Dhalyard.tls=always"
 
 
+def _free_base_port() -> int:
+    """The first of a hundred free ports, below those that the system hands out by itself."""
+    for base in random.sample(range(20_000, 32_000, 100), 50):
+        with contextlib.suppress(OSError):
+            for port in range(base, base + 100):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base
+    raise AssertionError("found no free ports")
+
+
 class Cluster:
     def __init__(self) -> None:
         self.folder = Path(tempfile.mkdtemp(prefix="halyard-python-"))
         self.ca_file = self.folder / "ca.pem"
 
     def start(self) -> None:
-        # Below the ports that the system hands out by itself.
-        self.run("up", "--shards", "2", "--base-port", str(random.randrange(200, 320) * 100))
+        self.run("up", "--shards", "2", "--base-port", str(_free_base_port()))
         nodes = json.loads(self.run("status", "--json"))["nodes"]
         self.gateways = [node["http"].replace("http:", "https:") for node in nodes if node.get("http")]
 
