@@ -1,0 +1,68 @@
+# HTTP and WebSocket
+
+The adapter turns JSON into calls on the gateway's core, on a thread of its own. Where no number is given below, the option was
+rejected by reasoning and not built.
+
+## Which session a request uses
+
+An action needs a session, and a core lets a session log on only once. But HTTP requests come concurrently, at several gateways,
+from a firm that may have other connections.
+
+| option | verdict |
+| --- | --- |
+| A session for each request or connection | They would end each other, or scatter a firm's fills over numbers that it doesn't know. |
+| A number for each gateway | The fills of an order would depend on where it happened to be sent. |
+| One shared session for each firm and number, 65535 by default | Chosen. Gateways don't know of each other, so each holds the same name. |
+
+An HTTP request and a WebSocket would still have ended each other's session at one gateway. Each has a core of its own, built
+only while it is used. That costs the replicas a second stream of events when both are. Several readers for one session in the
+core would have touched the binary path.
+
+An ack names no request. The first version gave each ack to the oldest request that waited for its ID. If a repeat meant for a
+later request came first, and the older one's lookup was then rejected by a lagging replica, the later one would wait for its time limit.
+Now an ack answers all of them.
+
+## Every action counts as a resubmission
+
+Under overload a gateway rejects an unmarked action without looking its ID up. Someone who runs `curl` twice marks nothing, and
+would get 429 for an order that has traded. So the mark is on unless the client says otherwise. The price is a lookup at the local
+replica for each action that is shed.
+
+## What is refused
+
+The binary protocol's price 0 is a market order. In JSON a missing, null or misspelt price would have become one, so it must be
+asked for by name, and any unknown field is an error. For the same reason a mass cancel names its scope.
+
+## Depth and trades
+
+Asking a replica for a snapshot at each request costs it the whole book every time. The gateway instead takes one snapshot
+and follows the feed while there is demand. Trades are in no snapshot, so one reader for each shard starts 500,000 positions back.
+One for each instrument would read the same history thousands of times.
+
+The console shows both before sign-in, so they need no key. Strangers could then have filled the limit on unsent bytes, which at first
+closed any connection with 16 KiB waiting, a firm's too. Now strangers go first, and have a rate of their own.
+
+## Load through the same generator
+
+A second generator for each protocol would repeat the pacing, retries, choice of gateway and record. A translating proxy would add
+a hop to every figure. A `Dialect` instead replaces the client library's link, and turns its frames into the other protocol and
+back, so the checker reads the record unchanged. HTTP has no report numbers, so its acks are recorded as repeats. The checker then
+compares them with the reference book and the feed, but sees no maker's fills.
+
+## Speed
+
+The first version made a JSON generator and a Netty frame for each message. On a busy machine, 100,000 actions a second at one
+gateway had a p50 of 23 ms, and used 5.9 µs of user time each. With generators reused, names encoded once and one buffer for a
+turn's frames, it is 4.4 to 4.7 µs and the p50 under 5 ms, though on a quiet machine, so the two are not strictly comparable.
+
+At 40,000 a second the WebSocket's typical p99 is 0.6 to 0.9 ms above the binary path's. HTTP misses the aim of 1 ms, at 1.2 to 2.1.
+Over half of its thread's time at 30,000 a second is in the kernel, with a read and a write for each request, and the profile of the rest
+is flat. The next step would be several threads for the sockets in front of one core.
+
+The node's warm-up leaves this code out. Rehearsing it would lengthen every start, and would show the compiler more kinds of
+client at the core's call sites, which the binary path would pay for on gateways that never serve HTTP.
+
+## The Python client
+
+The standard library has no WebSocket, and the client's side of one is 100 lines, so the package has no dependency. It uses the
+WebSocket for everything, because makers' fills come only there.
