@@ -40,6 +40,9 @@ final class Campaign {
     /** Where its last proposal began. One that failed is not tried again from there. */
     private long proposedFrom;
 
+    private long copiedEnd;
+    private long copyMovedNs;
+
     Campaign(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Loop loop, Site home) {
         this.self = self;
         this.peers = peers;
@@ -90,7 +93,7 @@ final class Campaign {
     }
 
     private void poll(long nowNs) {
-        if (self.silenceNs(nowNs) < timeouts.takeoverNs() || !couldWin(nowNs)) {
+        if (isCopyUnderWay(nowNs) || self.silenceNs(nowNs) < timeouts.takeoverNs() || !couldWin(nowNs)) {
             agreedSinceNs = NEVER;
             return;
         }
@@ -114,6 +117,24 @@ final class Campaign {
         asked = false;
         giveUpNs = nowNs + timeouts.patienceNs();
         loop.log("asks for epoch " + epoch + (predecessor == null ? "" : ", handed over by " + predecessor.site));
+    }
+
+    /**
+     * Whether one replica is getting final batches from the other, of which this is one. If the pair is all that is left,
+     * nothing can become final before that ends, and a request would only queue behind the batches and interrupt them.
+     */
+    private boolean isCopyUnderWay(long nowNs) {
+        Peer only = peers[0].heardWithin(nowNs, timeouts.takeoverNs()) ? peers[0] : peers[1];
+        boolean pair = only.heardWithin(nowNs, timeouts.takeoverNs())
+                && (only == peers[1] || !peers[1].heardWithin(nowNs, timeouts.takeoverNs()));
+        boolean takes = intake.wantedFrom(only) == Stream.FINAL && only.said.knownFinal() > journal.end();
+        boolean gives = only.said.wanted() == Stream.FINAL && journal.knownFinal() > only.said.journalEnd();
+        long end = !pair ? 0 : takes ? journal.end() : gives ? only.said.journalEnd() : 0;
+        if (end != copiedEnd) {
+            copiedEnd = end;
+            copyMovedNs = nowNs;
+        }
+        return end > 0 && nowNs - copyMovedNs < timeouts.patienceNs();
     }
 
     private int nextOwnEpoch() {

@@ -30,6 +30,25 @@ final class ProposalTest extends Scenario {
     }
 
     @Test
+    void aStandbyThatIsFarBehindCopiesFirstAndThenProposes() {
+        cut(north, south);
+        cut(south, west);
+        long ownEnd = journal(south).end();
+        longestPauseWhileTrading(north, 200 * MS);
+        world.runFor(100 * MS);
+        venue.losePower(Site.NORTH);
+        long finalEnd = journal(west).knownFinal();
+        assertThat(finalEnd).isGreaterThan(ownEnd + 4 * 1024);
+        west.loop().setSendWindow(2048);
+        join(south, west);
+
+        runUntilLogged(south, "asks for epoch");
+        assertThat(journal(south).end()).isGreaterThanOrEqualTo(finalEnd);
+
+        assertThat(trade(south, 1).epoch()).isEqualTo(4);
+    }
+
+    @Test
     void aProposerWritesNothingUntilWestHasSyncedTheStartRecord() {
         slowSyncs(west, 100 * MS);
         venue.losePower(Site.NORTH);
