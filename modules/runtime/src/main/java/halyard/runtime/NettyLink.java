@@ -40,6 +40,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private Set<Role> roles = Set.of();
     private boolean awaitsFlush;
     private boolean backlogWasSeen;
+    private boolean awaitsLastWord;
 
     NettyLink(NettyLoop loop, Links links, int maxFrameLength) {
         this.loop = loop;
@@ -140,7 +141,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     @Override
     public boolean wantsFrames() {
-        return isOpen() && loop.isRunning();
+        return isOpen() && !awaitsLastWord && loop.isRunning();
     }
 
     @Override
@@ -151,7 +152,14 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     @Override
     public void onOversizedFrame(long length) {
         handler().onOversizedFrame(this, length);
-        close();
+        if (!awaitsLastWord) {
+            close();
+        }
+    }
+
+    /** Discards further input, and leaves the closing to the handler. */
+    void awaitLastWord() {
+        awaitsLastWord = true;
     }
 
     @Override

@@ -12,18 +12,35 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @ParameterizedClass
-@ValueSource(booleans = {true, false})
+@EnumSource(NettyLinkTest.Way.class)
 class NettyLinkTest {
+    enum Way {
+        NATIVE,
+        NIO,
+        THROUGH_A_PORTER
+    }
+
+    private final Way way;
     private final TestLoop test;
 
-    NettyLinkTest(boolean nativeIfAvailable) {
-        test = new TestLoop(nativeIfAvailable ? Transport.best() : Transport.NIO, 0);
+    NettyLinkTest(Way way) {
+        this.way = way;
+        test = new TestLoop(way == Way.NIO ? Transport.NIO : Transport.best(), 0);
+    }
+
+    private void serve(int maxFrameLength, Function<Link, LinkHandler> acceptor) {
+        if (way == Way.THROUGH_A_PORTER) {
+            test.serveThroughPorters(maxFrameLength, acceptor);
+        } else {
+            test.serve(maxFrameLength, acceptor);
+        }
     }
 
     @AfterEach
@@ -35,7 +52,7 @@ class NettyLinkTest {
     void framesSurviveAnySplitOfTheStream() throws Exception {
         String[] texts = {"a", "", "x".repeat(100_000), "", "bc", "y".repeat(32_765), "end"};
         byte[] bytes = frames(texts);
-        test.serve(100_000, link -> test);
+        serve(100_000, link -> test);
         var random = new Random(1);
         for (int maxPiece : new int[] {3, 5000, bytes.length}) {
             try (Socket socket = test.dial()) {
@@ -52,7 +69,7 @@ class NettyLinkTest {
 
     @Test
     void aFrameCannotBeReadPastItsEnd() throws Exception {
-        test.serve(
+        serve(
                 100,
                 link -> test.onFrames((from, frame, length) -> {
                     assertThatThrownBy(() -> frame.getByte(length)).isInstanceOf(IndexOutOfBoundsException.class);
@@ -66,7 +83,7 @@ class NettyLinkTest {
 
     @Test
     void theLastWordOnAnOversizedFrameReachesASenderThatKeepsSending() throws Exception {
-        test.serve(100, link -> test);
+        serve(100, link -> test);
         try (Socket socket = test.dial()) {
             socket.getOutputStream().write(new byte[] {-1, -1, -1, -1});
             socket.getOutputStream().write(new byte[1_000_000]);
@@ -78,7 +95,7 @@ class NettyLinkTest {
 
     @Test
     void closingFlushesStopsDeliveryAndIsAnnouncedOnceAndLater() throws Exception {
-        test.serve(
+        serve(
                 100,
                 link -> test.onFrames((from, frame, length) -> {
                     send(from, "bye");
@@ -97,7 +114,7 @@ class NettyLinkTest {
 
     @Test
     void anAcceptorMayTurnItsLinkAway() throws Exception {
-        test.serve(100, link -> {
+        serve(100, link -> {
             send(link, "full");
             link.close();
             return test;
@@ -110,7 +127,7 @@ class NettyLinkTest {
 
     @Test
     void anOutgoingLinkDropsFramesUntilItIsOpen() throws Exception {
-        test.serve(100, link -> test.onFrames((from, frame, length) -> send(from, "got " + length)));
+        serve(100, link -> test.onFrames((from, frame, length) -> send(from, "got " + length)));
         for (String host : List.of("127.0.0.1", "localhost")) {
             Link link = test.call(() -> {
                 Link dialed = test.loop.connect(new Address(host, test.address.port()), 100, test);
@@ -141,7 +158,7 @@ class NettyLinkTest {
     @Test
     void backlogCountsWhatAStalledReaderHasNotTakenAndNothingIsLost() throws Exception {
         var accepted = new CompletableFuture<Link>();
-        test.serve(100, link -> {
+        serve(100, link -> {
             accepted.complete(link);
             return test;
         });
@@ -153,21 +170,29 @@ class NettyLinkTest {
                         Collections.nCopies(count, text).forEach(each -> send(link, each));
                         return link.backlog();
                     }))
-                    .isEqualTo(count * 1000);
+                    .isBetween(way == Way.THROUGH_A_PORTER ? 1 : count * 1000, count * 1000);
             // A command may join the turn of the one before it, whose flush is then still to come.
             test.call(() -> {
                 link.flush();
                 return true;
             });
-            assertThat(test.call(link::backlog)).isBetween(1, count * 1000 - 1);
+            assertThat(backlog(link, bytes -> bytes < count * 1000)).isBetween(1, count * 1000 - 1);
             test.loop.execute(() -> send(link, "behind the stall"));
 
             for (int i = 0; i < count; i++) {
                 assertThat(socket.getInputStream().readNBytes(1000)).isEqualTo(frames(text));
             }
             assertThat(socket.getInputStream().readNBytes(20)).isEqualTo(frames("behind the stall"));
-            assertThat(test.call(link::backlog)).isZero();
+            assertThat(backlog(link, bytes -> bytes == 0)).isZero();
         }
+    }
+
+    /** A porter tells of its writes a moment later. */
+    private int backlog(Link link, IntPredicate isTold) throws InterruptedException {
+        for (int i = 0; way == Way.THROUGH_A_PORTER && i < 2000 && !isTold.test(test.call(link::backlog)); i++) {
+            Thread.sleep(10);
+        }
+        return test.call(link::backlog);
     }
 
     @Test
@@ -194,7 +219,7 @@ class NettyLinkTest {
 
     @Test
     void aFailingHandlerStopsTheLoopBeforeItsHalfDoneWorkLeaves() throws Exception {
-        test.serve(
+        serve(
                 100,
                 link -> test.onFrames((from, frame, length) -> {
                     test.report("frame");
@@ -211,7 +236,7 @@ class NettyLinkTest {
 
     @Test
     void committingMoreThanWasClaimedIsABug() throws Exception {
-        test.serve(100, link -> {
+        serve(100, link -> {
             link.claim(4);
             link.commit(5);
             return test;
@@ -223,7 +248,7 @@ class NettyLinkTest {
 
     @Test
     void aPortInUseFailsTheStartAndIsFreeAfterClose() {
-        test.serve(100, link -> test);
+        serve(100, link -> test);
         Function<Loop, Duty> listener = loop -> {
             loop.listen(test.address, 100, link -> test);
             return TestLoop.IDLE;
