@@ -62,7 +62,7 @@ final class Doorkeeper {
             return;
         }
         var port = new Port(address, End.MEMBER_LISTENING, FOR_MEMBERS, security.encryptsMembersAt(address));
-        sockets.listen(address, FOR_MEMBERS.acceptGapNs, port.greeter((channel, session) -> {
+        port.listen((channel, session) -> {
             String digest = digestOfPeer(session);
             Set<Role> roles = review().rolesOf(digest);
             if (!roles.isEmpty()) {
@@ -73,32 +73,20 @@ final class Doorkeeper {
                         () -> reviewed.rolesOf(digest).equals(roles));
             }
             return !roles.isEmpty();
-        }));
-    }
-
-    Security security() {
-        return security;
+        });
     }
 
     void listenForClients(Address address, Consumer<SocketChannel> setUp) {
-        sockets.listen(address, clientGapNs(address), greeterOfClients(address, setUp));
-    }
-
-    long clientGapNs(Address address) {
-        return security.encryptsClientsAt(address) ? FOR_CLIENTS.acceptGapNs : 0;
-    }
-
-    Consumer<SocketChannel> greeterOfClients(Address address, Consumer<SocketChannel> setUp) {
         if (!security.encryptsClientsAt(address)) {
-            return setUp;
-        }
-        if (!security.isMember()) {
+            sockets.listen(address, setUp);
+        } else if (!security.isMember()) {
             throw new IllegalStateException("cannot listen on " + address + " without the venue's credentials");
+        } else {
+            new Port(address, End.SERVING_CLIENTS, FOR_CLIENTS, true).listen((channel, session) -> {
+                loop.guard(() -> setUp.accept(channel));
+                return true;
+            });
         }
-        return new Port(address, End.SERVING_CLIENTS, FOR_CLIENTS, true).greeter((channel, session) -> {
-            loop.guard(() -> setUp.accept(channel));
-            return true;
-        });
     }
 
     /** A member's links go to other members, and anyone else's to gateways. */
@@ -193,8 +181,8 @@ final class Doorkeeper {
             context = security.contexts().of(end);
         }
 
-        Consumer<SocketChannel> greeter(BiPredicate<SocketChannel, SSLSession> admit) {
-            return channel -> {
+        void listen(BiPredicate<SocketChannel, SSLSession> admit) {
+            sockets.listen(address, limits.acceptGapNs, channel -> {
                 if (strangers.size() >= limits.strangers) {
                     // The oldest gives way, so that idle connections can't lock others out.
                     Channel oldest = strangers.iterator().next();
@@ -210,7 +198,7 @@ final class Doorkeeper {
                         encrypts,
                         session -> strangers.remove(channel) && admit.test(channel, session),
                         reason -> notice("refuses " + caller + " on " + address + ": " + reason));
-            };
+            });
         }
     }
 }

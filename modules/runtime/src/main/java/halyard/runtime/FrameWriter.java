@@ -15,7 +15,7 @@ final class FrameWriter {
     /** What Netty adds to its count of pending bytes for each buffer. */
     private static final int NETTY_BYTES_PER_BUFFER = 96;
 
-    static final int NO_CLAIM = -1;
+    private static final int NO_CLAIM = -1;
 
     private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
     private final UnsafeBuffer view = new UnsafeBuffer();
@@ -39,15 +39,11 @@ final class FrameWriter {
         return view;
     }
 
-    static void requireClaimed(int length, int claimedLength) {
+    void commit(int length) {
         if (length < 0 || length > claimedLength) {
             throw new IllegalStateException("cannot commit " + length + " bytes: "
                     + (claimedLength == NO_CLAIM ? "nothing is" : claimedLength + " are") + " claimed");
         }
-    }
-
-    void commit(int length) {
-        requireClaimed(length, claimedLength);
         claimedLength = NO_CLAIM;
         ByteBuf last = buffers.getLast();
         last.writeIntLE(length).writerIndex(last.writerIndex() + length);

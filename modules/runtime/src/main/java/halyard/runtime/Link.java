@@ -15,7 +15,7 @@ public interface Link {
         return true;
     }
 
-    /** Room for the next frame, from offset 0. Valid until {@link #commit} or any other call on a link of this loop. */
+    /** Room for the next frame, from offset 0. Valid until {@link #commit} or any other call on this link. */
     MutableDirectBuffer claim(int maxLength);
 
     /** Queues the claimed frame. It leaves at the end of the turn, or at {@link #flush}. */

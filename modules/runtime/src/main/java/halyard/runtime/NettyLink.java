@@ -40,7 +40,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private Set<Role> roles = Set.of();
     private boolean awaitsFlush;
     private boolean backlogWasSeen;
-    private boolean awaitsLastWord;
 
     NettyLink(NettyLoop loop, Links links, int maxFrameLength) {
         this.loop = loop;
@@ -141,7 +140,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     @Override
     public boolean wantsFrames() {
-        return isOpen() && !awaitsLastWord && loop.isRunning();
+        return isOpen() && loop.isRunning();
     }
 
     @Override
@@ -152,14 +151,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     @Override
     public void onOversizedFrame(long length) {
         handler().onOversizedFrame(this, length);
-        if (!awaitsLastWord) {
-            close();
-        }
-    }
-
-    /** Discards further input, and leaves the closing to the handler. */
-    void awaitLastWord() {
-        awaitsLastWord = true;
+        close();
     }
 
     @Override

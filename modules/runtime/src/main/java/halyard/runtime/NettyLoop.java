@@ -1,14 +1,12 @@
 package halyard.runtime;
 
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.invoke.VarHandle;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -43,10 +41,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Consumer<Throwable> onFailure;
     private final Thread thread;
     private final ManualIoEventLoop events;
-    private final Transport transport;
     private final Sockets sockets;
-    private final List<NettyLoop> helpers = new ArrayList<>();
-    private final List<Runnable> endOfTurnTasks = new ArrayList<>();
     private final Links links = new Links(this);
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
@@ -78,7 +73,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         this.name = name;
         this.spinNs = spinNs;
         this.onFailure = onFailure;
-        this.transport = transport;
         // Netty's pools keep a cache only for this kind of thread.
         thread = new FastThreadLocalThread(this::live, name);
         events = new ManualIoEventLoop(thread, transport.ioHandlers()) {
@@ -179,30 +173,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public void listenForClients(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
-        new ClientPort(this, address, maxFrameLength, acceptor, ClientPort.OWN_CONNECTIONS).listen();
-    }
-
-    /** Makes a link of this loop from a connection that was accepted on a port for clients. */
-    Consumer<SocketChannel> greeterOfClients(
-            Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
-        return sockets.doorkeeper()
-                .greeterOfClients(
-                        address, channel -> new NettyLink(this, links, maxFrameLength).accept(channel, acceptor));
-    }
-
-    /** Another loop, not yet started, that has this one's credentials and fails and ends with it. */
-    NettyLoop newHelper(String helperName, long leastBeatNs) {
-        var helper = new NettyLoop(name + "-" + helperName, 0, this::fail, transport);
-        helper.secureWith(sockets.doorkeeper().security());
-        helper.muted = muted;
-        helper.beatNs = Math.max(beatNs, leastBeatNs);
-        helper.wakePromptly();
-        helpers.add(helper);
-        return helper;
-    }
-
-    void atEndOfTurn(Runnable task) {
-        endOfTurnTasks.add(task);
+        sockets.listenForClients(
+                address, channel -> new NettyLink(this, links, maxFrameLength).accept(channel, acceptor));
     }
 
     @Override
@@ -306,7 +278,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         });
         running = false;
         try {
-            helpers.forEach(NettyLoop::close);
             closeSockets();
         } finally {
             // A worker may be stuck in a sick disk, so the failure is told before they are waited for.
@@ -365,9 +336,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         sockets.doorkeeper().review();
         links.announceClosed();
         long deadlineNs = running ? duty.work(nanoTime()) : 0;
-        for (int i = 0; i < endOfTurnTasks.size() && running; i++) {
-            endOfTurnTasks.get(i).run();
-        }
         links.flush();
         return deadlineNs;
     }

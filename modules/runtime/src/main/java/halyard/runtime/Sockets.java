@@ -60,14 +60,9 @@ public final class Sockets {
     }
 
     void listen(Address address, long acceptGapNs, Consumer<SocketChannel> setUp) {
-        accept(address, acceptGapNs, channel -> adopt(channel, setUp));
-    }
-
-    /** Each connection must be passed to {@link #adopt}, of this loop or another. */
-    void accept(Address address, long acceptGapNs, Consumer<SocketChannel> onAccepted) {
         ServerSocketChannel server = transport.newServerSocket();
         server.config().setReuseAddress(true).setBacklog(ACCEPT_BACKLOG).setAllocator(allocator());
-        server.pipeline().addLast(new Acceptor(address, acceptGapNs, onAccepted));
+        server.pipeline().addLast(new Acceptor(address, acceptGapNs, setUp));
         events.register(server);
         // On the loop's own thread, binding is over when the call returns.
         Throwable cause = server.bind(resolve(address)).cause();
@@ -139,7 +134,7 @@ public final class Sockets {
         });
     }
 
-    void adopt(SocketChannel channel, Consumer<SocketChannel> setUp) {
+    private void adopt(SocketChannel channel, Consumer<SocketChannel> setUp) {
         channel.config().setAllocator(allocator());
         loop.guard(() -> {
             channel.config().setTcpNoDelay(true);
@@ -156,17 +151,17 @@ public final class Sockets {
     private final class Acceptor extends ChannelInboundHandlerAdapter {
         private final Address address;
         private final long gapNs;
-        private final Consumer<SocketChannel> onAccepted;
+        private final Consumer<SocketChannel> setUp;
 
-        Acceptor(Address address, long gapNs, Consumer<SocketChannel> onAccepted) {
+        Acceptor(Address address, long gapNs, Consumer<SocketChannel> setUp) {
             this.gapNs = gapNs;
             this.address = address;
-            this.onAccepted = onAccepted;
+            this.setUp = setUp;
         }
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
-            onAccepted.accept((SocketChannel) accepted);
+            adopt((SocketChannel) accepted, setUp);
             if (gapNs > 0) {
                 pause(context, gapNs);
             }

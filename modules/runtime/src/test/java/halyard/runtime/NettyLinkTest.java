@@ -12,35 +12,18 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
-@EnumSource(NettyLinkTest.Way.class)
+@ValueSource(booleans = {true, false})
 class NettyLinkTest {
-    enum Way {
-        NATIVE,
-        NIO,
-        THROUGH_A_PORTER
-    }
-
-    private final Way way;
     private final TestLoop test;
 
-    NettyLinkTest(Way way) {
-        this.way = way;
-        test = new TestLoop(way == Way.NIO ? Transport.NIO : Transport.best(), 0);
-    }
-
-    private void serve(int maxFrameLength, Function<Link, LinkHandler> acceptor) {
-        if (way == Way.THROUGH_A_PORTER) {
-            test.serveThroughPorters(maxFrameLength, acceptor);
-        } else {
-            test.serve(maxFrameLength, acceptor);
-        }
+    NettyLinkTest(boolean nativeIfAvailable) {
+        test = new TestLoop(nativeIfAvailable ? Transport.best() : Transport.NIO, 0);
     }
 
     @AfterEach
@@ -52,7 +35,7 @@ class NettyLinkTest {
     void framesSurviveAnySplitOfTheStream() throws Exception {
         String[] texts = {"a", "", "x".repeat(100_000), "", "bc", "y".repeat(32_765), "end"};
         byte[] bytes = frames(texts);
-        serve(100_000, link -> test);
+        test.serve(100_000, link -> test);
         var random = new Random(1);
         for (int maxPiece : new int[] {3, 5000, bytes.length}) {
             try (Socket socket = test.dial()) {
@@ -69,7 +52,7 @@ class NettyLinkTest {
 
     @Test
     void aFrameCannotBeReadPastItsEnd() throws Exception {
-        serve(
+        test.serve(
                 100,
                 link -> test.onFrames((from, frame, length) -> {
                     assertThatThrownBy(() -> frame.getByte(length)).isInstanceOf(IndexOutOfBoundsException.class);
@@ -83,7 +66,7 @@ class NettyLinkTest {
 
     @Test
     void theLastWordOnAnOversizedFrameReachesASenderThatKeepsSending() throws Exception {
-        serve(100, link -> test);
+        test.serve(100, link -> test);
         try (Socket socket = test.dial()) {
             socket.getOutputStream().write(new byte[] {-1, -1, -1, -1});
             socket.getOutputStream().write(new byte[1_000_000]);
@@ -95,7 +78,7 @@ class NettyLinkTest {
 
     @Test
     void closingFlushesStopsDeliveryAndIsAnnouncedOnceAndLater() throws Exception {
-        serve(
+        test.serve(
                 100,
                 link -> test.onFrames((from, frame, length) -> {
                     send(from, "bye");
@@ -114,7 +97,7 @@ class NettyLinkTest {
 
     @Test
     void anAcceptorMayTurnItsLinkAway() throws Exception {
-        serve(100, link -> {
+        test.serve(100, link -> {
             send(link, "full");
             link.close();
             return test;
@@ -127,7 +110,7 @@ class NettyLinkTest {
 
     @Test
     void anOutgoingLinkDropsFramesUntilItIsOpen() throws Exception {
-        serve(100, link -> test.onFrames((from, frame, length) -> send(from, "got " + length)));
+        test.serve(100, link -> test.onFrames((from, frame, length) -> send(from, "got " + length)));
         for (String host : List.of("127.0.0.1", "localhost")) {
             Link link = test.call(() -> {
                 Link dialed = test.loop.connect(new Address(host, test.address.port()), 100, test);
@@ -158,7 +141,7 @@ class NettyLinkTest {
     @Test
     void backlogCountsWhatAStalledReaderHasNotTakenAndNothingIsLost() throws Exception {
         var accepted = new CompletableFuture<Link>();
-        serve(100, link -> {
+        test.serve(100, link -> {
             accepted.complete(link);
             return test;
         });
@@ -170,29 +153,21 @@ class NettyLinkTest {
                         Collections.nCopies(count, text).forEach(each -> send(link, each));
                         return link.backlog();
                     }))
-                    .isBetween(way == Way.THROUGH_A_PORTER ? 1 : count * 1000, count * 1000);
+                    .isEqualTo(count * 1000);
             // A command may join the turn of the one before it, whose flush is then still to come.
             test.call(() -> {
                 link.flush();
                 return true;
             });
-            assertThat(backlog(link, bytes -> bytes < count * 1000)).isBetween(1, count * 1000 - 1);
+            assertThat(test.call(link::backlog)).isBetween(1, count * 1000 - 1);
             test.loop.execute(() -> send(link, "behind the stall"));
 
             for (int i = 0; i < count; i++) {
                 assertThat(socket.getInputStream().readNBytes(1000)).isEqualTo(frames(text));
             }
             assertThat(socket.getInputStream().readNBytes(20)).isEqualTo(frames("behind the stall"));
-            assertThat(backlog(link, bytes -> bytes == 0)).isZero();
+            assertThat(test.call(link::backlog)).isZero();
         }
-    }
-
-    /** A porter tells of its writes a moment later. */
-    private int backlog(Link link, IntPredicate isTold) throws InterruptedException {
-        for (int i = 0; way == Way.THROUGH_A_PORTER && i < 2000 && !isTold.test(test.call(link::backlog)); i++) {
-            Thread.sleep(10);
-        }
-        return test.call(link::backlog);
     }
 
     @Test
@@ -219,7 +194,7 @@ class NettyLinkTest {
 
     @Test
     void aFailingHandlerStopsTheLoopBeforeItsHalfDoneWorkLeaves() throws Exception {
-        serve(
+        test.serve(
                 100,
                 link -> test.onFrames((from, frame, length) -> {
                     test.report("frame");
@@ -236,7 +211,7 @@ class NettyLinkTest {
 
     @Test
     void committingMoreThanWasClaimedIsABug() throws Exception {
-        serve(100, link -> {
+        test.serve(100, link -> {
             link.claim(4);
             link.commit(5);
             return test;
@@ -248,7 +223,7 @@ class NettyLinkTest {
 
     @Test
     void aPortInUseFailsTheStartAndIsFreeAfterClose() {
-        serve(100, link -> test);
+        test.serve(100, link -> test);
         Function<Loop, Duty> listener = loop -> {
             loop.listen(test.address, 100, link -> test);
             return TestLoop.IDLE;

@@ -38,14 +38,6 @@ final class TestLoop implements AutoCloseable, LinkHandler {
         });
     }
 
-    /** Every connection goes to a porter. */
-    void serveThroughPorters(int maxFrameLength, Function<Link, LinkHandler> acceptor) {
-        loop.start(started -> {
-            new ClientPort(loop, address, maxFrameLength, acceptor, 0).listen();
-            return IDLE;
-        });
-    }
-
     Socket dial() throws IOException {
         Socket socket = new Socket(address.host(), address.port());
         socket.setTcpNoDelay(true);
