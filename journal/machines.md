@@ -32,9 +32,43 @@ Retransmission timeouts did no harm at 0.1% loss. Heartbeats every 20 ms show a 
 
 ### Still open
 
-- **Late answers.** A gateway's 1.5 s start when it reads an attempt, and the client sends fresh actions without limit. We believe that the
-  late answers that remain waited in sockets, but did not measure it. A limit by age in the client can't tell that from a cancel which the gateway
-  rightly holds for 1.5 s. The gateway should say how many of a session's bytes it has read, and the client hold back, or reject, past 250 ms' worth.
+- **Late answers.** A gateway's 1.5 s start when it reads an attempt and end when it writes the answer, so time in the sockets comes on top.
+  Pauses don't explain the late cancel after the power cut: West's gateways had no turn over 70 ms. One machine shows the same if North's gateways are
+  stopped for 30 ms in every 34 under 260,000 actions a second. There we tried a client that holds actions back while over 1,024 have been unread
+  for 250 ms, taking any answer as proof that earlier ones were read. Late answers fell from 649,000 to 296,000 (one run each, on a very busy
+  machine), so it was not kept. The first late one was then an ack, which suggests that the way back queues too. The next try should bound a
+  session's unanswered attempts for each shard by their age.
 - **The lagging standby.** In both runs a first campaign gave up for want of a promise, which cost 0.6 to 0.7 s. We think that the promise was
   queued behind journal data on the same link. A link of its own for statuses would end that, and compression would shorten the fetch.
 - The link relay models neither packets nor a link's return after a partition.
+
+## What bounds the size
+
+Shards share nothing, but each gateway reads every shard's whole event stream to find its own sessions' reports. With R actions a second and G
+gateways in a site, every gateway receives 46 R bytes a second and decodes R events, and the site's engines send 46 R G bytes. This table
+is arithmetic from that and from [the gateway's cost](gateway.md#cost) of 70 to 200 ns for another's event.
+
+| R | each gateway receives | of its one thread |
+| ---: | ---: | ---: |
+| 400,000 | 18 MB/s | 3 to 8% |
+| 2 million | 92 MB/s | 14 to 40% |
+| 10 million | 460 MB/s | 70 to 200% |
+
+So no number of gateways reaches 10 million a second. Packets grow as shards times gateways too: each pair has a link, with a packet
+for each turn at either end.
+
+The fix, which is not built, is a filter at the replica. A gateway names its sessions and its feeds' instruments. The replica sends it only those
+groups, with the positions and offsets that they skip, so that it can still prove a stream free of gaps and an attempt dead. The matcher knows each group's
+sessions, so it can deal a group out once, whatever G is. The hard part is that a session which joins must be served from history pages up to the position
+where its filter began, since the gateway's recent blocks no longer hold everything. Whole-venue feeds would need gateways of their own, split by shard.
+
+## What 1,000 machines would need
+
+- That filter, and one link for each pair of machines in place of one for each shard.
+- Feeds fanned out by a tier of relays or by multicast, not by the engines.
+- More than 256 shards, and instruments placed by their load. `(id - 1) mod shards` is fixed for a venue's life.
+- Heartbeats and cursors that name only the shards that moved. Each now lists them all, for every session.
+- Several streams, or compression, for each shard's link to West.
+- A venue file that is handed out, not copied, and a check that is split by instrument across machines.
+
+One instrument stays bound by one thread, which needs about 1 µs for an action on a primary.
