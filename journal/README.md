@@ -6,10 +6,18 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | --- | --- |
 | [prior-art](prior-art.md) | What other sequencers taught us, and why there is no consensus library or coordinator. |
 | [replication](replication.md) | Offsets, one status message, recovery and the operator's override. |
+| [takeover](takeover.md) | Losing a site in one round trip to West. |
 | [storage](storage.md) | The journal and checkpoints. |
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
 | [order-book](order-book.md) | The books' structures. |
-| [gateway](gateway.md) | Slow readers, attempts in doubt, and how a FIX session will resume. |
+| [gateway](gateway.md) | Slow readers, and attempts in doubt. |
+| [controls](controls.md) | Mass cancels, halts and limits as journal entries. |
+| [http](http.md) | Requests and streams in JSON, over the gateway's core. |
+| [fix](fix.md) | A FIX session that resumes in another site. |
+| [security](security.md) | Digests in the venue file, the loopback handshake, and shutting out a replaced machine. |
+| [monitoring](monitoring.md) | Metrics that cost the order path nothing, and a console that outlives a site. |
+| [inspection](inspection.md) | Reading a replica's folder from outside. |
+| [machines](machines.md) | What separate machines showed, and what bounds the largest venue. |
 | [overload](overload.md) | Holding a spike, and shedding past it. |
 | [defences](defences.md) | What each scenario shows when its defence is taken out. |
 | [latency](latency.md) | Where an ack's time goes. |

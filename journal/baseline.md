@@ -7,20 +7,15 @@ All runs are on 32-vCPU AMD EPYC virtual machines with one disk, shared with oth
 
 ## Latency
 
-`halyard up`, then `load --profile spike --seconds 20`, then `load --profile normal --seconds 4`, then `floor --rate 400000
---journals 4 --spin 200`. North's clients, in ms. The two commits ran alternately.
+`halyard up`, then `load --profile spike` for the full 90 s. North's clients, in ms. The commits ran alternately on a noisy Zen 3 machine,
+where the bursty floor's p99 was 3.9 to 5.5 ms.
 
-| commit | run | spike p50 | spike p99 | spike p99.9 | rejected of 8 million | normal p50 | normal p99 | floor p99 |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| baseline | 1 | 5.8 | 53 | 160 | 10,759 | 3.5 | 7.7 | 5.7 |
-| baseline | 2 | 4.3 | 25 | 64 | 0 | 3.2 | 4.7 | 5.1 |
-| baseline | 3 | 4.8 | 90 | 192 | 11,493 | 3.3 | 5.4 | 4.4 |
-| `111cc33` | 1 | 7.3 | 63 | 182 | 13,261 | 3.3 | 5.4 | 4.4 |
-| `111cc33` | 2 | 4.5 | 39 | 140 | 27 | 3.3 | 5.5 | 4.6 |
-| `111cc33` | 3 | 4.1 | 14 | 24 | 0 | 3.2 | 4.4 | 4.4 |
+| commit | p50 | p99 | rejected of 36 million |
+| --- | --- | --- | --- |
+| baseline | 6.4, 8.4, 5.7 | 341, 248, 58 | 445,080; 268,811; 12,505 |
+| `84cb6b9` | 7.6, 5.0, 4.7 | 20, 13, 11 | 0; 0; 0 |
 
-The ranges overlap, so this shows no gain. In both first runs the host kept the virtual CPUs waiting for about 30 s in all, against
-1 to 5 s in the others.
+An earlier comparison, with `111cc33` over 20 s, showed no gain: 53, 25 and 90 against 63, 39 and 14. [Latency](latency.md) says what changed.
 
 ## The main job
 

@@ -113,6 +113,42 @@ Of a primary's 940 ns, matching with its prefetch is about 200, encoding and ind
 is decoding, queueing and system calls. One design would avoid most of the lookups: sequence blindly, and let the matcher find
 repeats. We didn't build it, because a disk read would then block matching on all three replicas.
 
+## What is left
+
+Each batch carries its stamp, so every stage can be timed from it. One spike of 20 s on the quiet machine; the hot shard, led by North, in ms:
+
+| since the stamp | p50 | p99 |
+| --- | --- | --- |
+| South has the batch | 1.08 | 1.57 |
+| South has synced it | 1.57 | 2.31 |
+| North begins to match it | 2.71 | 3.63 |
+| North has matched it | 2.72 | 3.65 |
+| *the whole time in a North gateway, all shards* | 2.88 | 4.58 |
+| *the whole time at a North client* | 3.04 | 5.41 |
+
+The links are 2 ms of that. A write takes 0.24 ms, and a batch waits as long again for the one before it. Matching no longer shows. No stage
+owns the tail: each of about eight wake-ups adds 0.1 to 0.5 ms at its own p99, and the generator's lag 0.3. To reach 1.2 times the floor
+would take fewer wake-ups or cores to spin on, and fewer journals on the disk.
+
+## Thousands of sessions
+
+With 4,800 sessions nearly every action costs its gateway a read and a write, ten times the rest of its work, and turns grow to 10 ms. We
+moved the sockets past the first 64 to helper threads, with the core still on one (commit `229148f`). North's clients, on a Zen 3 machine
+that ran everything, three runs a side, timed alternately, in ms:
+
+| actions/s | one thread: p50 | p99 | two more threads: p50 | p99 |
+| --- | --- | --- | --- | --- |
+| 100,000 | 4.6, 4.4, 4.6 | 24, 19, 19 | 4.9, 4.8, 4.9 | 13, 12, 13 |
+| 200,000 | 12, 11, 11 | 36, 36, 34 | 6.4, 6.6, 7.3 | 31, 35, 34 |
+| 400,000 | 66, 41, 45 | 156, 94, 92 | 203, 62, 22 | 1,321, 1,374, 194 |
+
+One saturated thread batches by itself. The helpers made more system calls in all, and the generator, which pays the same, fell up to a second
+behind. Four helpers with no rest between turns were worse still. It should win where gateways have machines of their own, but so do more
+gateways, and it lost at the rated peak. It was taken out.
+
+The last row's runs also touched each heap in full at the start, which had cured stalls on small machines. With the usual sessions it showed no
+gain (p99 30, 9.9, 8.7 against 25, 14, 9.6, following the host's noise), and the logs had no collection during a spike.
+
 ## A cold JVM can't take a spike
 
 A new venue collapsed at 200,000/s, and the C2 compiler was still busy ten seconds in. Two bad seconds in ninety decide a p99.

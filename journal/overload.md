@@ -99,12 +99,13 @@ At 3 million a second on a starved machine, quiet sessions lost more of their or
 queues' caps were shared, and turns were longer than the age at which orders expire. Quiet sessions now have room of their own at
 the gateway and the primary, and only loud ones' orders expire early.
 
-Retries also drained slowly after a flood. A window that doubles floods the shard again, so after `OVERLOAD` it grows by an eighth.
-With that and a cheaper queue, 9 million rows sent in 3 s had 1.2 million rejected at first and not 2.6. The last 2 million still
-took 6 s.
+Retries also drained slowly after a flood. We thought that a window that doubles floods the shard again, and let it grow by an eighth
+after `OVERLOAD` (commit `7d635e8`). With that and a cheaper queue, 9 million rows sent in 3 s had 1.2 million rejected at first and not 2.6.
+But with 140 ms to West, a takeover's backlog then took seconds, and p99 with two sites was 1.0 to 1.9 s in place of 144 ms. It was taken
+back. Ignoring the flood rule for 500 ms after a takeover changed nothing.
 
 ## What is still wrong
 
-- That drain runs at 350,000 a second, with few rejects. Our guess: each late order finds its ID reserved by its cancel, on disk.
+- After such a flood the drain runs at 350,000 a second, with few rejects. Our guess: each late order finds its ID reserved by its cancel, on disk.
 - A millisecond at ten times 2.3 million a second is 23,000 rows. Three of those a second hold 3% of all rows, so they set the tails.
 - The primary keeps a small queue object for every session that has ever had to wait.

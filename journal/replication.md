@@ -32,7 +32,7 @@ happened. It is sent when a field that peers act on changes, and every 20 ms. So
 says it all again, and no step has retries of its own. The poll costs no trip, since a candidate reads its peers' silence from their
 last heartbeats. The only other messages are the hello and the batches.
 
-Sending the start record with the request would save one of a takeover's two round trips to West. That was not modelled, so it was not done.
+When only West can vote, the start record goes with the request; see [takeover](takeover.md).
 
 ## Recovering without spoiling a vote
 

@@ -71,6 +71,11 @@ written; any change to the code moves it.
 | chain | pass | a tail that was cut does not come back |
 | idTail | 3: an ID sequenced twice | a new primary knows the IDs that are not yet final |
 | attemptsKeepTheirEpoch | 302: a rejected attempt was sequenced | none |
+| proposalStaysOffDisk | 24: stall | 6 |
+| proposalIsWithdrawn | 55: a final batch replaced | 3 |
+| proposerAwaitsItsElection | 95: an epoch without a final batch | 7 |
+| proposalLosesToABetterJournal | pass | West refuses a proposal that lacks what it has since acked |
+| passedOnBatchesAreFenced | pass | an inherited entry is not final before the start record |
 
 Where the seeds pass, most scenarios assert the rule itself, and don't go on to the loss that the model shows.
 
