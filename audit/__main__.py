@@ -14,6 +14,7 @@ from pathlib import Path
 from . import faults, record
 from .clients import Venue
 from .cluster import ROOT, Cluster, ClusterError
+from .controls import halt_now_and_then
 from .cursors import CursorTrials
 from .record import Record, Trouble
 from .verdict import judge, print_verdict
@@ -65,10 +66,14 @@ async def exercise(arguments: argparse.Namespace, cluster: Cluster, log: Record)
     venue = Venue(scope, cluster.key, gateways, log, random.Random(arguments.seed))
     async with asyncio.TaskGroup() as tasks:
         workload = Workload(venue, tasks.create_task)
+        calm = asyncio.Event()
+        halts = tasks.create_task(halt_now_and_then(venue, cluster, calm))
         try:
             await break_things(arguments, cluster, log)
         except ClusterError as error:
             log.add(Trouble(str(error)))
+        calm.set()
+        await halts
         print(f"{log.now():6.1f} s  resubmitting every ID and replaying the streams", flush=True)
         await workload.finish()
         workload.stop()

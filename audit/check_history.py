@@ -4,7 +4,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 from .evidence import Attempt, Evidence, Promise, Sequenced, Violations, as_told
-from .wire import SITES, Ack, FeedUpdate, Fill, Key, Kind, key_of
+from .wire import SITES, Ack, FeedUpdate, Fill, Key, Kind, is_venues, key_of
 
 
 def one_outcome_for_each_id(evidence: Evidence) -> Violations:
@@ -65,6 +65,8 @@ def sequenced_from_live_attempts_in_order(evidence: Evidence) -> Violations:
         latest_sent: Attempt | None = None
         latest_of_connection: dict[int, Attempt] = {}
         for action in actions:
+            if is_venues(action.ack):
+                continue
             causes = _causes(evidence, action)
             if not causes:
                 yield Promise.REFUSED, f"{action.seen} was public at {action.public_at:.3f} s with no live attempt"
@@ -89,14 +91,15 @@ def every_site_remembers(evidence: Evidence) -> Violations:
                 repeated[evidence.connections[entry.connection].site].add(key_of(ack))
         for key, action in evidence.sequenced.items():
             missing = [site for site in SITES if key not in repeated[site]]
-            if missing and action.seen.time < start:
+            if missing and action.seen.time < start and not is_venues(action.ack):
                 yield Promise.DURABLE, f"at the end, {' and '.join(missing)} did not repeat {action.seen}"
 
 
 def waits_while_it_cannot_know(evidence: Evidence) -> Violations:
     for site, start, end in evidence.spans("halt"):
         for key, action in evidence.sequenced.items():
-            if action.public_at < end and all(attempt.sent.time > start for attempt in evidence.attempts[key]):
+            sent = [attempt.sent.time for attempt in evidence.attempts.get(key, ())]
+            if action.public_at < end and min(sent, default=start) > start:
                 yield Promise.RECOVERED, f"{action.seen} was made final with the vote of a bad disk in {site}"
 
 

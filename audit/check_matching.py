@@ -8,8 +8,8 @@ from .evidence import Evidence, Promise, Sequenced, Violations
 from .matcher import Book, Effect
 from .record import Entry
 from .wire import (
-    Ack, FeedUpdate, Fill, Key, OpenOrders, OpenOrdersRequest, Rows, SnapshotPart, Status, StatusReply, StatusRequest,
-    key_of,
+    Ack, FeedUpdate, Fill, Key, Kind, OpenOrders, OpenOrdersRequest, Outcome, Rows, SnapshotPart, Status, StatusReply,
+    StatusRequest, Submit, is_venues, key_of,
 )
 
 
@@ -64,9 +64,11 @@ class Replay:
     def apply(self, action: Sequenced) -> Violations:
         ack, book = action.ack, self.books[action.ack.instrument]
         sent = self.evidence.action(key_of(ack))
+        if is_venues(ack):
+            sent = Submit(0, 0, 0, ack.account, ack.instrument, Kind.CANCEL, 0, 0, False, "", ack.ref_id)
         if sent is None or ack.sequence != book.sequence + 1:
             return  # The history's checks report this, and nothing later in this book can be judged.
-        effect = book.apply(sent)
+        effect = book.apply(sent, halted=ack.outcome == Outcome.REFUSED_HALTED)  # The controls' checks judge that.
         due = ack._replace(
             kind=sent.kind, ref_id=sent.ref_id, outcome=effect.outcome, fill_count=len(effect.trades),
             order_id=effect.order.order_id if effect.order else 0,

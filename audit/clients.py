@@ -4,13 +4,15 @@ import asyncio
 import itertools
 import random
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from . import wire
 from .record import Connected, Disconnected, Record, Scope, Trouble
 from .wire import Key, Submit, key_of
+
+Spawn = Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]
 
 
 class Gateway(NamedTuple):
@@ -18,6 +20,7 @@ class Gateway(NamedTuple):
     site: str
     host: str
     port: int
+    http_port: int
 
 
 @dataclass
@@ -41,6 +44,7 @@ class Client:
         self.positions = dict.fromkeys(range(venue.scope.shards), 0)  # the cursor of the stream that it follows
         self.eras = dict.fromkeys(self.positions, 0)
         self.seen = dict.fromkeys(self.positions, 0)
+        self.gateway = venue.gateways[0]  # of its latest connection
         self._next_site = site
         self._connection = 0
         self._writer: asyncio.StreamWriter | None = None
@@ -98,7 +102,7 @@ class Client:
             self._writer.write(wire.encode(message, *more_fields))
 
     async def _converse(self, gateway: Gateway, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._writer, self._connection = writer, next(self.venue.numbers)
+        self.gateway, self._writer, self._connection = gateway, writer, next(self.venue.numbers)
         self._note(Connected(gateway.name, gateway.site))
         self._write(wire.Logon(self.session, self.report_cursors()), self.venue.key)
         self.on_connected()

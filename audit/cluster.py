@@ -12,6 +12,7 @@ from typing import Any
 
 from .clients import Gateway
 from .record import Flood, Scope
+from .web import LOT, TICK_CENTS, symbol_of
 
 ROOT = Path(__file__).resolve().parent.parent
 _INSTRUMENTS = 2400
@@ -51,7 +52,7 @@ class Cluster:
         self._background: asyncio.subprocess.Process | None = None
 
     async def halyard(self, command: str, *words: str) -> str:
-        return await run_command(ROOT / "halyard", command, "--dir", self.folder, *words)
+        return await run_command(ROOT / "halyard", *command.split(), "--dir", self.folder, *words)
 
     async def status(self) -> Any:
         return json.loads(await self.halyard("status", "--json"))
@@ -71,7 +72,8 @@ class Cluster:
         scope = Scope(shards, tuple(range(first, first + 2 * shards)), _ACCOUNTS + 1, _ACCOUNTS + 12)
         with (self.folder / "venue.toml").open("a") as venue:
             venue.write(
-                f'\n[[instrument]]\nid = {first}\nsymbol = "AUDIT{first}"\ncount = {len(scope.instruments)}\n'
+                f'\n[[instrument]]\nid = {first}\nsymbol = "{symbol_of(first)}"\ncount = {len(scope.instruments)}\n'
+                f'tick = "0.{TICK_CENTS:02}"\nlot = "{LOT}"\n'
                 f'\n[[firm]]\nid = 1000\nname = "audit"\n'
                 f"first_account = {scope.first_account}\nlast_account = {scope.last_account}\n"
                 f'key_digests = ["{hashlib.sha256(self.key.encode()).hexdigest()}"]\n'
@@ -81,7 +83,8 @@ class Cluster:
         for node in (await self.status())["nodes"]:
             if node["kind"] == "gateway":
                 host, port = node["address"].split(":")
-                gateways.append(Gateway(node["name"], node["site"], host, int(port)))
+                http_port = int(node["http"].rpartition(":")[2])
+                gateways.append(Gateway(node["name"], node["site"], host, int(port), http_port))
         return scope, gateways
 
     async def require_running(self, *but: str) -> None:

@@ -26,6 +26,8 @@ class Promise(Enum):
     CURSORS = "Just the lost and future cursors are refused"
     REFUSED = "A rejected or invalid attempt is never sequenced"
     MATCHED = "Outcomes, fills and books follow the rules"
+    SWEPT = "A mass cancel takes just the orders that it covers, once"
+    HALTED = "A halt holds from its command to the next"
     RECOVERED = "A restarted node catches up before it votes or answers"
     SOUND = "Nodes stay up and recover, and the run ends"
 

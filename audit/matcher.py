@@ -66,21 +66,24 @@ class Book:
             return self.orders[key].status
         return Status.RESERVED if key in self._reserved and key not in self._used else Status.UNKNOWN
 
-    def apply(self, action: Submit) -> Effect:
+    def apply(self, action: Submit, halted: bool = False) -> Effect:
         """Takes a well-formed action whose ID is new."""
         self.sequence += 1
         self._used.add(key_of(action))
         effect = Effect()
-        effect.outcome = self._new(action, effect) if action.kind == Kind.NEW else self._amend(action, effect)
+        effect.outcome = (self._new if action.kind == Kind.NEW else self._amend)(action, halted, effect)
         if effect.order:
             effect.open, effect.filled = effect.order.open, effect.order.filled
         return effect
 
-    def _new(self, action: Submit, effect: Effect) -> int:
+    def _new(self, action: Submit, halted: bool, effect: Effect) -> int:
         order = Order(key_of(action), self.sequence, action.side, action.tif, action.price, 0)
         effect.order = self.orders[order.key] = order
         if order.key in self._reserved:
             return Outcome.CANCELLED_ON_ARRIVAL
+        if halted:
+            order.status = Status.REFUSED
+            return Outcome.REFUSED_HALTED
         if order.tif == Tif.POST and self._reachable(order.side, order.price):
             order.status = Status.REFUSED
             return Outcome.REFUSED_WOULD_CROSS
@@ -88,7 +91,7 @@ class Book:
             return Outcome.CANCELLED_UNFILLED
         return self._enter(order, action.quantity, effect)
 
-    def _amend(self, action: Submit, effect: Effect) -> int:
+    def _amend(self, action: Submit, halted: bool, effect: Effect) -> int:
         named = (action.account, action.instrument, action.ref_id)
         if action.kind == Kind.CANCEL and named not in self._used:
             self._reserved.add(named)
@@ -96,6 +99,8 @@ class Book:
         if self.status(named) != Status.OPEN:
             return Outcome.REFUSED_NO_OPEN_ORDER
         order = effect.order = self.orders[named]
+        if halted:
+            return Outcome.REFUSED_HALTED
         left = 0
         if action.kind == Kind.REDUCE:
             left = order.open - action.quantity

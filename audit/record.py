@@ -39,6 +39,8 @@ class Span(NamedTuple):
     halt:    no two sites could know every final entry, so the shards had to wait
     down:    the subject's engine was not running
     flood:   far more was offered than the venue can take
+    closing: the subject, an instrument, may have been halted
+    closed:  it certainly was
     stall:   the audit itself did not run
     ending:  every ID was resubmitted, and every stream read to its end
     """

@@ -2,10 +2,10 @@
 
 from collections import Counter
 
-from . import check_history, check_matching, check_service, check_streams
+from . import check_controls, check_history, check_matching, check_service, check_streams
 from .evidence import Evidence, Promise
 from .record import Entry, Trial
-from .wire import Ack, Cause, FeedUpdate, Fill, Invalid, Kind, Outcome, Reject, Unknown
+from .wire import Ack, Cause, FeedUpdate, Fill, Invalid, Kind, MassCancelled, Outcome, Reject, Unknown, is_venues
 
 Findings = dict[Promise, list[str]]
 
@@ -13,14 +13,19 @@ Findings = dict[Promise, list[str]]
 def judge(entries: list[Entry]) -> tuple[Evidence, Findings]:
     evidence = Evidence(entries)
     findings: Findings = {}
-    for check in (*check_history.CHECKS, *check_matching.CHECKS, *check_streams.CHECKS, *check_service.CHECKS):
-        for promise, text in check(evidence):
-            findings.setdefault(promise, []).append(text)
+    for checks in (check_history, check_matching, check_streams, check_controls, check_service):
+        for check in checks.CHECKS:
+            for promise, text in check(evidence):
+                findings.setdefault(promise, []).append(text)
     return evidence, findings
 
 
 def _tally(names: Counter[str]) -> str:
     return ", ".join(f"{count:,} {name}" for name, count in names.most_common()) or "none"
+
+
+def _is_http_answer(entry: Entry) -> bool:
+    return entry.client.endswith("-http") and isinstance(entry.message, (Ack, Reject, Invalid, Unknown))
 
 
 def print_verdict(evidence: Evidence, findings: Findings) -> bool:
@@ -35,6 +40,9 @@ def print_verdict(evidence: Evidence, findings: Findings) -> bool:
         f"seen:     {kinds[Ack]:,} acks, {kinds[Fill]:,} fills, {kinds[FeedUpdate]:,} feed updates, "
         f"{len(list(check_matching.views(evidence))):,} queries and snapshots, {kinds[Unknown]:,} unknown, "
         f"{kinds[Invalid]:,} invalid\n"
+        f"http:     {_tally(Counter(type(e.message).__name__ for e in evidence.entries if _is_http_answer(e)))}\n"
+        f"controls: {kinds[MassCancelled]:,} answers to mass cancels, which took {sum(map(is_venues, acks)):,} orders; "
+        f"{len(evidence.spans('closed'))} halts\n"
         f"outcomes: {_tally(Counter(Outcome(ack.outcome).name for ack in acks))}\n"
         f"rejects:  {_tally(Counter(Cause(reject.cause).name for _, reject in evidence.each(Reject)))}\n"
         "shed:     {:,} of {:,} new orders, {:,} of {:,} cancels\n".format(

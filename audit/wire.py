@@ -10,10 +10,11 @@ Tif = IntEnum("Tif", "GTC IOC FOK POST", start=0)
 Outcome = IntEnum(
     "Outcome",
     "RESTED TRADED CANCELLED CANCELLED_UNFILLED CANCELLED_SELF_TRADE CANCELLED_ON_ARRIVAL RESERVED "
-    "REFUSED_WOULD_CROSS REFUSED_NO_OPEN_ORDER",
+    "REFUSED_WOULD_CROSS REFUSED_NO_OPEN_ORDER REFUSED_HALTED",
     start=0,
 )
 Cause = IntEnum("Cause", "OVERLOAD NO_PRIMARY EPOCH_ENDED UNREACHABLE DISK_FULL", start=0)
+Reach = IntEnum("Reach", "ACCOUNT SESSION FIRM", start=0)  # the page's Scope
 Status = IntEnum("Status", "UNKNOWN OPEN FILLED CANCELLED REFUSED RESERVED", start=0)
 Change = IntEnum("Change", "ADD REMOVE RESIZE TRADE", start=0)
 Closing = IntEnum("Closing", "MALFORMED BAD_KEY BAD_CURSOR TOO_SLOW SILENT SUPERSEDED UNAVAILABLE", start=0)
@@ -63,6 +64,14 @@ class Subscribe(NamedTuple):
     snapshot: bool
     instruments: Rows
     cursors: Rows
+
+
+class MassCancel(NamedTuple):
+    request: int
+    target: int
+    instrument: int
+    reach: int
+    client_id: str
 
 
 class LogonAccepted(NamedTuple):
@@ -180,7 +189,13 @@ class FeedHeartbeat(NamedTuple):
     instruments: Rows
 
 
-Request = Submit | StatusRequest | OpenOrdersRequest | Subscribe
+class MassCancelled(NamedTuple):
+    request: int
+    repeat: bool
+    shards: Rows
+
+
+Request = Submit | StatusRequest | OpenOrdersRequest | Subscribe | MassCancel
 
 # Each message's ID, block and tail. A tail holds "id", "text" or a group's block, with "+id" if an ID ends each entry.
 _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
@@ -189,6 +204,7 @@ _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
     StatusRequest: (4, "qii", ("id",)),
     OpenOrdersRequest: (5, "qii", ()),
     Subscribe: (6, "q?", ("i", "HqHq")),
+    MassCancel: (8, "qiiB", ("id",)),
     LogonAccepted: (21, "qiiHB", ()),
     Close: (22, "B", ("text",)),
     Heartbeat: (23, "H", ("Hqqq?H",)),
@@ -202,13 +218,21 @@ _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
     SnapshotPart: (32, "qH??H", ("iq", "qqqqiB")),
     FeedUpdate: (33, "qqqii?", ("qqqBB",)),
     FeedHeartbeat: (34, "", ("iq",)),
+    MassCancelled: (35, "q?", ("qqqiH",)),
 }
 MESSAGES = tuple(_LAYOUTS)
 _BY_ID = {layout[0]: message for message, layout in _LAYOUTS.items()}
 _STRING_LENGTHS = {"id": "<B", "text": "<H"}
 
 
+def is_venues(ack: Ack) -> bool:
+    """Whether the venue made this cancel itself."""
+    return not ack.client_id
+
+
 def key_of(action: Submit | Ack | StatusRequest) -> Key:
+    if isinstance(action, Ack) and is_venues(action):
+        return action.account, action.instrument, f"the venue's cancel of {action.ref_id}"
     return action.account, action.instrument, action.client_id
 
 
@@ -217,7 +241,7 @@ def era_of(epoch: int) -> int:
 
 
 def _frame(message_id: int, block: bytes, tail: bytes) -> bytes:
-    return struct.pack("<IHHHH", 8 + len(block) + len(tail), len(block), message_id, 1, 1) + block + tail
+    return struct.pack("<IHHHH", 8 + len(block) + len(tail), len(block), message_id, 1, 2) + block + tail
 
 
 PING = _frame(2, b"", b"")

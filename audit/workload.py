@@ -3,11 +3,12 @@
 import asyncio
 import uuid
 from collections import Counter
-from collections.abc import Callable, Coroutine
-from typing import Any
+from collections.abc import Callable
 
-from .clients import Client, Subscriber, Trader, Venue
+from .clients import Client, Spawn, Subscriber, Trader, Venue
+from .controls import Canceller
 from .record import Span, Trouble
+from .web import WebTrader
 from .wire import SITES, Key, Kind, OpenOrdersRequest, StatusRequest, Submit, Tif, key_of
 
 _TICK_S = 0.02
@@ -17,7 +18,7 @@ _MID = 1000
 
 
 class Workload:
-    def __init__(self, venue: Venue, spawn: Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]) -> None:
+    def __init__(self, venue: Venue, spawn: Spawn) -> None:
         self._venue, self._chance, self._spawn = venue, venue.chance, spawn
         self._actions: dict[Key, Submit] = {}
         self._orders: list[Submit] = []
@@ -28,9 +29,12 @@ class Workload:
             for roams in (False, True)
             for index, site in enumerate(SITES)
         ]
+        self._traders.append(WebTrader(venue, "north-web-trader", 7, "north", False, spawn))
+        self._traders.append(WebTrader(venue, "web-roamer", 8, "south", True, spawn))
+        self._canceller = Canceller(venue, [trader.session for trader in self._traders])
         self._readers: list[Client] = [Subscriber(venue, f"{site}-feed", site, False, False) for site in SITES]
         self._readers.append(Subscriber(venue, "roaming-feed", "north", True, True))
-        self._tasks = [spawn(client.run()) for client in (*self._traders, *self._readers)]
+        self._tasks = [spawn(client.run()) for client in (*self._traders, *self._readers, self._canceller)]
         self._tasks.append(spawn(self._tick()))
         self._start = venue.record.now()
 
@@ -40,6 +44,7 @@ class Workload:
         self._trading = False
         record.add(Span("trading", "", self._start))
         await self._wait("actions have no final answer", lambda: sum(len(t.pending) for t in self._traders))
+        await self._wait("mass cancel has no final answer", lambda: int(self._canceller.waiting is not None))
         start = record.now()
         await asyncio.gather(*map(self._resubmit_all, self._traders[:3]))
         for trader in self._traders[:3]:
@@ -86,6 +91,7 @@ class Workload:
             await asyncio.sleep(_TICK_S)
             if record.now() > due + 0.1:
                 record.add(Span("stall", "", due))
+            self._canceller.work(self._trading)
             for trader in self._traders:
                 trader.retry_due()
                 if self._trading and trader.connected:

@@ -16,7 +16,7 @@ from .story import SELL, story
 _BOUGHT = ("bought", "north bought", "south bought", "west bought")
 
 
-class CheckTest(unittest.TestCase):
+class StoryTest(unittest.TestCase):
     def setUp(self) -> None:
         self.story = story()
 
@@ -39,6 +39,8 @@ class CheckTest(unittest.TestCase):
     def broken(self) -> set[Promise]:
         return set(judge(sorted(self.story.values(), key=lambda entry: entry.time))[1])
 
+
+class CheckTest(StoryTest):
     def test_faultless_record_passes_also_from_a_file(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             record.save(list(self.story.values()), Path(folder, "record"))

@@ -1,0 +1,130 @@
+"""A trader whose actions go over HTTP. Its requests and answers are recorded as the binary messages that they mean."""
+
+import asyncio
+import json
+from collections.abc import Iterator
+from fractions import Fraction
+from typing import Any
+
+from . import wire
+from .clients import Gateway, Spawn, Trader, Venue
+from .record import Connected, Disconnected, Trouble
+from .wire import SITES, Ack, Cause, Fill, Kind, Outcome, Side, Submit, Tif
+
+TICK_CENTS, LOT = 5, 10
+_SYMBOL = "AUDIT"
+_PATIENCE_S = 4
+_STATUSES = {"ack": (200,), "invalid": (400,), "reject": (429, 503), "unknown": (504,)}
+
+
+def symbol_of(instrument: int) -> str:
+    return f"{_SYMBOL}{instrument}"
+
+
+def request_for(action: Submit, session: int) -> tuple[str, dict[str, object]]:
+    """The path and the body."""
+    body: dict[str, object] = {
+        "account": action.account, "instrument": symbol_of(action.instrument), "client_id": action.client_id,
+        "resubmission": action.resubmission, "session": session,
+    }
+    if action.kind != Kind.CANCEL:
+        body["quantity"] = str(action.quantity * LOT)
+    if action.kind in (Kind.NEW, Kind.REPLACE):
+        body["price"] = "{}.{:02}".format(*divmod(action.price * TICK_CENTS, 100)) if action.price else "market"
+    if action.kind != Kind.NEW:
+        return f"/v1/orders/{Kind(action.kind).name.lower()}", body | {"ref_id": action.ref_id}
+    return "/v1/orders", body | {"side": Side(action.side).name.lower(), "time_in_force": Tif(action.tif).name.lower()}
+
+
+def _steps(decimal: str, step: Fraction = Fraction(LOT)) -> int:
+    count = Fraction(decimal) / step
+    if count.denominator != 1:
+        raise ValueError(f"{decimal} is no multiple of {step}")
+    return count.numerator
+
+
+def answers_in(status: int, told: Any, request: int) -> Iterator[object]:
+    """An ack and its fills count as repeats, because they are outside the session's reports."""
+    if status not in _STATUSES[told["type"]]:
+        raise ValueError(f"status {status} doesn't go with this answer")
+    if told["type"] == "invalid":
+        yield wire.Invalid(request, told["reason"])
+    elif told["type"] == "unknown":
+        yield wire.Unknown(request)
+    elif told["type"] == "reject":
+        site = SITES.index(told["try_site"]) if told["try_site"] else len(SITES)
+        yield wire.Reject(request, told["retry_after_ms"], Cause[told["cause"].upper()], site)
+    else:
+        ack = Ack(
+            int(told["position"]), 0, int(told["sequence"]), int(told["time_micros"]), int(told["order_id"]),
+            _steps(told["open_quantity"]), _steps(told["filled_quantity"]), told["epoch"], told["account"],
+            int(told["instrument"].removeprefix(_SYMBOL)), told["fill_count"], Kind[told["kind"].upper()],
+            Outcome[told["outcome"].upper()], True, told["client_id"], told["ref_id"] or "",
+        )
+        if [fill["fill_index"] for fill in told["fills"]] != list(range(ack.fill_count)):
+            raise ValueError("its fills are not those that it counts")
+        yield ack
+        for fill in told["fills"]:
+            yield Fill(
+                ack.position, 0, ack.sequence, ack.time_micros, ack.order_id,
+                _steps(fill["price"], Fraction(TICK_CENTS, 100)), _steps(fill["quantity"]),
+                _steps(fill["open_quantity"]), ack.epoch, ack.account, ack.instrument, fill["fill_index"],
+                Side[fill["side"].upper()], False, True, ack.ref_id or ack.client_id,
+            )
+
+
+class WebTrader(Trader):
+    """It follows its session's reports on a binary connection, and posts to the gateway that this one is at."""
+
+    def __init__(self, venue: Venue, name: str, session: int, site: str, roams: bool, spawn: Spawn) -> None:
+        super().__init__(venue, name, session, site, roams)
+        self._spawn = spawn
+
+    def send(self, request: wire.Request) -> int:
+        if not isinstance(request, Submit):
+            return super().send(request)
+        request = request._replace(request=next(self.venue.numbers))
+        self._spawn(self._post(self.gateway, request))
+        return request.request
+
+    async def _post(self, gateway: Gateway, action: Submit) -> None:
+        try:
+            async with asyncio.timeout(1):
+                reader, writer = await asyncio.open_connection(gateway.host, gateway.http_port)
+        except OSError:
+            return self.on_message(wire.Unknown(action.request))
+        name, connection, why = f"{self.name}-http", next(self.venue.numbers), "closed"
+        for message in (Connected(gateway.name, gateway.site), wire.Logon(self.session, ()), action):
+            self.venue.record.add(message, name, connection)
+        try:
+            async with asyncio.timeout(_PATIENCE_S):
+                status, body = await self._exchange(gateway, action, reader, writer)
+            for answer in self._read_answers(status, body, action):
+                self.venue.record.add(answer, name, connection)
+                self.on_message(answer)
+        except (OSError, asyncio.IncompleteReadError) as error:
+            why = type(error).__name__
+            self.on_message(wire.Unknown(action.request))
+        finally:
+            writer.transport.abort()
+            self.venue.record.add(Disconnected(why), name, connection)
+
+    async def _exchange(
+        self, gateway: Gateway, action: Submit, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> tuple[int, bytes]:
+        path, fields = request_for(action, self.session)
+        body = json.dumps(fields)
+        writer.write(
+            f"POST {path} HTTP/1.1\r\nHost: {gateway.host}:{gateway.http_port}\r\nContent-Type: application/json\r\n"
+            f"Authorization: Bearer {self.venue.key}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+        )
+        first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
+        headers = dict(line.split(":", 1) for line in lines)
+        return int(first.split()[1]), await reader.readexactly(int(headers.get("content-length", 0)))
+
+    @staticmethod
+    def _read_answers(status: int, body: bytes, action: Submit) -> list[object]:
+        try:
+            return list(answers_in(status, json.loads(body), action.request))
+        except (ValueError, KeyError, TypeError) as error:
+            return [Trouble(f"{action} got the malformed answer {status} {body!r}: {error!r}")]
