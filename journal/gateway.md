@@ -5,7 +5,7 @@ of them from any position, and tell each client the fate of each attempt, with n
 Only the design below was built. The alternatives were rejected by the arithmetic given, not by measurement.
 
 `halyard.gateway.core` knows no client protocol. An adapter calls `Session` and implements `Client`;
-`halyard.gateway.binary` is the first.
+`halyard.gateway.binary` is the first, and [FIX](fix.md) has a page of its own.
 
 ## A reader that is behind costs no memory
 
@@ -95,21 +95,6 @@ place would be a second path that almost never runs.
 
 So 200,000 own actions a second among 2 million events take a third to a half of a core before any system call. The
 garbage is one `Place` for each 64 KiB of history.
-
-## How a FIX session will resume in another site
-
-This is decided, not built. FIX resumes by message numbers, which depend on how one gateway happened to interleave
-shards, rejects and heartbeats. Another site could know them only if every message were replicated first, which would
-add a round trip between sites to each report.
-
-- Every logon resets the message numbers (`ResetSeqNumFlag`). Resuming is done with the cursors.
-- A stock initiator keeps no cursors, so the venue keeps them. The gateway sends a `TestRequest` about once a second.
-  The answering `Heartbeat` shows that all reports before it have arrived, and the gateway journals those cursors on their shards.
-- At the next logon, anywhere, reports are replayed from there with `PossResend`. `ExecID` is the shard, position and report
-  number, which are the same at every gateway, so the firm can drop repeats. A firm may instead give its cursors in the logon.
-- `ClOrdID` is the client ID, so an order that is sent again is never a second order.
-- A cancel's `OrigClOrdID` may name a replace. Looking that ID up returns the stored ack, whose `refId` is the order's
-  first name. The gateway may cache this, but needs no table of its own.
 
 ## Thousands of sessions
 

@@ -1,0 +1,57 @@
+# FIX
+
+FIX assumes that one acceptor remembers a session's messages and orders. A gateway remembers nothing that can't be rebuilt, and a
+stock initiator has no cursors. Only the design below was built; the alternatives were rejected by argument.
+
+## Where the cursor lives
+
+Message numbers depend on how one gateway happened to interleave shards, rejects and heartbeats, so another site can't know them.
+
+| option | why not |
+| --- | --- |
+| Replicate every message before it is sent | A round trip between sites for each report. |
+| Cursors in the Logon | Needs code in the client. |
+| Replay a fixed window at each logon | Silently loses the reports of a session that was away for longer. |
+| Replay the whole session | Reads the shard's whole history at each logon. It remains as `ReplayAll`. |
+| Make MsgSeqNum encode a time, and read it back from the Logon | 31 bits hold six days at 4,096 messages a second, and a faster session would run ahead of the clock and lose reports. |
+| A new kind of journal entry | Cleanest, but a new stored format, in checkpoints too. |
+| A cancel of nothing, with the cursor as the ID that it names | Chosen. It is durable in two sites and idempotent, and every release can read it. |
+
+IDs can't be overwritten, so a session's marks are numbered, and the last is found by 16 lookups at a time: about six rounds for a million marks.
+A replica's miss might be stale, so the logon writes the mark again under the next number. If that number was taken, the answer
+is the other mark, and the search goes on. The same write gives a new session a mark before its first order, so "no mark" safely means "from now".
+
+The price is one sequence number of one instrument for each mark: at most one a second for each busy session and shard. Marks go under session number 0, so
+that report numbers have no gaps. `halyard check --whole-history` doesn't apply to a run over FIX, since no client sent them.
+
+## Orders in flight
+
+The first plan reset the message numbers at every logon. But QuickFIX/J then throws away what it sent into a dead site, and those orders never
+get an answer. So a mark also holds the first unanswered MsgSeqNum, and the Logon's answer asks for the messages from there.
+
+Sequencing them would be wrong. One of them may have had a retryable reject just before the loss, and the firm may have placed another order instead.
+So they are only looked up, and the rest get a retryable reject.
+
+A retryable reject is a BusinessMessageReject. As ExecType Rejected, one for a resubmission would tell an order manager that a live order is dead.
+
+## What events don't say
+
+A fill has the order's first ID but not its latest, and no running value for AvgPx. Adding them would grow every resting order for the binary
+path too. The gateway follows them from the reports instead, and a mark says from where to read again to rebuild them. Without a limit, one
+old order would make each logon read days of history, hence 2 million positions.
+
+A cancel's OrigClOrdID may name a replace. Looking that ID up returns the stored ack, which has the order's first ID.
+
+## The engine
+
+Philadelphia parses, checks and frames messages, on the adapter's own loop. Its session layer is not used: it fills over every message in a
+ResendRequest, which would lose reports, and hides the Heartbeats that are our receipts. Its parser trusts BodyLength, so it gets one measured
+message at a time. QuickFIX/J, with its own threads and message store, is the test client.
+
+## What went wrong
+
+- We expected an initiator to try its next host after a refused Logon. QuickFIX/J 2.3.1 goes back to its first host after any TCP connection that succeeded,
+  so a gateway that is cut off has to stop listening.
+- Agrona's `ExpandableRingBuffer` threw when it wrapped at its largest size, under the first real load. Two plain buffers now take turns.
+- At first every request waited behind a lookup. In the `normal` profile about 0.3% of South's rows need one, and South's p99 was 5.2 to 5.7 ms
+  against North's 3.8 to 4.0. Cancels now step aside.
