@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends ByteToMessageDecoder {
     private static final int MAX_GARBLED_BYTES = 64 << 10;
     private static final int MAX_BYTES_BEHIND_LOGON = 256 << 10;
+    private static final int READ_BYTES = 32 << 10;
+    private static final int READS_A_TURN = 3;
+    private static final long BEHIND_LIMIT_NS = 300_000_000;
 
     final long acceptedNs;
     final Outbox outbox;
@@ -33,6 +36,8 @@ final class Connection extends ByteToMessageDecoder {
     private @Nullable Sender sender;
     private @Nullable FixSession session;
     private int garbledBytes;
+    private int bytesThisTurn;
+    private long behindSinceNs = Long.MAX_VALUE;
     private boolean closed;
 
     Connection(FixServer server, SocketChannel channel) {
@@ -41,12 +46,18 @@ final class Connection extends ByteToMessageDecoder {
         acceptedNs = server.loop.nanoTime();
         outbox = new Outbox(channel, server::flushSoon);
         // A loud client gets no more of a turn than this.
-        channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(32 << 10).maxMessagesPerRead(3));
+        channel.config()
+                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_A_TURN));
         channel.pipeline().addLast(this);
     }
 
     Sender sender() {
         return Objects.requireNonNull(sender);
+    }
+
+    /** Whether its requests have been piling up in the socket, where they would wait unseen and unanswered. */
+    boolean isOverloading() {
+        return server.isSaturated() && server.loop.nanoTime() - behindSinceNs > BEHIND_LIMIT_NS;
     }
 
     /** Reads what came behind the Logon, which has now been answered. */
@@ -75,6 +86,20 @@ final class Connection extends ByteToMessageDecoder {
             outbox.handOver();
             Sockets.closeGently(channel);
         }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+        bytesThisTurn += ((ByteBuf) bytes).readableBytes();
+        super.channelRead(context, bytes);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        boolean usedEveryRead = bytesThisTurn > (READS_A_TURN - 1) * READ_BYTES;
+        behindSinceNs = usedEveryRead ? Math.min(behindSinceNs, server.loop.nanoTime()) : Long.MAX_VALUE;
+        bytesThisTurn = 0;
+        super.channelReadComplete(context);
     }
 
     @Override

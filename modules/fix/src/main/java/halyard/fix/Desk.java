@@ -58,6 +58,10 @@ final class Desk implements Client {
             refusals.unsupported(message, number, "a drop copy takes no requests");
             return;
         }
+        if (seat.connection().isOverloading() && mayBeShed(message)) {
+            refusals.retry(message, number, RejectCause.OVERLOAD, "the gateway is overloaded");
+            return;
+        }
         try {
             switch (MsgType.of(message)) {
                 case MsgType.NEW_ORDER, MsgType.CANCEL, MsgType.REPLACE, MsgType.STATUS_REQUEST, MsgType.MASS_CANCEL ->
@@ -190,6 +194,12 @@ final class Desk implements Client {
 
     @Override
     public void onFeedHeartbeat(Sequences idle) {}
+
+    /** Cancels are served first, and what is marked as sent again is always looked up. */
+    private static boolean mayBeShed(FIXMessage message) {
+        char type = MsgType.of(message);
+        return (type == MsgType.NEW_ORDER || type == MsgType.REPLACE) && !RequestReader.isResubmission(message);
+    }
 
     /** Says how the event's reports go out. Returns false for one that comes before the replay has begun. */
     private boolean prepare(EventReader event, boolean repeat) {

@@ -85,27 +85,30 @@ final class Refusals {
 
     /** The message has the fields that its type requires. */
     void invalid(FIXMessage message, long number, Invalid problem) {
-        char type = MsgType.of(message);
-        CharSequence id = Fields.required(message, Tag.CL_ORD_ID);
-        Draft out;
         if (problem.reason == MAYBE_LISTED) {
-            out = business(number, type, NOT_AVAILABLE).put(Tag.BUSINESS_REJECT_REF_ID, id);
-            putRetry(out, RejectCause.UNREACHABLE.name(), RETRY_AFTER_MS, problem.text);
-        } else {
-            out = type == MsgType.MASS_CANCEL
-                    ? invalidMassCancel(message, number, problem)
-                    : invalidAboutOrder(message, number, problem);
-            out.put(Tag.ORDER_ID, ReportWriter.NO_ORDER)
-                    .put(Tag.CL_ORD_ID, id)
-                    .put(Tag.TEXT, problem.text)
-                    .put(Tag.REQUEST_SEQ_NUM, number);
+            retry(message, number, RejectCause.UNREACHABLE, problem.text);
+            return;
         }
+        Draft out = MsgType.of(message) == MsgType.MASS_CANCEL
+                ? invalidMassCancel(message, number, problem)
+                : invalidAboutOrder(message, number, problem);
+        out.put(Tag.ORDER_ID, ReportWriter.NO_ORDER)
+                .put(Tag.CL_ORD_ID, Fields.required(message, Tag.CL_ORD_ID))
+                .put(Tag.TEXT, problem.text)
+                .put(Tag.REQUEST_SEQ_NUM, number);
         sender.send();
     }
 
     /** For what only the core could find wrong. */
     void invalid(Request request, String reason) {
         business(request, BUSINESS_OTHER).put(Tag.TEXT, reason);
+        sender.send();
+    }
+
+    void retry(FIXMessage message, long number, RejectCause cause, String why) {
+        Draft out = business(number, MsgType.of(message), NOT_AVAILABLE)
+                .put(Tag.BUSINESS_REJECT_REF_ID, Fields.required(message, Tag.CL_ORD_ID));
+        putRetry(out, cause.name(), RETRY_AFTER_MS, why);
         sender.send();
     }
 

@@ -39,6 +39,10 @@ final class RequestReader {
         this.orders = orders;
     }
 
+    static boolean isResubmission(FIXMessage message) {
+        return Fields.flag(message, Tag.POSS_DUP_FLAG) || Fields.flag(message, Tag.POSS_RESEND);
+    }
+
     Request read(FIXMessage message, long number) {
         var request = new Request(number, MsgType.of(message));
         AllowedTags.check(message, request.type);
@@ -57,7 +61,7 @@ final class RequestReader {
         if (!amends || Fields.has(message, Tag.SIDE)) {
             action.side = Fields.oneOf(message, Tag.SIDE, "12") == '1' ? Side.BUY : Side.SELL;
         }
-        request.resubmission = Fields.flag(message, Tag.POSS_DUP_FLAG) || Fields.flag(message, Tag.POSS_RESEND);
+        request.resubmission = isResubmission(message);
         Instrument instrument = readScope(message, action);
         if (amends) {
             readAmendment(message, request, instrument);

@@ -9,6 +9,7 @@ import halyard.fix.wire.Tag;
 import halyard.load.dialect.Answers;
 import halyard.load.dialect.Dialect;
 import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
 import halyard.orders.Outcome;
 import halyard.orders.Sharding;
 import halyard.orders.Side;
@@ -101,7 +102,9 @@ final class ReportReader {
             ack.kind = ActionKind.valueOf(text(message, Tag.ACTION_KIND));
             ack.outcome = Outcome.valueOf(text(message, Tag.OUTCOME));
             Fields.readId(message, Tag.CL_ORD_ID, ack.clientId);
+            ack.cancelCause = CancelCause.NONE;
             if (Fields.has(message, Tag.CANCEL_CAUSE)) {
+                ack.cancelCause = CancelCause.valueOf(text(message, Tag.CANCEL_CAUSE));
                 ack.clientId.clear();
             }
             ack.refId.clear();
