@@ -53,5 +53,12 @@ message at a time. QuickFIX/J, with its own threads and message store, is the te
 - We expected an initiator to try its next host after a refused Logon. QuickFIX/J 2.3.1 goes back to its first host after any TCP connection that succeeded,
   so a gateway that is cut off has to stop listening.
 - Agrona's `ExpandableRingBuffer` threw when it wrapped at its largest size, under the first real load. Two plain buffers now take turns.
-- At first every request waited behind a lookup. In the `normal` profile about 0.3% of South's rows need one, and South's p99 was 5.2 to 5.7 ms
-  against North's 3.8 to 4.0. Cancels now step aside.
+- South's p99 at normal load was 5.2 to 5.7 ms against North's 3.8 to 4.0, and nearly all lookups were South's (0.3% of its rows). We blamed requests
+  waiting behind a cancel's lookup, and let cancels step aside. It was then 5.6 to 6.3 ms, so the cause is still open. Replaces still wait.
+- At 160,000 actions a second into one gateway, requests waited up to 2.8 s in the sockets and only 67 were rejected: the primary saw no overload. The gateway now
+  sheds by itself. In the same run on a busy machine, 26% were rejected, and no cancel took over 1.01 s.
+
+## Cost
+
+An action takes about 7 µs of the FIX thread. In a profile the maps of orders and names were a quarter of that, and the rest was spread thinly. This path makes garbage,
+on its own thread but in the heap that the binary path shares.
