@@ -254,9 +254,11 @@ final class Campaign {
         }
     }
 
+    /** Not after a long silence: behind a cut link the primary may be well, and would never hear of it. */
     private boolean mayPropose(Peer near, Peer far, long nowNs) {
         return far.site == Site.WEST
                 && !near.heardWithin(nowNs, timeouts.takeoverNs())
+                && nowNs - near.heardNs < timeouts.unansweredNs()
                 && self.isSound()
                 && far.isSound()
                 && self.waived == Standing.NO_SITE

@@ -163,6 +163,7 @@ final class Ledger {
                 tip = newTip;
                 synced = journal.synced();
                 calledFinal = newFinal;
+                require(Math.max(synced, calledFinal) <= tip.end, site + " syncs or calls final what it holds back");
                 markSynced();
                 onFinal(site, tip.back(calledFinal));
             }

@@ -97,6 +97,16 @@ final class ProposalTest extends Scenario {
     }
 
     @Test
+    void aShortPauseOfAPrimaryThatSouthCannotHearStopsNoOrders() {
+        cut(north, south);
+        world.runFor(2 * SECOND);
+        world.after(100 * MS, north.loop()::pause);
+        world.after(170 * MS, north.loop()::resume);
+
+        assertThat(longestPauseWhileTrading(west, SECOND)).isLessThan(120 * MS);
+    }
+
+    @Test
     void aPrimaryThatWakesDuringAProposalCostsLittleMoreTime() {
         world.after(50 * MS, north.loop()::pause);
         world.after(180 * MS, north.loop()::resume);

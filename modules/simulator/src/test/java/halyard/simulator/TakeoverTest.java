@@ -68,7 +68,7 @@ final class TakeoverTest extends Scenario {
         north.loop().setSendWindow(1024);
         join(north, west);
 
-        runUntilLogged(north, "proposes epoch");
+        runUntilLogged(north, "leads epoch");
         long startRecordEnd = journal(north).end();
         long shared = journal(west).end();
         runUntil("part of the tail on West's disk", SECOND, () -> journal(west).synced() > shared);
