@@ -1,6 +1,7 @@
 package halyard.engine;
 
 import halyard.history.History;
+import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
 import halyard.orders.Action;
@@ -19,6 +20,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     private final History history;
     private final Replication replication;
     private final int markEvery;
+    private final EraGuard eraGuard;
     private final BatchMatcher batches = new BatchMatcher(this);
     private MatchedState state;
 
@@ -29,6 +31,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
         this.replication = replication;
         this.markEvery = markEvery;
         reader = journal.newReader();
+        eraGuard = new EraGuard(history, replication);
     }
 
     MatchedState state() {
@@ -61,7 +64,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
                 throw new IllegalStateException(
                         "the journal is damaged at byte " + offset() + "; a restart repairs it from a peer");
             }
-            if (batch == JournalReader.PENDING) {
+            if (batch == JournalReader.PENDING || !eraGuard.allows(Batch.epoch(reader.buffer(), batch), state)) {
                 break;
             }
             match(reader.buffer(), batch);

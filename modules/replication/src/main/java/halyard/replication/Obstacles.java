@@ -25,7 +25,7 @@ final class Obstacles {
                     + "', which loses any acked action that neither of the other two disks still has";
         }
         if (self.isVouchedForByOne(peers)) {
-            return "halted: two folders are empty or damaged. Restore one, or run 'halyard resume --without SITE'"
+            return "halted: two folders are empty or damaged. Bring back the disk that one of them last wrote, or run 'halyard resume --without SITE'"
                     + " naming one of the two, which loses any acked action that only those two had";
         }
         if (self.recovering) {

@@ -189,7 +189,7 @@ public final class Replication {
     }
 
     /** Stops taking part for good, because its answers can't be trusted. */
-    private void diverge(String why) {
+    public void diverge(String why) {
         if (!self.diverged) {
             divergence = "stopped serving: " + why + "; empty this replica's folder and start it again";
             loop.log("ALARM: " + divergence);
