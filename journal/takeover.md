@@ -41,6 +41,8 @@ South proposes only when West's last status shows no longer journal, and never t
 | a gap of 315 ms in the first kill of a run | The test bed had cut North's link to South 18 ms before that to West. West had the better journal, which took three trips. Real links won't fail together either. | A backup that has lost the primary passes its extra batches on, unasked. They are the same primary's, so no new rule is needed. |
 | 6 ms between two log lines | A record's `equals`, and each joining of strings, link code when they first run. | Neither does on this path. |
 | a p99 of 470 ms, with a gap of 229 | Clients' retry windows doubled once an ack, and an ack now took 70 ms. We had suspected the shedding rules. | After an outage the window also opens with time. |
+| an independent review | Behind a broken North-South link, a 70 ms pause of North made South propose. West ignored it, but its gateways sent there, and orders took 1.6 s. | South proposes only within 360 ms of last hearing North. Our own fix, comparing the two silences, failed five scenarios: a promise resets South's. |
+| the same review | Our edit of a scenario had let the mutant `backupStartRule` survive. | The scenario reaches that rule again. |
 | real machines | That release sent 1.5 million rows at one gateway after a long outage, and answers took over 2.5 s. | It is only for outages under 2 s; see [machines](machines.md). |
 | real machines | A standby 65 MB behind asked at once. West's promise queued behind the batches, and the campaign gave up. | It finishes copying first, and West waits for it. |
 

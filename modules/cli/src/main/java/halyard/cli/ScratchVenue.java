@@ -15,6 +15,7 @@ import halyard.venue.GatewayNode;
 import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ final class ScratchVenue implements AutoCloseable {
     // Small files, so that checkpoints and index runs come within seconds. A long timeout, because nothing is compiled.
     private static final Tuning TUNING = new Tuning(1000, 0, 16, 1, 0);
 
+    private static final int MAX_TRIES = 3;
     private static final String FOLDER_PREFIX = "halyard-warm-up-";
 
     private final Venue venue;
@@ -60,7 +62,20 @@ final class ScratchVenue implements AutoCloseable {
         deleteLeftovers(Objects.requireNonNull(folder.getParent()));
     }
 
+    /** Another socket can take a port between its choice and its use, so it tries again with others. */
     static ScratchVenue start(Venue real, Security security) throws IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return startOnce(real, security);
+            } catch (UncheckedIOException e) {
+                if (tries == MAX_TRIES) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static ScratchVenue startOnce(Venue real, Security security) throws IOException {
         var scratch = new ScratchVenue(real, security);
         try {
             for (Site site : Site.values()) {
