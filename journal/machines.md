@@ -39,7 +39,8 @@ Retransmission timeouts did no harm at 0.1% loss. Heartbeats every 20 ms show a 
   machine), so it was not kept. The first late one was then an ack, which suggests that the way back queues too. The next try should bound a
   session's unanswered attempts for each shard by their age.
 - **The lagging standby.** In both runs a first campaign gave up for want of a promise, which cost 0.6 to 0.7 s. We think that the promise was
-  queued behind journal data on the same link. A link of its own for statuses would end that, and compression would shorten the fetch.
+  queued behind journal data on the same link. A standby that is far behind now copies before it asks; that is untested on separate machines.
+  Compression would shorten the fetch.
 - The link relay models neither packets nor a link's return after a partition.
 
 ## What bounds the size
@@ -54,7 +55,8 @@ is arithmetic from that and from [the gateway's cost](gateway.md#cost) of 70 to 
 | 2 million | 92 MB/s | 14 to 40% |
 | 10 million | 460 MB/s | 70 to 200% |
 
-So no number of gateways reaches 10 million a second. Packets grow as shards times gateways too: each pair has a link, with a packet
+The bytes match what was measured: 31, 56 and 95 MB/s at 0.5, 1 and 2 million a second, a gateway's own clients included. At 2 million its thread
+was half busy, and one engine sent 219 MB/s through a tunnel that carried about 300 at most. So no number of gateways reaches 10 million a second. Packets grow as shards times gateways too: each pair has a link, with a packet
 for each turn at either end.
 
 The fix, which is not built, is a filter at the replica. A gateway names its sessions and its feeds' instruments. The replica sends it only those
