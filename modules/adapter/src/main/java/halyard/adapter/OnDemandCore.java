@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * replicas a stream of events, so it exists only while it is used. Use it only on the loop's thread.
  */
 public final class OnDemandCore implements Duty {
-    private static final long CONNECT_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** With the core's own 1.5 s for an answer, it must stay under the promised 2. */
+    private static final long CONNECT_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(350);
+
     private static final long IDLE_LIMIT_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final Host host;
@@ -47,7 +49,7 @@ public final class OnDemandCore implements Duty {
     }
 
     /**
-     * Gives the core to a user: at once, or when a new one has found the primaries, which may take half a second. The
+     * Gives the core to a user: at once, or when a new one has found the primaries, which may take 350 ms. The
      * user may keep it for as long as it has a session open. The caller bounds how many wait.
      */
     public void use(Consumer<GatewayCore> user) {

@@ -77,6 +77,7 @@ final class ShardLink implements LinkHandler {
     private final List<String> orders = new ArrayList<>();
     private List<Setting> rules = List.of();
     private boolean answered;
+    private boolean heardRules;
     private long attempts;
 
     ShardLink(TestShard shard, Site site) {
@@ -154,9 +155,9 @@ final class ShardLink implements LinkHandler {
     }
 
     List<Setting> rules() {
-        answered = false;
+        heardRules = false;
         send(frame -> new QueryRulesEncoder().wrapAndApplyHeader(frame, 0, out).limit());
-        shard.await(() -> answered);
+        shard.await(() -> heardRules);
         return rules;
     }
 
@@ -250,7 +251,7 @@ final class ShardLink implements LinkHandler {
             case ShardRulesDecoder.TEMPLATE_ID -> {
                 new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, in).wrapSettings(bytes);
                 rules = Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity()));
-                answered = true;
+                heardRules = true;
             }
             case RefusalDecoder.TEMPLATE_ID ->
                 refusal = new RefusalDecoder().wrapAndApplyHeader(frame, 0, in).reason();
