@@ -98,9 +98,9 @@ public final class Journal {
         knownFinal = Math.max(knownFinal, offset);
     }
 
-    /** Whether there has ever been more here than start records. */
+    /** Whether there has ever been more here than start records, leaving out what is held. */
     public boolean holdsActions() {
-        return holdsActions;
+        return heldFrom == null ? holdsActions : heldActionsBefore;
     }
 
     /** How often bytes have been replaced or given up, so that what was read before may be stale. */
