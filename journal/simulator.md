@@ -27,6 +27,8 @@ So nothing was tuned, and nothing was taken out.
 | the 300 ms scenario | A West that was a little behind asked the new primary for final batches only, so the start record waited one more round trip: 332 ms. | A primary always ships its whole journal. |
 | the North–South cut | A South client probed North's gateway for 2 s before it tried West's. | A probe without an answer gives way after 500 ms. |
 | the one-way cut | A gateway that heard the primary but couldn't reach it kept sending for 5 s. | A replica closes a link 1.2 s after its pings stop. |
+| seed 15,832 of 100,000 | A proposer said that its journal held actions, when they were only in a proposal that it then withdrew. | Held entries don't count. |
+| seed 48,503 of 100,000 | Operators' commands were made final one at a time. After an outage, the queue took longer than their callers waited, and their retries kept it full. | Commands follow each other without waiting. |
 | two mutants | A peer with another history named an offset inside a batch, and the healthy sender crashed. | The offset is checked first. |
 
 No seed found a lost or replaced entry. Three stalls were the test's own mistake: it had made two disks bad at once.

@@ -91,7 +91,7 @@ final class Controls {
         if (nowNs >= guards.nextLookNs()) {
             disconnect(guards.look(nowNs));
         }
-        long deadline = commands.isEmpty() ? Long.MAX_VALUE : serveCommand(nowNs);
+        long deadline = commands.isEmpty() ? Long.MAX_VALUE : serveCommands(nowNs);
         return Math.min(Math.min(deadline, guards.nextLookNs()), sweeper.work(nowNs));
     }
 
@@ -114,12 +114,20 @@ final class Controls {
         }
     }
 
-    private long serveCommand(long nowNs) {
-        Command command = commands.getFirst();
-        for (int i = 0; i < SETTINGS_A_TURN && !command.left.isEmpty() && hasRoomFor(command.left.getFirst()); i++) {
-            command.lastBatch = sequencer.append(command.left.removeFirst());
+    /** In order, but none waits for the one before to be final: through West, a full queue would outlast its callers. */
+    private long serveCommands(long nowNs) {
+        int budget = SETTINGS_A_TURN;
+        for (Command command : commands) {
+            while (budget-- > 0 && !command.left.isEmpty() && hasRoomFor(command.left.getFirst())) {
+                command.lastBatch = sequencer.append(command.left.removeFirst());
+            }
+            if (!command.left.isEmpty()) {
+                break;
+            }
         }
-        if (command.left.isEmpty() && command.lastBatch < parts.matcher().offset()) {
+        while (!commands.isEmpty()
+                && commands.getFirst().left.isEmpty()
+                && commands.getFirst().lastBatch < parts.matcher().offset()) {
             commands.removeFirst().replies.commandResult(null);
         }
         return nowNs + RETRY_NS;
