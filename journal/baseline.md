@@ -15,6 +15,14 @@ where the bursty floor's p99 was 3.9 to 5.5 ms.
 | baseline | 6.4, 8.4, 5.7 | 341, 248, 58 | 445,080; 268,811; 12,505 |
 | `84cb6b9` | 7.6, 5.0, 4.7 | 20, 13, 11 | 0; 0; 0 |
 
+| commit, over 30 s | p50 | p99 | rejected of 12 million | ack gap when North is then killed |
+| --- | --- | --- | --- | --- |
+| baseline | 4.4, 4.9, 4.3 | 28, 44, 293 | 0; 31,155; 72,737 | 229, 236, 209 |
+| `2bc30e5` | 4.9, 4.4, 4.3 | 14, 10, 9.7 | 0; 0; 0 | 198, 216, 206 |
+
+On the quiet machine, North's p99 over 90 s was 4.2 to 4.4 ms at `84cb6b9`, and 4.5 to 4.8 once controls, meters and credentials were in. Those runs
+were hours apart and not alternate, so the cost of the features is not told apart from the machine's drift.
+
 An earlier comparison, with `111cc33` over 20 s, showed no gain: 53, 25 and 90 against 63, 39 and 14. [Latency](latency.md) says what changed.
 
 ## The main job

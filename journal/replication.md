@@ -104,4 +104,5 @@ noticing, because all that a peer said is forgotten with its link. They stay; [s
 One more was found by reading, and then shown in a scenario. A history can be ahead of its own journal, and matching skips the blocks that it
 already has. After an override that lost those entries, the replica would have served the old events in place of the new ones. Cutting the
 history back at every start would cure it, but can force a rebuild of the whole ID index. So the first block of a new era is compared
-(`EraGuard`), and a replica that differs stops. The operator must then resume once more.
+(`EraGuard`), and a replica that differs stops. The operator must then resume once more. A replica that jumps to a peer's checkpoint
+from after the era's start skips the comparison; that case is untested.
