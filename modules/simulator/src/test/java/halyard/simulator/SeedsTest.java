@@ -23,7 +23,7 @@ final class SeedsTest {
                     }
                 });
 
-        assertThat(Milestone.values()).allMatch(milestone -> totals.of(milestone) > 0, "is reached");
+        assertThat(Milestone.values()).allMatch(milestone -> totals.of(milestone) >= 5, "is reached once in 200 seeds");
     }
 
     @Test
