@@ -62,7 +62,16 @@ final class Connection extends ByteToMessageDecoder {
 
     /** Reads what came behind the Logon, which has now been answered. */
     void readOn() {
-        channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+        ChannelHandlerContext own = channel.pipeline().context(this);
+        if (own == null) {
+            return;
+        }
+        // Not from the head of the pipeline, where TLS would swallow a read of nothing.
+        try {
+            super.channelRead(own, Unpooled.EMPTY_BUFFER);
+        } catch (Exception e) {
+            exceptionCaught(own, e);
+        }
     }
 
     void logOut(String reason) {

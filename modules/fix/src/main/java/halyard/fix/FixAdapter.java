@@ -15,15 +15,13 @@ public final class FixAdapter implements Adapter {
 
     @Override
     public void start(Host host, Address address) {
-        serve(host, address);
+        serve(host, host.newLoop(Service.FIX), address);
     }
 
     /** Closing the loop ends the service. */
-    static NettyLoop serve(Host host, Address address) {
-        NettyLoop loop = host.newLoop(Service.FIX);
+    static void serve(Host host, NettyLoop loop, Address address) {
         loop.setBeat(host.venue().current().tuning().beatNs(host.site()));
         loop.wakePromptly();
         loop.start(started -> new FixServer(host, loop, address));
-        return loop;
     }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import javax.net.SocketFactory;
 import quickfix.ConfigError;
 import quickfix.DataDictionary;
 import quickfix.Message;
@@ -38,9 +39,13 @@ final class RawClient implements AutoCloseable {
     private final InputStream in;
 
     RawClient(Address address, int session) {
+        this(SocketFactory.getDefault(), address, session);
+    }
+
+    RawClient(SocketFactory sockets, Address address, int session) {
         this.session = session;
         try {
-            socket = new Socket(address.host(), address.port());
+            socket = sockets.createSocket(address.host(), address.port());
             socket.setSoTimeout(20_000);
             socket.setTcpNoDelay(true);
             in = new BufferedInputStream(socket.getInputStream());
@@ -49,11 +54,15 @@ final class RawClient implements AutoCloseable {
         }
     }
 
-    /** It tries again while the venue has no primaries yet. */
     static RawClient loggedOn(Address address, String key, int session) {
+        return loggedOn(SocketFactory.getDefault(), address, key, session);
+    }
+
+    /** It tries again while the venue has no primaries yet. */
+    static RawClient loggedOn(SocketFactory sockets, Address address, String key, int session) {
         for (long endMs = System.currentTimeMillis() + 30_000; ; pause(100)) {
             try {
-                var client = new RawClient(address, session);
+                var client = new RawClient(sockets, address, session);
                 client.logOn(key, "141=Y").has("35=A");
                 return client;
             } catch (UncheckedIOException | AssertionError e) {

@@ -9,6 +9,8 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
 import halyard.runtime.NettyLoop;
+import halyard.runtime.Security;
+import halyard.venue.Authority;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
@@ -52,10 +54,15 @@ final class TestVenue implements AutoCloseable {
     private final Map<Site, List<NettyLoop>> engines = new EnumMap<>(Site.class);
     private final Map<Site, NettyLoop> gateways = new EnumMap<>(Site.class);
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final Security security;
     private int sessions;
     private int instruments = SHARDS;
 
     TestVenue(Path folder) {
+        this(folder, false);
+    }
+
+    private TestVenue(Path folder, boolean tls) {
         this.folder = folder;
         List<EngineNode> engineNodes = new ArrayList<>();
         List<GatewayNode> gatewayNodes = new ArrayList<>();
@@ -70,12 +77,31 @@ final class TestVenue implements AutoCloseable {
                 new Firm(1, "acme", 1, 100, List.of(Firm.digestOf(ACME_KEY))),
                 new Firm(2, "rival", 101, RIVAL_ACCOUNT, List.of(Firm.digestOf(RIVAL_KEY))));
         venue = new Venue(7, SHARDS, engineNodes, gatewayNodes, listed, firms, Map.of(), TUNING);
-        VenueFile.write(venue, folder.resolve("venue.toml"));
+        Path file = folder.resolve("venue.toml");
+        VenueFile.write(venue, file);
+        if (tls) {
+            Authority.renew(file, List.of("north-gateway"));
+        }
+        // One member plays every part.
+        security = tls
+                ? VenueFile.read(file)
+                        .credentials()
+                        .ofNode("north-gateway")
+                        .forRehearsal()
+                        .encryptingLoopback()
+                : Security.NONE;
         for (Site site : Site.values()) {
             startEngine(site);
-            var host = new Host(site + "-gateway", site, new VenueWatch(folder.resolve("venue.toml")), failures::add);
-            gateways.put(site, FixAdapter.serve(host, address(site)));
+            var host = new Host(site + "-gateway", site, new VenueWatch(file), failures::add);
+            var loop = new NettyLoop(site + "-fix", 0, failures::add);
+            loop.secureWith(security);
+            FixAdapter.serve(host, loop, address(site));
+            gateways.put(site, loop);
         }
+    }
+
+    static TestVenue withTls(Path folder) {
+        return new TestVenue(folder, true);
     }
 
     Address address(Site site) {
@@ -106,6 +132,7 @@ final class TestVenue implements AutoCloseable {
             int index = shard;
             var loop = new NettyLoop(site + "-" + shard, 0, failures::add);
             loop.mute();
+            loop.secureWith(security);
             FileDisk disk = FileDisk.scratch(folder.resolve(site + "-" + shard));
             loop.start(started -> new ShardReplica(venue, site, index, started, disk, ReplicaSettings.of(TUNING)));
             engines.computeIfAbsent(site, absent -> new ArrayList<>()).add(loop);

@@ -43,7 +43,7 @@ final class HttpServer {
         if (connections.size() == MAX_CONNECTIONS) {
             SocketChannel idlest = connections.iterator().next();
             connections.remove(idlest);
-            idlest.close();
+            Sockets.abort(idlest);
         }
         connections.add(channel);
         channel.closeFuture().addListener(closed -> connections.remove(channel));
@@ -71,7 +71,7 @@ final class HttpServer {
             if (answering || !channel.isWritable()) {
                 // It asks on without waiting for its answers, which would have to be queued.
                 ending = true;
-                channel.close();
+                Sockets.abort(channel);
             } else if (request.decoderResult().isFailure()) {
                 refuse(HttpResponseStatus.BAD_REQUEST, "the request is not HTTP, or its head is over 8 KB");
             } else if (HttpUtil.getContentLength(request, 0L) > 0 || HttpUtil.isTransferEncodingChunked(request)) {

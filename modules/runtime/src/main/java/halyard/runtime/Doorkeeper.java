@@ -187,7 +187,7 @@ final class Doorkeeper {
                     // The oldest gives way, so that idle connections can't lock others out.
                     Channel oldest = strangers.iterator().next();
                     strangers.remove(oldest);
-                    oldest.pipeline().firstContext().close();
+                    Sockets.abort(oldest);
                 }
                 strangers.add(channel);
                 channel.closeFuture().addListener(closed -> strangers.remove(channel));

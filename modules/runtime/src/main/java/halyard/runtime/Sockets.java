@@ -1,8 +1,10 @@
 package halyard.runtime;
 
+import io.netty.handler.ssl.SslHandler;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -109,10 +111,27 @@ public final class Sockets {
             channel.close();
             return;
         }
-        Future<?> limit = channel.eventLoop().schedule(() -> channel.close(), LINGER_MS, TimeUnit.MILLISECONDS);
+        Future<?> limit = channel.eventLoop().schedule(() -> abort(channel), LINGER_MS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> limit.cancel(false));
         channel.config().setAutoRead(true);
-        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> channel.shutdownOutput());
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> endOutput(channel));
+    }
+
+    /** Closes at once, and drops what is queued. A plain close would let TLS wait 3 s for a peer that isn't reading. */
+    public static void abort(Channel channel) {
+        // An operation on a context starts with the handler in front of it.
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        (first == null ? channel : first).close();
+    }
+
+    /** TLS announces its end only when the channel closes, and by then the output would be shut. */
+    private static void endOutput(SocketChannel channel) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls != null && channel.isActive()) {
+            tls.closeOutbound().addListener(sent -> channel.shutdownOutput());
+        } else {
+            channel.shutdownOutput();
+        }
     }
 
     private void connect(InetSocketAddress target, Consumer<SocketChannel> setUp, Runnable onFailure) {

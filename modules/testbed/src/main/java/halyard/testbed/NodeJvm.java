@@ -18,6 +18,7 @@ public final class NodeJvm {
     private static List<String> flags(NodeKind kind, Machine machine, int firstHeapDivisor) {
         List<String> flags = new ArrayList<>(List.of(
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--enable-native-access=ALL-UNNAMED",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The shared counters are a mapped file, so a busy disk can stall a safepoint.
                 "-XX:+PerfDisableSharedMem",
@@ -53,7 +54,7 @@ public final class NodeJvm {
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(flag -> flag.startsWith("-XX:SharedArchiveFile="))
                 .forEach(flags::add);
-        flags.add("-Xlog:cds+dynamic=off");
+        flags.add("-Xlog:cds=off,cds+dynamic=off");
         return flags;
     }
 

@@ -1,5 +1,6 @@
 package halyard.venue;
 
+import halyard.runtime.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -71,7 +72,7 @@ public record VenueFolder(Path root) {
         }
     }
 
-    /** In one step, so that nobody reads half of it. */
+    /** In one step, so that nobody reads half of it, and durably. */
     private static void replace(Path file, String text, Set<PosixFilePermission> permissions) {
         try {
             Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
@@ -80,6 +81,8 @@ public record VenueFolder(Path root) {
                 Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
                 Files.setPosixFilePermissions(draft, permissions);
                 Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+                // Or a power cut could bring back a file that lists a revoked key.
+                new FileDisk(target.getParent()).syncFolder();
             } finally {
                 Files.deleteIfExists(draft);
             }

@@ -156,7 +156,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** Drops what is queued. */
     void abort() {
-        channel.close();
+        Sockets.abort(channel);
         close();
     }
 
