@@ -1,16 +1,13 @@
 package halyard.fix;
 
 import com.paritytrading.philadelphia.FIXMessage;
+import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.fix.ReportWriter.Delivery;
 import halyard.fix.wire.MsgType;
-import halyard.gateway.core.Client;
 import halyard.gateway.core.EndCause;
-import halyard.gateway.core.FeedUpdate;
 import halyard.gateway.core.OwnFill;
-import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
-import halyard.gateway.core.ViewPart;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
@@ -21,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's business. It turns requests into calls on the core, and the core's answers into messages. */
-final class Desk implements Client {
+final class Desk extends QuietClient {
     final Refusals refusals;
     final Marks marks;
     final Requests requests;
@@ -177,23 +174,6 @@ final class Desk implements Client {
                             default -> reason;
                         });
     }
-
-    // FIX asks for neither lists of orders nor the public feed.
-
-    @Override
-    public void onOpenOrders(long request, ViewPart part, boolean last) {}
-
-    @Override
-    public void onSubscribed(long request) {}
-
-    @Override
-    public void onSnapshot(ViewPart part) {}
-
-    @Override
-    public void onFeedUpdate(FeedUpdate update) {}
-
-    @Override
-    public void onFeedHeartbeat(Sequences idle) {}
 
     /** Cancels are served first, and what is marked as sent again is always looked up. */
     private static boolean mayBeShed(FIXMessage message) {

@@ -1,17 +1,15 @@
 package halyard.fuzz;
 
 import halyard.runtime.Address;
+import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import halyard.runtime.Worker;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -21,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Changes what a node hears on the links that it dials. The other end is real, so the frames answer real requests and
  * reach every state. An input is a run of edits, each of five bytes.
  */
-final class GarblingLoop implements Loop {
+final class GarblingLoop implements ForwardingLoop {
     private static final int EDIT_LENGTH = 5;
     private static final int MAX_EDITS = 16;
     // Both protocols number their answers from 20, and have fewer than 16.
@@ -129,37 +127,7 @@ final class GarblingLoop implements Loop {
     }
 
     @Override
-    public long nanoTime() {
-        return loop.nanoTime();
-    }
-
-    @Override
-    public long wallMicros() {
-        return loop.wallMicros();
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return loop.random();
-    }
-
-    @Override
-    public void listen(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
-        loop.listen(address, maxFrameLength, acceptor);
-    }
-
-    @Override
-    public Worker worker(String name) {
-        return loop.worker(name);
-    }
-
-    @Override
-    public void log(String line) {
-        loop.log(line);
-    }
-
-    @Override
-    public void wake() {
-        loop.wake();
+    public Loop loop() {
+        return loop;
     }
 }

@@ -1,5 +1,6 @@
 package halyard.web.http;
 
+import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
@@ -21,7 +22,6 @@ import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
-import halyard.web.net.QuietClient;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.Collections;

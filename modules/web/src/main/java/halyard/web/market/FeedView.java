@@ -1,5 +1,6 @@
 package halyard.web.market;
 
+import halyard.adapter.QuietClient;
 import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
@@ -8,7 +9,6 @@ import halyard.orders.RejectCause;
 import halyard.venue.Firm;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
-import halyard.web.net.QuietClient;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Supplier;

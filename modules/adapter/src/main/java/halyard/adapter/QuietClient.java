@@ -1,4 +1,4 @@
-package halyard.web.net;
+package halyard.adapter;
 
 import halyard.events.EventReader;
 import halyard.gateway.core.Client;
@@ -12,7 +12,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import org.jspecify.annotations.Nullable;
 
-/** A session that the gateway keeps for itself. It takes everything at once, and ignores what it didn't ask for. */
+/** For a session that makes only some kinds of request. It ignores the other answers, and has no backlog. */
 public abstract class QuietClient implements Client {
     @Override
     public int backlog() {

@@ -1,0 +1,54 @@
+package halyard.runtime;
+
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** A view of another loop that differs only in how it {@linkplain #connect connects}. */
+public interface ForwardingLoop extends Loop {
+    Loop loop();
+
+    @Override
+    default long nanoTime() {
+        return loop().nanoTime();
+    }
+
+    @Override
+    default long wallMicros() {
+        return loop().wallMicros();
+    }
+
+    @Override
+    default RandomGenerator random() {
+        return loop().random();
+    }
+
+    @Override
+    default void listen(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
+        loop().listen(address, maxFrameLength, acceptor);
+    }
+
+    @Override
+    default void listenForClients(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
+        loop().listenForClients(address, maxFrameLength, acceptor);
+    }
+
+    @Override
+    default Worker worker(String name) {
+        return loop().worker(name);
+    }
+
+    @Override
+    default Worker promptWorker(String name) {
+        return loop().promptWorker(name);
+    }
+
+    @Override
+    default void log(String line) {
+        loop().log(line);
+    }
+
+    @Override
+    default void wake() {
+        loop().wake();
+    }
+}
