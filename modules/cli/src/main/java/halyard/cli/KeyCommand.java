@@ -1,7 +1,10 @@
 package halyard.cli;
 
+import halyard.venue.AccessKeys;
+import halyard.venue.Credentials;
 import halyard.venue.Firm;
-import halyard.venue.FirmKeys;
+import halyard.venue.Venue;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -12,12 +15,13 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "key",
-        description = "Lists, adds and revokes firms' keys, with no restart.",
+        description = "Lists, adds and revokes firms' and operators' keys, with no restart.",
         subcommands = {KeyCommand.ListKeys.class, KeyCommand.Add.class, KeyCommand.Revoke.class})
 final class KeyCommand {
-    private static final String FOLLOW_UP = " Each gateway obeys within a second of getting the changed venue file.";
+    private static final String HOLDER = "A firm's name, or 'operator' for the console and the metrics.";
+    private static final String FOLLOW_UP = " Each node obeys within a second of getting the changed venue file.";
 
-    @Command(name = "list", description = "Shows the digest of each firm's keys.")
+    @Command(name = "list", description = "Shows the digest of each key.")
     static final class ListKeys implements Runnable {
         @ArgGroup
         VenueOption source = new VenueOption();
@@ -27,19 +31,22 @@ final class KeyCommand {
 
         @Override
         public void run() {
-            for (Firm firm : source.read().firms()) {
-                firm.keyDigests().forEach(digest -> spec.commandLine().getOut().println(firm.name() + " " + digest));
+            PrintWriter out = spec.commandLine().getOut();
+            Venue venue = source.read();
+            venue.operatorKeyDigests().forEach(digest -> out.println(Credentials.OPERATOR + " " + digest));
+            for (Firm firm : venue.firms()) {
+                firm.keyDigests().forEach(digest -> out.println(firm.name() + " " + digest));
             }
         }
     }
 
-    @Command(name = "add", description = "Makes one more key for a firm.")
+    @Command(name = "add", description = "Makes one more key for a firm or the operators.")
     static final class Add implements Runnable {
         @ArgGroup
         VenueOption source = new VenueOption();
 
-        @Parameters(paramLabel = "FIRM", description = "The firm's name.")
-        String firm = "";
+        @Parameters(paramLabel = "HOLDER", description = HOLDER)
+        String holder = "";
 
         @Option(names = "--out", paramLabel = "K", required = true, description = "A new private file for the key.")
         Path keyFile = Path.of("");
@@ -49,7 +56,7 @@ final class KeyCommand {
 
         @Override
         public void run() {
-            String digest = FirmKeys.add(source.path(), firm, keyFile);
+            String digest = AccessKeys.add(source.path(), holder, keyFile);
             spec.commandLine().getOut().println("Wrote " + keyFile + ", with the digest " + digest + "." + FOLLOW_UP);
         }
     }
@@ -59,8 +66,8 @@ final class KeyCommand {
         @ArgGroup
         VenueOption source = new VenueOption();
 
-        @Parameters(index = "0", paramLabel = "FIRM", description = "The firm's name.")
-        String firm = "";
+        @Parameters(index = "0", paramLabel = "HOLDER", description = HOLDER)
+        String holder = "";
 
         @Parameters(index = "1", paramLabel = "DIGEST", description = "The first 8 or more digits of the key's digest.")
         String digest = "";
@@ -70,7 +77,7 @@ final class KeyCommand {
 
         @Override
         public void run() {
-            FirmKeys.revoke(source.path(), firm, digest);
+            AccessKeys.revoke(source.path(), holder, digest);
             spec.commandLine().getOut().println("Revoked." + FOLLOW_UP);
         }
     }

@@ -20,7 +20,7 @@ public final class NewVenue {
 
     private final Venue venue;
     private final StringBuilder firmKeys = new StringBuilder();
-    private final String operatorKey = FirmKeys.newKey();
+    private final String operatorKey = AccessKeys.newKey();
 
     public NewVenue(
             int shards,
@@ -31,7 +31,7 @@ public final class NewVenue {
         List<Firm> firms = new ArrayList<>();
         for (int id = 1; id <= FIRMS; id++) {
             String name = "firm-" + id;
-            String key = FirmKeys.newKey();
+            String key = AccessKeys.newKey();
             int lastAccount = id * ACCOUNTS_PER_FIRM;
             firms.add(
                     new Firm(id, name, lastAccount - ACCOUNTS_PER_FIRM + 1, lastAccount, List.of(Firm.digestOf(key))));
@@ -49,7 +49,8 @@ public final class NewVenue {
                 firms,
                 routes,
                 tuning,
-                List.of(Firm.digestOf(operatorKey)));
+                List.of(Firm.digestOf(operatorKey)),
+                Credentials.NONE);
     }
 
     /** Still without credentials. */

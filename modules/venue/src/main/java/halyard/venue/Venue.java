@@ -24,29 +24,7 @@ public record Venue(
         List<String> operatorKeyDigests,
         Credentials credentials) {
 
-    public Venue(
-            long id,
-            int shardCount,
-            List<EngineNode> engines,
-            List<GatewayNode> gateways,
-            List<Instrument> instruments,
-            List<Firm> firms,
-            Map<Site, Map<Address, Address>> routes,
-            Tuning tuning,
-            List<String> operatorKeyDigests) {
-        this(
-                id,
-                shardCount,
-                engines,
-                gateways,
-                instruments,
-                firms,
-                routes,
-                tuning,
-                operatorKeyDigests,
-                Credentials.NONE);
-    }
-
+    /** With no operator and no credentials, so it works only on loopback. */
     public Venue(
             long id,
             int shardCount,
@@ -56,7 +34,7 @@ public record Venue(
             List<Firm> firms,
             Map<Site, Map<Address, Address>> routes,
             Tuning tuning) {
-        this(id, shardCount, engines, gateways, instruments, firms, routes, tuning, List.of());
+        this(id, shardCount, engines, gateways, instruments, firms, routes, tuning, List.of(), Credentials.NONE);
     }
 
     public Venue withTuning(Tuning other) {

@@ -19,6 +19,9 @@ final class VenueEdit {
     private static final Pattern ANY_TABLE = Pattern.compile(LINE_START + "\\[");
     private static final Pattern KEY_DIGESTS = Pattern.compile(LINE_START + "key_digests *= *(\\[[^]]*])");
 
+    private static final Pattern OPERATOR_DIGESTS =
+            Pattern.compile(LINE_START + "operator_key_digests *= *(\\[[^]]*])");
+
     private final Path file;
     private final String newline;
     private String text;
@@ -60,12 +63,7 @@ final class VenueEdit {
         } else if (table.find()) {
             next = splice(table.end(), table.end(), newline + line);
         } else {
-            int at = ANY_TABLE
-                    .matcher(text)
-                    .results()
-                    .findFirst()
-                    .map(MatchResult::start)
-                    .orElse(text.length());
+            int at = endOfTopLevel();
             next = splice(at, at, "[credentials]" + newline + line + newline + newline);
         }
         adopt(next, read -> digest.equals(read.credentials().digests().get(name)));
@@ -78,6 +76,24 @@ final class VenueEdit {
                 ? splice(lists.get(index).start(1), lists.get(index).end(1), VenueText.literal(digests))
                 : text;
         adopt(next, read -> read.firms().get(index).keyDigests().equals(digests));
+    }
+
+    void setOperatorKeys(List<String> digests) {
+        String list = VenueText.literal(digests);
+        Matcher old = OPERATOR_DIGESTS.matcher(text);
+        String next = old.find()
+                ? splice(old.start(1), old.end(1), list)
+                : splice(endOfTopLevel(), endOfTopLevel(), "operator_key_digests = " + list + newline + newline);
+        adopt(next, read -> read.operatorKeyDigests().equals(digests));
+    }
+
+    private int endOfTopLevel() {
+        return ANY_TABLE
+                .matcher(text)
+                .results()
+                .findFirst()
+                .map(MatchResult::start)
+                .orElse(text.length());
     }
 
     private String splice(int from, int to, String insert) {

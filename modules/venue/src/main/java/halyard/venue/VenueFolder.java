@@ -76,13 +76,14 @@ public record VenueFolder(Path root) {
     private static void replace(Path file, String text, Set<PosixFilePermission> permissions) {
         try {
             Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
-            Path draft = Files.createTempFile(Files.createDirectories(target.getParent()), ".halyard-", ".new");
+            Path folder = Files.createDirectories(target.getParent());
+            Path draft = Files.createTempFile(folder, ".halyard-", ".new");
             try {
                 Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
                 Files.setPosixFilePermissions(draft, permissions);
                 Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
                 // Or a power cut could bring back a file that lists a revoked key.
-                new FileDisk(target.getParent()).syncFolder();
+                new FileDisk(folder).syncFolder();
             } finally {
                 Files.deleteIfExists(draft);
             }

@@ -63,7 +63,8 @@ final class VenueParser {
                 firms(),
                 routes(),
                 tuning(),
-                root.keys().contains("operator_key_digests") ? digests(root, "operator_key_digests") : List.of());
+                root.keys().contains("operator_key_digests") ? digests(root, "operator_key_digests") : List.of(),
+                Credentials.NONE);
         return venue.withCredentials(credentials(), folder);
     }
 
@@ -220,7 +221,9 @@ final class VenueParser {
     private Firm firm(Table table) {
         table.allowing("id", "name", "first_account", "last_account", "key_digests");
         int firstAccount = table.integer("first_account", 1, Integer.MAX_VALUE);
-
+        if (name(table).equals(Credentials.OPERATOR)) {
+            throw table.problem("name", "is kept for operators");
+        }
         return new Firm(
                 table.integer("id", 1, SessionKey.MAX_FIRM),
                 name(table),

@@ -66,10 +66,10 @@ class SecretsTest {
         String before = Files.readString(files.file);
         Path keyFile = root.resolve("new.key");
 
-        String digest = FirmKeys.add(files.file, "firm-2", keyFile);
+        String digest = AccessKeys.add(files.file, "firm-2", keyFile);
         assertThat(Firm.digestOf(Files.readString(keyFile).strip())).isEqualTo(digest);
         assertThat(files.read().firms().get(1).keyDigests()).hasSize(2).endsWith(digest);
-        FirmKeys.revoke(files.file, "firm-2", digest.substring(0, 8));
+        AccessKeys.revoke(files.file, "firm-2", digest.substring(0, 8));
         assertThat(Files.readString(files.file)).isEqualTo(before);
 
         Authority.renew(files.file, List.of("operator-ann"));
@@ -80,17 +80,46 @@ class SecretsTest {
     }
 
     @Test
+    void theOperatorsKeyCanBeChanged() throws IOException {
+        String oldKey = Files.readString(files.folder.operatorKey()).strip();
+        Path keyFile = root.resolve("new.key");
+
+        AccessKeys.add(files.file, "operator", keyFile);
+        AccessKeys.revoke(files.file, "operator", Firm.digestOf(oldKey));
+
+        assertThat(files.read().isOperatorKey(Files.readString(keyFile).strip()))
+                .isTrue();
+        assertThat(files.read().isOperatorKey(oldKey)).isFalse();
+    }
+
+    @Test
+    void aVenueFileWithoutAnOperatorsKeyCanBeGivenOne() {
+        files.edit(text -> text.replaceFirst("operator_key_digests.*\n", ""));
+
+        String digest = AccessKeys.add(files.file, "operator", root.resolve("new.key"));
+
+        assertThat(files.read().operatorKeyDigests()).containsExactly(digest);
+    }
+
+    @Test
+    void noFirmCanBeMistakenForTheOperators() {
+        files.edit(text -> text.replace("firm-1", "operator"));
+
+        assertThatThrownBy(files::read).hasMessageContaining("is kept for operators");
+    }
+
+    @Test
     void aRefusedEditChangesNothing() throws IOException {
         String before = Files.readString(files.file);
         String othersDigest = files.read().firms().get(0).keyDigests().get(0);
         Path keyFile = root.resolve("new.key");
 
-        assertThatThrownBy(() -> FirmKeys.add(files.file, "nobody", keyFile)).hasMessageContaining("no firm named");
-        assertThatThrownBy(() -> FirmKeys.add(files.file, "firm-1", files.folder.operatorKey()))
+        assertThatThrownBy(() -> AccessKeys.add(files.file, "nobody", keyFile)).hasMessageContaining("no firm named");
+        assertThatThrownBy(() -> AccessKeys.add(files.file, "firm-1", files.folder.operatorKey()))
                 .hasMessageContaining("exists");
-        assertThatThrownBy(() -> FirmKeys.revoke(files.file, "firm-2", othersDigest))
+        assertThatThrownBy(() -> AccessKeys.revoke(files.file, "firm-2", othersDigest))
                 .hasMessageContaining("firm-2's digests");
-        assertThatThrownBy(() -> FirmKeys.revoke(files.file, "firm-2", "")).hasMessageContaining("8 or more");
+        assertThatThrownBy(() -> AccessKeys.revoke(files.file, "firm-2", "")).hasMessageContaining("8 or more");
         assertThatThrownBy(() -> Authority.renew(files.file, List.of("north", "../elsewhere")))
                 .hasMessageContaining("no node named");
         assertThatThrownBy(() -> new TestVenue(root)).hasMessageContaining("already holds a venue");

@@ -11,10 +11,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
 /** A venue's folder, with one shard on free loopback ports. Its engines are named after their sites. */
 final class TestVenue {
+    private static final Set<Integer> GIVEN_PORTS = ConcurrentHashMap.newKeySet();
+
     final VenueFolder folder;
     final Path file;
     final List<String> log = new ArrayList<>();
@@ -47,7 +51,9 @@ final class TestVenue {
 
     static Address freeAddress() {
         try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Address("127.0.0.1", socket.getLocalPort());
+            // The system may offer a port again once it is closed.
+            int port = socket.getLocalPort();
+            return GIVEN_PORTS.add(port) ? new Address("127.0.0.1", port) : freeAddress();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

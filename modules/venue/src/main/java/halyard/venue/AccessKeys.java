@@ -9,39 +9,38 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/** Adds and revokes firms' keys in a venue file. Running gateways follow the file. */
-public final class FirmKeys {
+/** Adds and revokes keys in a venue file, which running nodes follow. A key's holder is a firm, or {@code operator}. */
+public final class AccessKeys {
     private static final int KEY_BYTES = 24;
     private static final int SHORTEST_PREFIX = 8;
 
-    private FirmKeys() {}
+    private AccessKeys() {}
 
     /** Writes a new key to a new private file, and returns its digest. */
-    public static String add(Path venueFile, String firmName, Path keyFile) {
+    public static String add(Path venueFile, String holder, Path keyFile) {
         if (Files.exists(keyFile)) {
             throw new IllegalArgumentException(keyFile + " exists, and may hold a key that is in use; name another");
         }
         String key = newKey();
         VenueEdit.apply(venueFile, edit -> {
-            change(edit, firmName, digests -> digests.add(Firm.digestOf(key)));
+            change(edit, holder, digests -> digests.add(Firm.digestOf(key)));
             VenueFolder.writeSecret(keyFile, key + "\n");
         });
         return Firm.digestOf(key);
     }
 
-    /** Revokes the one key of the firm whose digest starts so. */
-    public static void revoke(Path venueFile, String firmName, String digestStart) {
+    /** Revokes the one key of the holder whose digest starts so. */
+    public static void revoke(Path venueFile, String holder, String digestStart) {
         String start = digestStart.toLowerCase(Locale.ROOT);
         VenueEdit.apply(
                 venueFile,
-                edit -> change(edit, firmName, digests -> {
+                edit -> change(edit, holder, digests -> {
                     int before = digests.size();
                     digests.removeIf(digest -> digest.startsWith(start));
                     if (start.length() < SHORTEST_PREFIX || digests.size() != before - 1) {
                         // What was given is not repeated, in case it was the key itself.
-                        throw new IllegalArgumentException(
-                                "give the first " + SHORTEST_PREFIX + " or more digits of one of " + firmName
-                                        + "'s digests; 'halyard key list' shows them");
+                        throw new IllegalArgumentException("give the first " + SHORTEST_PREFIX
+                                + " or more digits of one of " + holder + "'s digests; 'halyard key list' shows them");
                     }
                 }));
     }
@@ -52,11 +51,17 @@ public final class FirmKeys {
         return HexFormat.of().formatHex(secret);
     }
 
-    private static void change(VenueEdit edit, String firmName, Consumer<List<String>> change) {
+    private static void change(VenueEdit edit, String holder, Consumer<List<String>> change) {
+        if (holder.equals(Credentials.OPERATOR)) {
+            List<String> digests = new ArrayList<>(edit.venue().operatorKeyDigests());
+            change.accept(digests);
+            edit.setOperatorKeys(digests);
+            return;
+        }
         Firm firm = edit.venue().firms().stream()
-                .filter(each -> each.name().equals(firmName))
+                .filter(each -> each.name().equals(holder))
                 .findAny()
-                .orElseThrow(() -> new IllegalArgumentException("the venue has no firm named '" + firmName + "'"));
+                .orElseThrow(() -> new IllegalArgumentException("the venue has no firm named '" + holder + "'"));
         List<String> digests = new ArrayList<>(firm.keyDigests());
         change.accept(digests);
         edit.setKeys(firm, digests);
