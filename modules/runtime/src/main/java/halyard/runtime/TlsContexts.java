@@ -5,7 +5,6 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -46,9 +45,10 @@ final class TlsContexts {
 
     /** Shakes hands with itself, so that no loop has to load the code, which takes longer than a takeover timeout. */
     void rehearse() {
-        SslHandler listening = of(End.MEMBER_LISTENING).newHandler(Sockets.allocator());
-        var server = new EmbeddedChannel(listening);
-        var client = new EmbeddedChannel(of(End.MEMBER_DIALLING).newHandler(Sockets.allocator()));
+        var server =
+                new EmbeddedChannel(NativeTls.around(of(End.MEMBER_LISTENING).newEngine(Sockets.allocator())));
+        var client =
+                new EmbeddedChannel(NativeTls.around(of(End.MEMBER_DIALLING).newEngine(Sockets.allocator())));
         try {
             for (int flight = 0; flight < HANDSHAKE_FLIGHTS; flight++) {
                 carry(client, server);
