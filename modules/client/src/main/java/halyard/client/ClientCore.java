@@ -165,7 +165,7 @@ public final class ClientCore implements Duty {
         return submissions.size();
     }
 
-    /** How many submissions could not be sent at once, for want of a gateway or behind a retry. */
+    /** How many submissions could not be sent at once, for want of a gateway or of room there, or behind a retry. */
     public long heldBack() {
         return submissions.heldBack();
     }
@@ -196,6 +196,9 @@ public final class ClientCore implements Duty {
             return Long.MAX_VALUE;
         }
         long dueNs = finder.work(nowNs);
+        if (connection != null) {
+            dueNs = Math.min(dueNs, connection.awaitAnswer(submissions.oldestSentNs(), nowNs));
+        }
         return Math.min(dueNs, Math.min(submissions.work(nowNs), queries.work(nowNs)));
     }
 

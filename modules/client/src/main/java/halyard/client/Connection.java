@@ -3,12 +3,17 @@ package halyard.client;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
+import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.PingEncoder;
+import halyard.clientprotocol.sbe.SideCode;
+import halyard.clientprotocol.sbe.SubmitEncoder;
+import halyard.clientprotocol.sbe.TimeInForceCode;
+import halyard.orders.Action;
 import halyard.orders.MalformedDataException;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -43,6 +48,9 @@ final class Connection implements LinkHandler {
     private static final int FIXED_ROOM = 128;
 
     private static final long LOGON_TIMEOUT_NS = 2_000_000_000L;
+    /** The protocol promises each attempt an answer within this. */
+    private static final long ANSWER_LIMIT_NS = 2_000_000_000L;
+
     private static final long PING_INTERVAL_NS = 250_000_000;
     /** A silence is believed only after one more look, in case it was this process that stood still. */
     private static final long SECOND_LOOK_NS = 5_000_000;
@@ -56,6 +64,7 @@ final class Connection implements LinkHandler {
     private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
     private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
     private final PingEncoder ping = new PingEncoder();
+    private final SubmitEncoder submit = new SubmitEncoder();
     private final Map<String, Integer> instruments = new LinkedHashMap<>();
     private @Nullable Listing listing;
     private int reach = -1;
@@ -95,6 +104,39 @@ final class Connection implements LinkHandler {
 
     void commit(int length) {
         link.commit(length);
+    }
+
+    void submit(long request, Action action, boolean resubmission) {
+        MutableDirectBuffer frame = claim(0);
+        submit.wrapAndApplyHeader(frame, 0, header)
+                .request(request)
+                .price(action.hasPrice() ? action.price : 0)
+                .quantity(action.hasQuantity() ? action.quantity : 0)
+                .account(action.account)
+                .instrument(action.instrument)
+                .kind(KindCode.get((short) action.kind.ordinal()))
+                .side(SideCode.get((short) action.side.ordinal()))
+                .timeInForce(TimeInForceCode.get((short) action.timeInForce.ordinal()))
+                .resubmission(Wire.bool(resubmission));
+        if (!action.hasRef()) {
+            action.refId.clear();
+        }
+        commit(Wire.writeId(frame, Wire.writeId(frame, submit.limit(), action.clientId), action.refId));
+    }
+
+    /**
+     * Ends the connection once an attempt's answer is late, which tells its sender that it is in doubt. After a pause
+     * of this process, what has piled up is read first. Returns when to ask again.
+     */
+    long awaitAnswer(long sentNs, long nowNs) {
+        if (sentNs == Long.MAX_VALUE) {
+            return Long.MAX_VALUE;
+        }
+        long limitNs = Math.max(sentNs + ANSWER_LIMIT_NS, Math.max(sentNs, punctualSinceNs) + logon.silenceNs());
+        if (nowNs >= limitNs) {
+            end(Disconnect.Cause.SILENT, "the gateway left an attempt unanswered for 2 seconds");
+        }
+        return limitNs;
     }
 
     long work(long nowNs) {

@@ -6,6 +6,7 @@ public record Disconnect(Cause cause, String reason) {
     public enum Cause {
         /** The connection broke, or the gateway closed it. */
         CLOSED,
+        /** One end no longer heard the other, or an attempt had no answer in the promised time. */
         SILENT,
         /** The client found a better gateway. */
         MOVED,

@@ -45,6 +45,16 @@ final class Submission {
     @Nullable
     Submission next;
 
+    // Its attempt in flight, in the SendWindow. While it is held for room there, the time is that of its submission.
+    long sentNs;
+    long sentNumber;
+
+    @Nullable
+    Submission older;
+
+    @Nullable
+    Submission newer;
+
     Submission(int slot) {
         this.slot = slot;
     }

@@ -1,9 +1,5 @@
 package halyard.client;
 
-import halyard.clientprotocol.sbe.KindCode;
-import halyard.clientprotocol.sbe.SideCode;
-import halyard.clientprotocol.sbe.SubmitEncoder;
-import halyard.clientprotocol.sbe.TimeInForceCode;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
@@ -13,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +21,9 @@ final class Submissions {
     private static final long RESUME_GRACE_NS = 2_000_000;
     /** How long an action in doubt that may not be resubmitted waits for the report stream. */
     private static final long LISTEN_NS = 3_000_000_000L;
+    // How long an action waits for room in the send window before it is rejected here.
+    private static final long ORDER_HOLD_NS = 250_000_000;
+    private static final long URGENT_HOLD_NS = 1_000_000_000;
 
     private final Loop loop;
     private final ClientSettings settings;
@@ -36,16 +34,20 @@ final class Submissions {
     private final SplittableRandom jitter;
 
     private final SubmissionTable table;
-    private final SubmitEncoder encoder = new SubmitEncoder();
     /** How many wait in a lane for each account and instrument. Later actions of theirs, cancels apart, queue behind. */
     private final Long2LongCounterMap blockers = new Long2LongCounterMap(0);
 
     private final ArrayDeque<Submission> listening = new ArrayDeque<>();
+    // Not yet sent, for want of room in the window.
+    private final ArrayDeque<Submission> heldCancels = new ArrayDeque<>();
+    private final ArrayDeque<Submission> heldOthers = new ArrayDeque<>();
     /** For each shard, a lane for cancels and one for the rest. Until the first logon, as if there were one shard. */
     private Lane[] lanes = {new Lane(), new Lane()};
 
     private int shardCount = 1;
     private @Nullable Connection connection;
+    private SendWindow window = new SendWindow();
+    private int firstShard;
     private long serial;
     private int queued;
     private long heldBack;
@@ -84,20 +86,24 @@ final class Submissions {
         Submission submission = table.open(action);
         submission.tag = tag;
         submission.serial = ++serial;
+        long nowNs = loop.nanoTime();
         long patienceNs = settings.patienceNs();
-        submission.expiryNs = patienceNs == ClientSettings.FOREVER ? Long.MAX_VALUE : loop.nanoTime() + patienceNs;
+        submission.expiryNs = patienceNs == ClientSettings.FOREVER ? Long.MAX_VALUE : nowNs + patienceNs;
         submission.attempts = 0;
         submission.setbacks = 0;
         submission.inDoubt = false;
         submission.reused |= reused;
         submission.lastCause = RejectCause.UNREACHABLE;
-        if (connection != null && hasCursor.test(shardOf(action)) && !isBlocked(action)) {
-            send(connection, submission);
-        } else {
-            heldBack++;
-            enqueue(submission, 0);
-            loop.wake();
+        ArrayDeque<Submission> held = action.kind == ActionKind.CANCEL ? heldCancels : heldOthers;
+        if (!held.isEmpty() || !window.hasRoom(action.kind.isUrgent(), nowNs)) {
+            submission.state = Submission.State.WAITING;
+            submission.sentNs = nowNs;
+            held.add(submission);
+        } else if (start(submission, nowNs)) {
+            return true;
         }
+        heldBack++;
+        loop.wake();
         return true;
     }
 
@@ -128,6 +134,7 @@ final class Submissions {
             laneOf(submission.action).onSetback(true);
             doubt(submission, RESUME_GRACE_NS);
         }
+        window = new SendWindow();
     }
 
     /** One ack answers every submission that has been sent with its ID. */
@@ -136,6 +143,9 @@ final class Submissions {
         for (Submission answered = table.answeredBy(ack, lastSerial); answered != null; ) {
             long tag = answered.tag;
             boolean mayHaveTwin = answered.reused;
+            if (answered.state == Submission.State.IN_FLIGHT) {
+                window.onAnswered(answered, true);
+            }
             if (close(answered)) {
                 table.recycle(answered);
             }
@@ -146,10 +156,13 @@ final class Submissions {
     }
 
     void onReject(long request, RejectCause cause, long retryAfterNs) {
-        Submission submission = table.inFlight(request);
-        if (submission == null) {
-            return;
+        Submission submission = answeredBy(request);
+        if (submission != null) {
+            reject(submission, cause, retryAfterNs);
         }
+    }
+
+    private void reject(Submission submission, RejectCause cause, long retryAfterNs) {
         observer.onReject(submission.tag, submission.action, submission.attempts, cause);
         submission.lastCause = cause;
         laneOf(submission.action).onSetback(isOutage(cause));
@@ -167,7 +180,7 @@ final class Submissions {
     }
 
     void onInvalid(long request, String reason) {
-        Submission submission = table.inFlight(request);
+        Submission submission = answeredBy(request);
         if (submission != null) {
             observer.onInvalid(submission.tag, submission.action, submission.attempts, reason);
             fail(
@@ -177,7 +190,7 @@ final class Submissions {
     }
 
     void onUnknown(long request) {
-        Submission submission = table.inFlight(request);
+        Submission submission = answeredBy(request);
         if (submission != null) {
             laneOf(submission.action).onSetback(false);
             doubt(submission, backoffNs(submission, 0));
@@ -185,10 +198,11 @@ final class Submissions {
     }
 
     long work(long nowNs) {
-        long dueNs = Long.MAX_VALUE;
-        for (int i = 0; queued > 0 && i < lanes.length; i++) {
-            dueNs = Math.min(dueNs, drain(lanes[i], i / 2, nowNs));
-        }
+        window.onTurn(nowNs);
+        // Room in the window goes to cancels first, to retries before new actions, and to each shard in turn.
+        firstShard = (firstShard + 1) % shardCount;
+        long dueNs = Math.min(drainLanes(0, nowNs), release(heldCancels, nowNs));
+        dueNs = Math.min(dueNs, Math.min(drainLanes(1, nowNs), release(heldOthers, nowNs)));
         for (Submission head = listening.peek(); head != null; head = listening.peek()) {
             if (head.state != Submission.State.DONE && nowNs < head.notBeforeNs) {
                 return Math.min(dueNs, head.notBeforeNs);
@@ -200,9 +214,66 @@ final class Submissions {
 
     /** Fails everything, after {@link #onDisconnected}. */
     void failAll() {
+        heldCancels.clear();
+        heldOthers.clear();
         for (Submission submission : table.inState(Submission.State.WAITING)) {
             giveUp(submission);
         }
+    }
+
+    /** When the oldest attempt that the gateway has not answered was sent, or {@link Long#MAX_VALUE}. */
+    long oldestSentNs() {
+        return window.oldestSentNs();
+    }
+
+    private @Nullable Submission answeredBy(long request) {
+        Submission submission = table.inFlight(request);
+        if (submission != null) {
+            window.onAnswered(submission, false);
+        }
+        return submission;
+    }
+
+    /** Makes the first attempt, or returns false and leaves that to its lane. */
+    private boolean start(Submission submission, long nowNs) {
+        if (connection != null && hasCursor.test(shardOf(submission.action)) && !isBlocked(submission.action)) {
+            send(connection, submission, nowNs);
+            return true;
+        }
+        enqueue(submission, 0);
+        return false;
+    }
+
+    /** Sends what the window has room for, and rejects what has waited too long. */
+    private long release(ArrayDeque<Submission> held, long nowNs) {
+        long dueNs = Long.MAX_VALUE;
+        for (Submission head = held.peek(); head != null; head = held.peek()) {
+            boolean urgent = head.action.kind.isUrgent();
+            long limitNs = Math.min(head.expiryNs, head.sentNs + (urgent ? URGENT_HOLD_NS : ORDER_HOLD_NS));
+            if (nowNs < limitNs && !window.hasRoom(urgent, nowNs)) {
+                return Math.min(dueNs, limitNs);
+            }
+            held.remove();
+            dueNs = nowNs; // It may go to a lane.
+            if (nowNs < limitNs) {
+                start(head, nowNs);
+            } else if (head.reused) {
+                enqueue(head, 0); // Only the venue can say that its ID has no outcome yet.
+            } else {
+                head.attempts++;
+                reject(head, RejectCause.OVERLOAD, 0);
+            }
+        }
+        return dueNs;
+    }
+
+    private long drainLanes(int kind, long nowNs) {
+        long dueNs = Long.MAX_VALUE;
+        for (int i = 0; queued > 0 && i < shardCount; i++) {
+            int shard = (firstShard + i) % shardCount;
+            dueNs = Math.min(dueNs, drain(lanes[2 * shard + kind], shard, nowNs));
+        }
+        return dueNs;
     }
 
     private long drain(Lane lane, int shard, long nowNs) {
@@ -214,7 +285,7 @@ final class Submissions {
                 lane.removeHead();
                 queued--;
                 giveUp(head);
-            } else if (open == null || !hasCursor.test(shard)) {
+            } else if (open == null || !hasCursor.test(shard) || !window.hasRoom(head.action.kind.isUrgent(), nowNs)) {
                 return expiryNs;
             } else if (nowNs < head.notBeforeNs) {
                 return Math.min(head.notBeforeNs, expiryNs);
@@ -223,7 +294,7 @@ final class Submissions {
                 lane.removeHead();
                 queued--;
                 unblock(head);
-                send(open, head);
+                send(open, head, nowNs);
             } else {
                 return Math.min(lane.nextTurnNs(nowNs), expiryNs);
             }
@@ -231,24 +302,11 @@ final class Submissions {
         return Long.MAX_VALUE;
     }
 
-    private void send(Connection to, Submission submission) {
+    private void send(Connection to, Submission submission, long nowNs) {
         Action action = submission.action;
         boolean resubmission = submission.inDoubt || submission.reused;
-        MutableDirectBuffer frame = to.claim(0);
-        encoder.wrapAndApplyHeader(frame, 0, to.header)
-                .request(table.newRequest(submission))
-                .price(action.hasPrice() ? action.price : 0)
-                .quantity(action.hasQuantity() ? action.quantity : 0)
-                .account(action.account)
-                .instrument(action.instrument)
-                .kind(KindCode.get((short) action.kind.ordinal()))
-                .side(SideCode.get((short) action.side.ordinal()))
-                .timeInForce(TimeInForceCode.get((short) action.timeInForce.ordinal()))
-                .resubmission(Wire.bool(resubmission));
-        if (!action.hasRef()) {
-            action.refId.clear();
-        }
-        to.commit(Wire.writeId(frame, Wire.writeId(frame, encoder.limit(), action.clientId), action.refId));
+        to.submit(table.newRequest(submission), action, resubmission);
+        window.onSent(submission, nowNs);
         submission.state = Submission.State.IN_FLIGHT;
         observer.onAttempt(submission.tag, action, ++submission.attempts, resubmission);
     }

@@ -105,6 +105,10 @@ final class ScriptedGateway implements Duty {
         return attempts.stream().map(Attempt::clientId).toList();
     }
 
+    long nanoTime() {
+        return loop.nanoTime();
+    }
+
     Attempt last() {
         return attempts.get(attempts.size() - 1);
     }
