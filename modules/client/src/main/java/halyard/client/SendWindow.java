@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * that waits in a socket, so what is sent must follow the gateway's pace, whatever that is.
  *
  * <p>An answer shows that the gateway has read all that was sent before its attempt, and that the way back is clear.
- * Later attempts are <em>unconfirmed</em>. While those are young, any number may go, so a burst never waits. Once one
- * is overdue, only as many may be unconfirmed as the gateway confirms in about a quarter of a second.
+ * Later attempts are <em>unconfirmed</em>. While those are young, any number may go, so a burst never waits. Once a few
+ * are overdue, only as many may be unconfirmed as the gateway confirms in about a quarter of a second.
  */
 final class SendWindow {
     /** With this much on top for each, quiet sessions never wait and loud ones tend to even shares. */
@@ -25,7 +25,9 @@ final class SendWindow {
 
     private @Nullable Submission oldest;
     private @Nullable Submission newest;
-    private @Nullable Submission firstUnconfirmed;
+    /** The unconfirmed attempt in place {@link #LEAST}. Fewer are no sign of a queue, however old they are. */
+    private @Nullable Submission witness;
+
     private long sent;
     private long confirmed;
     /** Confirmed attempts, each fading with its age. */
@@ -42,7 +44,7 @@ final class SendWindow {
 
     /** Cancels and reduces have room for as many again. */
     boolean hasRoom(boolean urgent, long nowNs) {
-        if (firstUnconfirmed == null || nowNs - firstUnconfirmed.sentNs < usualNs + GRACE_NS) {
+        if (witness == null || nowNs - witness.sentNs < usualNs + GRACE_NS) {
             return true;
         }
         fade(nowNs);
@@ -62,14 +64,14 @@ final class SendWindow {
             newest.newer = submission;
         }
         newest = submission;
-        firstUnconfirmed = firstUnconfirmed == null ? submission : firstUnconfirmed;
+        witness = sent - confirmed == LEAST ? submission : witness;
     }
 
     void onAnswered(Submission submission, boolean acked) {
         if (submission.sentNumber > confirmed) {
             recent += (double) (submission.sentNumber - confirmed);
             confirmed = submission.sentNumber;
-            firstUnconfirmed = submission.newer;
+            moveWitness(submission);
         }
         if (acked) {
             lastAckedSentNs = Math.max(lastAckedSentNs, submission.sentNs);
@@ -104,6 +106,17 @@ final class SendWindow {
     /** When the oldest attempt without an answer was sent, or {@link Long#MAX_VALUE}. */
     long oldestSentNs() {
         return oldest == null ? NEVER : oldest.sentNs;
+    }
+
+    private void moveWitness(Submission lastConfirmed) {
+        if (witness == null || sent - confirmed < LEAST) {
+            witness = null;
+            return;
+        }
+        witness = witness.sentNumber > confirmed ? witness : lastConfirmed;
+        while (witness != null && witness.sentNumber < confirmed + LEAST) {
+            witness = witness.newer;
+        }
     }
 
     private void fade(long nowNs) {

@@ -109,6 +109,17 @@ class SlowGatewayTest {
     }
 
     @Test
+    void aFewSlowAnswersDoNotHoldABurstBack() {
+        scene.start();
+
+        send(1, 10);
+        send(500, 0);
+        send(1, 10_000);
+
+        assertThat(scene.north.attempts).hasSize(10_010);
+    }
+
+    @Test
     void aGatewayThatLeavesAnAttemptUnansweredForTwoSecondsIsLeft() {
         scene.start();
         scene.south.onAttempt = scene.south::ack;
