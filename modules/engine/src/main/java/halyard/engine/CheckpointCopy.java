@@ -5,6 +5,7 @@ import halyard.orders.Site;
 import halyard.runtime.DiskFile;
 import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
+import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ final class CheckpointCopy extends HistoryCopy {
 
     private final Checkpoints checkpoints;
     private final long hashSeed;
+    private final HistoryProof proof;
     private long fileLength = Long.MAX_VALUE;
     private long historyOffset = Long.MAX_VALUE;
 
@@ -33,6 +35,7 @@ final class CheckpointCopy extends HistoryCopy {
     CheckpointCopy(ReplicaParts parts, Site peer, Checkpoints checkpoints) {
         super(parts, peer);
         this.checkpoints = checkpoints;
+        proof = new HistoryProof(parts, this);
         hashSeed = parts.loop().random().nextLong();
         parts.loop().log("copies a checkpoint from " + peer);
     }
@@ -64,11 +67,17 @@ final class CheckpointCopy extends HistoryCopy {
                     .upTo(requested)
                     .limit());
         }
-        super.proceed(nowNs);
+        if (proof.isDone()) {
+            super.proceed(nowNs);
+        }
     }
 
     @Override
     void onMessage(int templateId, DirectBuffer frame) {
+        if (templateId == HistoryPageDecoder.TEMPLATE_ID) {
+            proof.onPeersPage(frame);
+            return;
+        }
         if (templateId != CheckpointPartDecoder.TEMPLATE_ID) {
             super.onMessage(templateId, frame);
             return;
@@ -115,9 +124,13 @@ final class CheckpointCopy extends HistoryCopy {
     private void onLoaded() {
         checked = true;
         MatchedState state = loaded;
-        if (state != null && parts.journal().holdsInTail(state.anchor())) {
+        if (state == null) {
+            end();
+        } else if (parts.journal().holdsInTail(state.anchor())) {
             parts.replication().adopt(state.anchor());
             end();
+        } else {
+            proof.begin(state);
         }
     }
 

@@ -8,8 +8,11 @@ import halyard.replication.Replication;
 /**
  * A history can be ahead of its own journal after a crash or damage. Matching then only repeats what is there, unless
  * an operator's override has since given those events up. So the first block of an era is compared before matching goes on.
+ * {@link HistoryProof} does the same for a replica that jumps over that block.
  */
 final class EraGuard {
+    static final String STALE = "its history holds events that an operator's override gave up";
+
     private final History history;
     private final Replication replication;
     private boolean reading;
@@ -35,7 +38,7 @@ final class EraGuard {
                 if (length > 0 && EventBlock.epoch(blocks, 0) == epoch) {
                     clearedEpoch = epoch;
                 } else if (length > 0) {
-                    replication.diverge("its history holds events that an operator's override gave up");
+                    replication.diverge(STALE);
                 }
             });
         }

@@ -37,11 +37,14 @@ final class Queries {
         this.replies = replies;
     }
 
-    /** Peers repair their histories with this, so a recovering replica answers a request by offset too. */
+    /** Peers repair and compare their histories with this, so a recovering replica answers what it can too. */
     void readHistory(ReadHistoryDecoder message) {
         long request = message.request();
         boolean byOffset = message.historyOffset() >= 0;
-        if (reads == MAX_READS || (byOffset ? parts.replication().isDiverged() : !parts.isServing())) {
+        boolean matched = parts.matcher().hasWholeHistory()
+                && message.position() <= parts.matcher().state().position;
+        boolean evenIfRecovering = byOffset || matched;
+        if (reads == MAX_READS || (evenIfRecovering ? parts.replication().isDiverged() : !parts.isServing())) {
             replies.queryFailed(request);
             return;
         }

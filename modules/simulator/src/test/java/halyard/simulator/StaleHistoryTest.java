@@ -46,6 +46,63 @@ final class StaleHistoryTest extends Scenario {
         restartWith(north, FakeDisk::wipe);
     }
 
+    @Test
+    void theyAreNotServedAfterAJumpOverTheErasStartEither() {
+        FakeDisk stale = loseWhatSouthHolds(2);
+        tradePastTheKeptJournal();
+
+        returnWithOnlyTheHistoryOf(stale);
+        south.expectAlarm();
+        world.runFor(3 * SECOND);
+
+        assertThat(south.isIn(Phase.DIVERGED)).isTrue();
+        assertThat(timesLogged("ALARM: stopped serving: its history holds events"))
+                .isEqualTo(1);
+        restartWith(south, FakeDisk::wipe);
+    }
+
+    @Test
+    void aHistoryThatSurvivedTheOverrideIsKeptInSuchAJump() {
+        FakeDisk whole = loseWhatSouthHolds(0);
+        tradePastTheKeptJournal();
+
+        returnWithOnlyTheHistoryOf(whole);
+        runUntilLogged(south, "jumps to position");
+
+        runUntil("South's return", 3 * SECOND, south::isServing);
+    }
+
+    /** Returns South's disk, which the shard has gone on without. */
+    private FakeDisk loseWhatSouthHolds(int lostOrders) {
+        world.runFor(300 * MS);
+        west.kill();
+        send(south, lostOrders);
+        world.runFor(3 * SECOND);
+        venue.acceptLoss();
+        south.kill();
+        restartWith(north, FakeDisk::wipe);
+        west.startIfDown();
+        world.runFor(SECOND);
+        assertThat(Operator.resume(venue, north, Site.SOUTH)).isEmpty();
+        assertThat(Operator.resume(venue, west, Site.SOUTH)).isEmpty();
+        world.runFor(3 * SECOND);
+        return south.disk.copy();
+    }
+
+    private void returnWithOnlyTheHistoryOf(FakeDisk old) {
+        restartWith(south, disk -> {
+            disk.wipe();
+            rollBack(disk.folder("history"), old.folder("history"));
+        });
+    }
+
+    private void tradePastTheKeptJournal() {
+        SimulatedClient client = venue.newClient(Site.NORTH, 9, Cursors.NONE);
+        while (journal(north).start() == 0 || journal(west).start() == 0) {
+            ack(client, order());
+        }
+    }
+
     private void resumeWithoutNorth() {
         assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
         assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
