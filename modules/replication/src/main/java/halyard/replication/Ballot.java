@@ -31,9 +31,12 @@ final class Ballot {
 
     /** Promises a strictly higher epoch, and only if this replica too has lost the primary. */
     boolean consider(Peer peer, long nowNs) {
+        return self.silenceNs(nowNs) >= timeouts.agreeNs() && promise(peer, nowNs);
+    }
+
+    private boolean promise(Peer peer, long nowNs) {
         if (peer.said.role() != Role.CANDIDATE
                 || peer.said.epoch() <= self.promised()
-                || self.silenceNs(nowNs) < timeouts.agreeNs()
                 || !peer.heardWithin(nowNs, timeouts.takeoverNs())) {
             return false;
         }
@@ -50,6 +53,9 @@ final class Ballot {
     /**
      * Follows a proposer in place of voting for it. Only its first status counts, because the batches come right behind
      * that. The promise reaches the disk before they do.
+     *
+     * <p>It promises even if the primary has been heard again since this replica reported it lost. Gateways have already
+     * sent attempts to the proposer, and only a later epoch can answer those.
      */
     void considerProposal(Peer peer, long nowNs) {
         int afterEpoch = peer.said.proposedAfterEpoch();
@@ -57,7 +63,7 @@ final class Ballot {
             return;
         }
         lastProposal = peer.said.campaign();
-        if (consider(peer, nowNs)
+        if (promise(peer, nowNs)
                 && self.isSound()
                 && !self.journal.tip().beats(afterEpoch, peer.said.startRecordEnd() - Batch.HEADER_LENGTH)) {
             candidate = null;
