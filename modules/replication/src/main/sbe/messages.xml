@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.replication.sbe" id="3" version="2" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.replication.sbe" id="3" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -33,6 +33,8 @@
     <field name="shardCount" id="2" type="int32"/>
     <field name="shard" id="3" type="int32"/>
     <field name="site" id="4" type="uint8"/>
+    <field name="lane" id="5" type="uint8" sinceVersion="3" description="0 for the link itself, or which of its lanes this connection is."/>
+    <field name="linkNonce" id="6" type="int64" sinceVersion="3" description="The same for a link and its lanes."/>
   </sbe:message>
   <sbe:message name="Status" id="2" description="All that a replica has to say: heartbeat, confirmation, poll, request and promise. Sent on every change.">
     <field name="role" id="1" type="Role"/>
@@ -76,5 +78,8 @@
     <field name="rewinds" id="3" type="int32"/>
     <field name="journalOffset" id="4" type="int64"/>
     <data name="batches" id="5" type="Bytes"/>
+  </sbe:message>
+  <sbe:message name="Ticket" id="4" sinceVersion="3" description="On the link, it holds the place of an Entries that went by a lane. On a lane, it only keeps the connection in use.">
+    <field name="lane" id="1" type="uint8"/>
   </sbe:message>
 </sbe:messageSchema>

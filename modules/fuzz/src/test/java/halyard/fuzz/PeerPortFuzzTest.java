@@ -12,6 +12,7 @@ import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.PeerHelloEncoder;
 import halyard.replication.sbe.StatusDecoder;
 import halyard.replication.sbe.StatusEncoder;
+import halyard.replication.sbe.TicketDecoder;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** What a backup hears on a link that says it is from the primary's site. */
 class PeerPortFuzzTest {
     private static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
+    private static final List<Integer> MAY_FOLLOW_HELLO =
+            List.of(EntriesDecoder.TEMPLATE_ID, TicketDecoder.TEMPLATE_ID);
 
     private static @Nullable FuzzedVenue shared;
 
@@ -55,7 +58,7 @@ class PeerPortFuzzTest {
 
         if (!frames.isEmpty()
                 && isHello(frames.get(0))
-                && frames.stream().skip(1).anyMatch(frame -> templateOf(frame) != EntriesDecoder.TEMPLATE_ID)) {
+                && frames.stream().skip(1).anyMatch(frame -> !MAY_FOLLOW_HELLO.contains(templateOf(frame)))) {
             assertThat(wire.closed).isTrue();
         }
         wire.end();

@@ -28,7 +28,7 @@ final class Campaign {
     private final Intake intake;
     private final Timeouts timeouts;
     private final Loop loop;
-    private final Site home;
+    private final Precedence precedence;
     private long agreedSinceNs = NEVER;
     private long notBeforeNs;
     private long giveUpNs;
@@ -40,16 +40,13 @@ final class Campaign {
     /** Where its last proposal began. One that failed is not tried again from there. */
     private long proposedFrom;
 
-    private long copiedEnd;
-    private long copyMovedNs;
-
     Campaign(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Loop loop, Site home) {
         this.self = self;
         this.peers = peers;
         this.intake = intake;
         this.timeouts = timeouts;
         this.loop = loop;
-        this.home = home;
+        precedence = new Precedence(self, peers, intake, timeouts, home);
         journal = self.journal;
     }
 
@@ -93,13 +90,13 @@ final class Campaign {
     }
 
     private void poll(long nowNs) {
-        if (isCopyUnderWay(nowNs) || self.silenceNs(nowNs) < timeouts.takeoverNs() || !couldWin(nowNs)) {
+        if (precedence.awaitsCopy(nowNs) || self.silenceNs(nowNs) < timeouts.takeoverNs() || !couldWin(nowNs)) {
             agreedSinceNs = NEVER;
             return;
         }
         agreedSinceNs = Math.min(agreedSinceNs, nowNs);
         Peer predecessor = predecessor();
-        if (predecessor == null && (nowNs < notBeforeNs || nowNs - agreedSinceNs < turnDelayNs(nowNs))) {
+        if (predecessor == null && (nowNs < notBeforeNs || nowNs - agreedSinceNs < precedence.delayNs(nowNs))) {
             return;
         }
         stand(predecessor, nowNs);
@@ -117,24 +114,6 @@ final class Campaign {
         asked = false;
         giveUpNs = nowNs + timeouts.patienceNs();
         loop.log("asks for epoch " + epoch + (predecessor == null ? "" : ", handed over by " + predecessor.site));
-    }
-
-    /**
-     * Whether one replica is getting final batches from the other, of which this is one. If the pair is all that is left,
-     * nothing can become final before that ends, and a request would only queue behind the batches and interrupt them.
-     */
-    private boolean isCopyUnderWay(long nowNs) {
-        Peer only = peers[0].heardWithin(nowNs, timeouts.takeoverNs()) ? peers[0] : peers[1];
-        boolean pair = only.heardWithin(nowNs, timeouts.takeoverNs())
-                && (only == peers[1] || !peers[1].heardWithin(nowNs, timeouts.takeoverNs()));
-        boolean takes = intake.wantedFrom(only) == Stream.FINAL && only.said.knownFinal() > journal.end();
-        boolean gives = only.said.wanted() == Stream.FINAL && journal.knownFinal() > only.said.journalEnd();
-        long end = !pair ? 0 : takes ? journal.end() : gives ? only.said.journalEnd() : 0;
-        if (end != copiedEnd) {
-            copiedEnd = end;
-            copyMovedNs = nowNs;
-        }
-        return end > 0 && nowNs - copyMovedNs < timeouts.patienceNs();
     }
 
     private int nextOwnEpoch() {
@@ -196,31 +175,6 @@ final class Campaign {
             }
         }
         return false;
-    }
-
-    /** The home site goes first, then the other near one. West, and a replica less sound than a peer, go last. */
-    private long turnDelayNs(long nowNs) {
-        if (namesAnother(peers[0]) || namesAnother(peers[1])) {
-            return timeouts.patienceNs();
-        }
-        if (self.site == Site.WEST || (self.recovering && (peers[0].isSound() || peers[1].isSound()))) {
-            return timeouts.lastResortNs();
-        }
-        for (Peer peer : peers) {
-            boolean homeCanGo = peer.site == home
-                    && peer.heardWithin(nowNs, timeouts.takeoverNs())
-                    && (peer.isSound() || self.recovering);
-            if (homeCanGo) {
-                return timeouts.takeoverNs() / 2;
-            }
-        }
-        // West's longer tail is on its way, and would allow a proposal.
-        return peers[1].follows(self.epoch) && peers[1].said.journalEnd() > journal.end() ? timeouts.heartbeatNs() : 0;
-    }
-
-    /** A named successor goes before all, and its request may have to come from West. */
-    private boolean namesAnother(Peer peer) {
-        return peer.heard && peer.said.successor() != Standing.NO_SITE && peer.said.epoch() == self.promised();
     }
 
     private void countVotes(long nowNs) {

@@ -68,8 +68,7 @@ final class Leadership {
 
     /** Whether a new entry can be expected to become final soon. */
     boolean isConfirmed(long nowNs) {
-        return (isAnswering(peers[0], nowNs) || isAnswering(peers[1], nowNs))
-                && nowNs - finalMovedNs < timeouts.patienceNs();
+        return hasBackupInReach(nowNs) && nowNs - finalMovedNs < timeouts.patienceNs();
     }
 
     /** Whether new orders would fill a disk that finality can't do without. Then even cancels would stop. */
@@ -88,8 +87,11 @@ final class Leadership {
 
     /** Whether finality is going on without West, which may then sync in larger batches. */
     boolean canSpare(Peer peer, long nowNs) {
-        Peer other = peers[0] == peer ? peers[1] : peers[0];
-        return peer.site == Site.WEST && isFit(other, nowNs);
+        return peer.site == Site.WEST && goesOnWithout(peer, nowNs);
+    }
+
+    boolean goesOnWithout(Peer peer, long nowNs) {
+        return isFit(peers[0] == peer ? peers[1] : peers[0], nowNs);
     }
 
     /** Whether a peer could take over at once. */
@@ -105,7 +107,7 @@ final class Leadership {
     /** The peer that should lead instead, or null. */
     @Nullable
     Peer work(long nowNs, long matched) {
-        if (journal.knownFinal() != lastFinal || lastFinal == journal.end()) {
+        if (journal.knownFinal() != lastFinal || lastFinal == journal.end() || isFillingABackup(nowNs)) {
             lastFinal = journal.knownFinal();
             finalMovedNs = nowNs;
         }
@@ -151,6 +153,20 @@ final class Leadership {
 
     private boolean isPreferred(Peer peer, Peer other) {
         return peer.isDiskLow() == other.isDiskLow() ? peer.site == home : other.isDiskLow();
+    }
+
+    /** Whether a backup answers, and lacks no more than it can take in one go. */
+    private boolean hasBackupInReach(long nowNs) {
+        for (Peer peer : peers) {
+            if (isAnswering(peer, nowNs) && peer.said.appendLimit() >= journal.knownFinal()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isFillingABackup(long nowNs) {
+        return !hasBackupInReach(nowNs) && (isAnswering(peers[0], nowNs) || isAnswering(peers[1], nowNs));
     }
 
     private boolean isAnswering(Peer peer, long nowNs) {

@@ -41,7 +41,7 @@ final class Outbox {
         this.leadership = leadership;
         for (Peer peer : peers) {
             statuses[peer.site.ordinal()] = new StatusSender(self, peer, timeouts);
-            shippers[peer.site.ordinal()] = new Shipper(self.journal, peer, timeouts);
+            shippers[peer.site.ordinal()] = new Shipper(self, peer, timeouts);
         }
     }
 
@@ -99,6 +99,13 @@ final class Outbox {
                 && lacking <= MAX_TAIL_BYTES;
     }
 
+    /** Whether acks wait for this peer's copy. Any other leaves the network and the disks to the live orders. */
+    private boolean isAwaited(Peer peer, long nowNs) {
+        return self.role == Role.PRIMARY
+                ? !leadership.goesOnWithout(peer, nowNs)
+                : self.silenceNs(nowNs) >= timeouts.pollNs();
+    }
+
     private long ship(Peer peer, Link link, long nowNs) {
         Shipper shipper = shippers[peer.site.ordinal()];
         Stream stream;
@@ -124,9 +131,11 @@ final class Outbox {
             shipper.stop();
             return Long.MAX_VALUE;
         }
-        if (shipper.ship(link, stream, epoch, limit, nowNs)) {
+        if (shipper.ship(link, stream, epoch, limit, isAwaited(peer, nowNs), nowNs)) {
             return nowNs;
         }
-        return link.backlog() > 0 && shipper.isBehind(limit) ? nowNs + BACKLOG_RETRY_NS : Long.MAX_VALUE;
+        return (link.backlog() > 0 || peer.lanes.isBackedUp()) && shipper.isBehind(limit)
+                ? nowNs + BACKLOG_RETRY_NS
+                : Long.MAX_VALUE;
     }
 }

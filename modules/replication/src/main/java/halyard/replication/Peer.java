@@ -18,6 +18,9 @@ final class Peer {
     @Nullable
     Link link;
 
+    /** Those of the present link. */
+    Lanes lanes = new Lanes();
+
     boolean heard;
     long heardNs;
     /** The highest offset that it has called final, kept while it is away so that the journal waits for it. */

@@ -11,7 +11,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.venue.Venue;
-import java.util.Arrays;
+import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,106 +25,199 @@ final class PeerLinks {
         void onLinkChanged(Peer peer);
     }
 
+    /** More than a peer sends beyond what this replica has synced. */
+    private static final long MAX_PARKED_BYTES = 64 << 20;
+
     private final Venue venue;
     private final Site site;
     private final int shard;
     private final Loop loop;
-    private final Peer[] peers;
     private final Timeouts timeouts;
     private final int maxFrameLength;
     private final Listener listener;
-    private final long[] activeNs = new long[Site.COUNT];
+    private final Line[] lines;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     PeerLinks(Venue venue, Standing self, int shard, Loop loop, Peer[] peers, Listener listener) {
         this.venue = venue;
         this.shard = shard;
         this.loop = loop;
-        this.peers = peers;
         this.listener = listener;
         site = self.site;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
         maxFrameLength = Shipper.maxFrameLength(self.journal.maxBatch());
-        Arrays.fill(activeNs, -Timeouts.FOREVER_NS);
+        lines = new Line[] {new Line(peers[0]), new Line(peers[1])};
     }
 
     /** Takes over a link whose first frame is a PeerHello. Throws if it comes from another venue or layout. */
     LinkHandler accept(Link link, DirectBuffer frame) {
         var hello = new PeerHelloDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
         boolean ours = hello.venueId() == venue.id() && hello.shardCount() == venue.shardCount();
-        for (Peer peer : peers) {
-            if (ours && hello.shard() == shard && hello.site() == peer.site.ordinal()) {
-                replace(peer, link);
-                return new Handler(peer);
+        for (Line line : lines) {
+            if (ours && hello.shard() == shard && hello.site() == line.peer.site.ordinal()) {
+                return line.accept(link, hello.lane(), hello.linkNonce());
             }
         }
         throw new MalformedDataException("a replica of another venue, shard layout or shard called");
     }
 
     void work(long nowNs) {
-        for (Peer peer : peers) {
-            long quietNs = nowNs - activeNs[peer.site.ordinal()];
-            if (peer.link != null && quietNs > timeouts.deadLinkNs()) {
-                replace(peer, null);
-            } else if (peer.link == null && quietNs > timeouts.redialNs() && site.compareTo(peer.site) < 0) {
-                Address address = venue.route(site, venue.replicaAddress(shard, peer.site));
-                replace(peer, loop.connect(address, maxFrameLength, new Handler(peer)));
-            }
+        for (Line line : lines) {
+            line.work(nowNs);
         }
     }
 
     void excuse(long pauseNs) {
-        for (int i = 0; i < activeNs.length; i++) {
-            activeNs[i] += pauseNs;
+        for (Line line : lines) {
+            line.activeNs += pauseNs;
+            line.order.excuse(pauseNs);
         }
     }
 
-    void replace(Peer peer, @Nullable Link link) {
-        if (peer.link != null) {
-            peer.link.close();
+    void closeAll() {
+        for (Line line : lines) {
+            line.replace(null, 0);
         }
-        peer.link = link;
-        activeNs[peer.site.ordinal()] = loop.nanoTime();
-        listener.onLinkChanged(peer);
     }
 
-    private final class Handler implements LinkHandler {
-        private final Peer peer;
+    private record Dial(Link link, long beganNs) {}
 
-        Handler(Peer peer) {
+    /** All connections to one peer. */
+    private final class Line {
+        final Peer peer;
+        /** Oldest first. TCP repeats a lost opening only after a second, so new dials overlap the unanswered ones. */
+        private final ArrayDeque<Dial> dials = new ArrayDeque<>();
+
+        LaneOrder order = newOrder();
+        long activeNs = -Timeouts.FOREVER_NS;
+        private long nonce;
+        private long nextDialNs;
+        private long nextLaneUseNs;
+
+        Line(Peer peer) {
             this.peer = peer;
         }
 
-        @Override
-        public void onOpen(Link link) {
+        LinkHandler accept(Link link, int lane, long linkNonce) {
+            if (lane == LaneOrder.LINK) {
+                replace(link, linkNonce);
+            } else if (peer.link == null || linkNonce != nonce || !peer.lanes.add(lane, link)) {
+                throw new MalformedDataException("it is a lane of a link that has ended");
+            }
+            return new Connection(lane, peer.lanes);
+        }
+
+        void work(long nowNs) {
+            if (peer.link == null) {
+                dial(nowNs);
+            } else if (Math.max(nowNs - activeNs, order.stalledNs(nowNs)) > timeouts.deadLinkNs()) {
+                replace(null, 0);
+            } else if (nowNs >= nextLaneUseNs) {
+                nextLaneUseNs = nowNs + timeouts.settleNs();
+                peer.lanes.keepInUse();
+            }
+        }
+
+        void replace(@Nullable Link link, long linkNonce) {
+            if (peer.link != null) {
+                peer.link.close();
+            }
+            while (!dials.isEmpty()) {
+                dials.remove().link.close();
+            }
+            peer.lanes.close();
+            peer.lanes = new Lanes();
+            peer.link = link;
+            order = newOrder();
+            nonce = linkNonce;
+            activeNs = loop.nanoTime();
+            nextDialNs = activeNs + timeouts.redialNs();
+            nextLaneUseNs = activeNs + timeouts.settleNs();
+            listener.onLinkChanged(peer);
+        }
+
+        private LaneOrder newOrder() {
+            return new LaneOrder(MAX_PARKED_BYTES, frame -> listener.onFrame(peer, frame));
+        }
+
+        private void dial(long nowNs) {
+            if (!dials.isEmpty() && nowNs - dials.element().beganNs > timeouts.deadLinkNs()) {
+                dials.remove().link.close();
+            }
+            if (nowNs >= nextDialNs && site.compareTo(peer.site) < 0) {
+                nextDialNs = nowNs + timeouts.redialNs();
+                dials.add(new Dial(connect(new Connection(LaneOrder.LINK, null)), nowNs));
+            }
+        }
+
+        private Link connect(Connection connection) {
+            Address address = venue.route(site, venue.replicaAddress(shard, peer.site));
+            return loop.connect(address, maxFrameLength, connection);
+        }
+
+        private void onDialled(Link link) {
+            dials.removeIf(dial -> dial.link == link);
+            replace(link, loop.random().nextLong());
+            for (int lane = 1; peer.site == Site.WEST && lane <= Lanes.COUNT; lane++) {
+                peer.lanes.add(lane, connect(new Connection(lane, peer.lanes)));
+            }
+        }
+
+        private void sayHello(Link link, int lane) {
             int length = MessageHeaderEncoder.ENCODED_LENGTH + PeerHelloEncoder.BLOCK_LENGTH;
             new PeerHelloEncoder()
                     .wrapAndApplyHeader(link.claim(length), 0, header)
                     .venueId(venue.id())
                     .shardCount(venue.shardCount())
                     .shard(shard)
-                    .site((short) site.ordinal());
+                    .site((short) site.ordinal())
+                    .lane((short) lane)
+                    .linkNonce(nonce);
             link.commit(length);
         }
 
-        @Override
-        public void onFrame(Link link, DirectBuffer frame, int length) {
-            if (link != peer.link) {
-                return;
-            }
-            activeNs[peer.site.ordinal()] = loop.nanoTime();
-            try {
-                listener.onFrame(peer, frame);
-            } catch (MalformedDataException e) {
-                loop.log("drops the link to " + peer.site + ": " + e.getMessage());
-                replace(peer, null);
-            }
-        }
+        /** The link or one of its lanes. If any of them ends, all do. */
+        private final class Connection implements LinkHandler {
+            private final int lane;
+            /** Tells whether it belongs to the present link. A dial has none until it opens. */
+            private @Nullable Lanes bundle;
 
-        @Override
-        public void onClosed(Link link) {
-            if (link == peer.link) {
-                replace(peer, null);
+            Connection(int lane, @Nullable Lanes bundle) {
+                this.lane = lane;
+                this.bundle = bundle;
+            }
+
+            @Override
+            public void onOpen(Link link) {
+                if (lane == LaneOrder.LINK) {
+                    onDialled(link);
+                    bundle = peer.lanes;
+                }
+                sayHello(link, lane);
+            }
+
+            @Override
+            public void onFrame(Link link, DirectBuffer frame, int length) {
+                if (bundle != peer.lanes) {
+                    return;
+                }
+                long nowNs = loop.nanoTime();
+                activeNs = lane == LaneOrder.LINK ? nowNs : activeNs;
+                try {
+                    order.onFrame(lane, frame, nowNs);
+                } catch (MalformedDataException e) {
+                    loop.log("drops the link to " + peer.site + ": " + e.getMessage());
+                    replace(null, 0);
+                }
+            }
+
+            @Override
+            public void onClosed(Link link) {
+                if (bundle == peer.lanes) {
+                    replace(null, 0);
+                } else {
+                    dials.removeIf(dial -> dial.link == link);
+                }
             }
         }
     }

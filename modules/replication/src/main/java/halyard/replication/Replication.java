@@ -38,7 +38,6 @@ public final class Replication {
     private String divergence = "";
     private long lastTurnNs;
     private long nextRelaxedSyncNs;
-    private long matched;
     private long endAtRecovery = Long.MAX_VALUE;
     private boolean caughtUp;
 
@@ -195,9 +194,7 @@ public final class Replication {
             loop.log("ALARM: " + divergence);
             self.diverged = true;
             self.standDown();
-            for (Peer peer : peers) {
-                links.replace(peer, null);
-            }
+            links.closeAll();
         }
     }
 
@@ -212,7 +209,7 @@ public final class Replication {
 
     /** Moves the protocol on from what has arrived. {@code matchedOffset} is how far the matcher has come. */
     public void decide(long nowNs, long matchedOffset) {
-        matched = matchedOffset;
+        self.matched = matchedOffset;
         excuseOwnPause(nowNs);
         if (self.diverged) {
             return;
@@ -231,13 +228,12 @@ public final class Replication {
         ballot.work();
         backing.work(nowNs);
         if (!isPrimary() && campaign.work(nowNs)) {
-
             self.finishRecovery();
             leadership.begin(nowNs);
         }
         if (!caughtUp && !self.recovering) {
             endAtRecovery = Math.min(endAtRecovery, journal.end());
-            caughtUp = matched >= endAtRecovery;
+            caughtUp = self.matched >= endAtRecovery;
         }
         Peer witness = marks.witnessAgainstSelf(peers, nowNs - timeouts.deadLinkNs());
         if (witness != null) {
@@ -263,7 +259,7 @@ public final class Replication {
         if (silenceNs >= timeouts.heartbeatNs() * 3 / 2 && silenceNs < timeouts.takeoverNs() * 2) {
             deadline = Math.min(deadline, nowNs + timeouts.takeoverNs() / 60); // A takeover may be due any moment.
         }
-        return Math.min(deadline, outbox.send(nowNs, matched, marks));
+        return Math.min(deadline, outbox.send(nowNs, self.matched, marks));
     }
 
     /** Peers seem silent to a replica that wasn't running. */
@@ -285,7 +281,7 @@ public final class Replication {
             self.standDown();
             return;
         }
-        Peer successor = leadership.work(nowNs, matched);
+        Peer successor = leadership.work(nowNs, self.matched);
         if (successor != null) {
             handOverTo(successor, false, leadership.reasonToLeave(successor, nowNs), nowNs);
         }

@@ -3,6 +3,7 @@ package halyard.replication;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
+import halyard.orders.Site;
 import halyard.replication.sbe.EntriesEncoder;
 import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.Stream;
@@ -21,21 +22,26 @@ final class Shipper {
     private final JournalReader reader;
     private final Peer peer;
     private final Timeouts timeouts;
+    private final long bulkBytes;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final EntriesEncoder entries = new EntriesEncoder();
     private Stream stream = Stream.NONE;
     private int epoch;
     private int rewinds;
     private long cursor;
+    /** What lies before this goes by the lanes. */
+    private long bulkEnd;
     /** Whether the cursor is only the peer's word, and may lie inside a batch. */
     private boolean unproven;
 
     private long lastKnown;
     private long knownMovedNs;
 
-    Shipper(Journal journal, Peer peer, Timeouts timeouts) {
+    Shipper(Standing self, Peer peer, Timeouts timeouts) {
         this.timeouts = timeouts;
-        this.journal = journal;
+        journal = self.journal;
+        boolean hasLanes = self.site == Site.WEST || peer.site == Site.WEST;
+        bulkBytes = hasLanes ? Math.max(self.farBehindBytes / 16, 6L * journal.maxBatch()) : Long.MAX_VALUE;
         this.peer = peer;
         reader = journal.newReader();
     }
@@ -48,11 +54,18 @@ final class Shipper {
         stream = Stream.NONE;
     }
 
-    /** Sends batches that end by {@code limit}. Returns whether more could be sent at once. */
-    boolean ship(Link link, Stream kind, int forEpoch, long limit, long nowNs) {
+    /**
+     * Sends batches that end by {@code limit}. A backlog that acks wait for goes by the link's lanes. Returns whether
+     * more could be sent at once.
+     */
+    boolean ship(Link link, Stream kind, int forEpoch, long limit, boolean awaited, long nowNs) {
         aim(kind, forEpoch, nowNs);
+        if (!awaited || limit - cursor > bulkBytes) {
+            bulkEnd = awaited ? limit : 0;
+        }
         for (int i = 0; i < FRAMES_A_TURN; i++) {
-            if (link.backlog() > MAX_BACKLOG || !sendFrame(link, limit)) {
+            boolean bulk = cursor < bulkEnd;
+            if (link.backlog() > MAX_BACKLOG || !(bulk ? sendByLane(link, limit) : sendFrame(link, limit))) {
                 return false;
             }
         }
@@ -85,6 +98,15 @@ final class Shipper {
         rewinds = asked ? peer.said.rewinds() : 0;
         stream = kind;
         epoch = forEpoch;
+    }
+
+    private boolean sendByLane(Link link, long limit) {
+        Link lane = peer.lanes.nextFree();
+        if (lane == null || !sendFrame(lane, limit)) {
+            return false;
+        }
+        peer.lanes.sendTicket(link);
+        return true;
     }
 
     private boolean sendFrame(Link link, long limit) {

@@ -13,6 +13,8 @@ final class Standing {
     final Site site;
     final long nonce;
     final Journal journal;
+    /** A quarter of the journal's memory. Matching more than this takes longer than letting West lead. */
+    final long farBehindBytes;
 
     Role role = Role.BACKUP;
     /** The epoch that it follows, asks for or leads. */
@@ -25,6 +27,8 @@ final class Standing {
     boolean diskLow;
     long startRecordEnd;
     long campaign;
+    /** How far the matcher has come. */
+    long matched;
 
     /** While it leads only on trial: the peer whose copy of the start record will elect it. See {@link Campaign}. */
     @Nullable
@@ -41,6 +45,7 @@ final class Standing {
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;
+        farBehindBytes = (journal.appendLimit() - journal.synced()) / 4;
     }
 
     int promised() {
@@ -73,6 +78,14 @@ final class Standing {
 
     boolean isSound() {
         return !recovering;
+    }
+
+    boolean isFarAheadOf(Peer peer) {
+        return isSound() && matched - peer.said.matched() > farBehindBytes;
+    }
+
+    boolean isFarBehind(Peer peer) {
+        return peer.isSound() && peer.said.matched() - matched > farBehindBytes;
     }
 
     /** Two empty or damaged folders beside a used one: what only those two held would be lost without a word. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Action;
 import halyard.orders.Site;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,16 +31,16 @@ final class ProposalTest extends Scenario {
     }
 
     @Test
-    void aStandbyThatIsFarBehindCopiesFirstAndThenProposes() {
+    void aStandbyThatIsALittleBehindCopiesFirstAndThenProposes() {
         cut(north, south);
         cut(south, west);
         long ownEnd = journal(south).end();
-        longestPauseWhileTrading(north, 200 * MS);
+        longestPauseWhileTrading(north, 50 * MS);
         world.runFor(100 * MS);
         venue.losePower(Site.NORTH);
         long finalEnd = journal(west).knownFinal();
-        assertThat(finalEnd).isGreaterThan(ownEnd + 4 * 1024);
-        west.loop().setSendWindow(2048);
+        assertThat(finalEnd).isGreaterThan(ownEnd + 1024);
+        west.loop().setSendWindow(512);
         join(south, west);
 
         runUntilLogged(south, "asks for epoch");
@@ -104,6 +105,20 @@ final class ProposalTest extends Scenario {
         world.after(170 * MS, north.loop()::resume);
 
         assertThat(longestPauseWhileTrading(west, SECOND)).isLessThan(120 * MS);
+    }
+
+    @Test
+    void aProposalIsAnsweredEvenIfWestHasHeardThePrimaryAgain() {
+        var drawn = new ArrayList<Action>();
+        world.after(50 * MS, () -> cut(north, south));
+        world.after(70 * MS, north.loop()::pause);
+        world.after(140 * MS, north.loop()::resume);
+        world.after(200 * MS, () -> drawn.addAll(send(west, 1)));
+        world.after(220 * MS, () -> drawn.addAll(send(west, 1)));
+
+        assertThat(longestPauseWhileTrading(west, 600 * MS)).isLessThan(300 * MS);
+        assertThat(timesLogged("proposes epoch 4")).isEqualTo(1);
+        assertThat(drawn).hasSize(2).allMatch(order -> venue.ackOf(order) != null, "has its ack");
     }
 
     @Test

@@ -1,0 +1,90 @@
+package halyard.replication;
+
+import halyard.journal.Journal;
+import halyard.orders.Site;
+import halyard.replication.sbe.Stream;
+
+/** How long a replica that could win a takeover lets the others go first. Safety doesn't depend on it. */
+final class Precedence {
+    private final Standing self;
+    private final Journal journal;
+    private final Peer[] peers;
+    private final Intake intake;
+    private final Timeouts timeouts;
+    private final Site home;
+    private long copiedEnd;
+    private long copyMovedNs;
+
+    Precedence(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Site home) {
+        this.self = self;
+        this.peers = peers;
+        this.intake = intake;
+        this.timeouts = timeouts;
+        this.home = home;
+        journal = self.journal;
+    }
+
+    /**
+     * Whether one replica is getting final batches from the other, of which this is one. If the pair is all that is left,
+     * nothing can become final before that ends, and a request would only interrupt the batches. A replica that is far
+     * ahead doesn't wait, since it will send the rest as the primary.
+     */
+    boolean awaitsCopy(long nowNs) {
+        Peer only = peers[0].heardWithin(nowNs, timeouts.takeoverNs()) ? peers[0] : peers[1];
+        boolean pair = only.heardWithin(nowNs, timeouts.takeoverNs())
+                && (only == peers[1] || !peers[1].heardWithin(nowNs, timeouts.takeoverNs()));
+        boolean takes = intake.wantedFrom(only) == Stream.FINAL && only.said.knownFinal() > journal.end();
+        boolean gives = only.said.wanted() == Stream.FINAL && journal.knownFinal() > only.said.journalEnd();
+        long end = !pair ? 0 : takes ? journal.end() : gives ? only.said.journalEnd() : 0;
+        if (end != copiedEnd) {
+            copiedEnd = end;
+            copyMovedNs = nowNs;
+        }
+        return end > 0 && nowNs - copyMovedNs < timeouts.patienceNs() && !isFarAheadOfAll(nowNs);
+    }
+
+    /**
+     * The home site goes first, then the other near one. West, and a replica less sound than a peer, go last. But one
+     * that is far behind gives way: a backup need only sync its backlog, and a primary must match it too.
+     */
+    long delayNs(long nowNs) {
+        if (namesAnother(peers[0]) || namesAnother(peers[1])) {
+            return timeouts.patienceNs();
+        }
+        if (isFarAheadOfAll(nowNs)) {
+            return 0;
+        }
+        if (self.site == Site.WEST || (self.recovering && (peers[0].isSound() || peers[1].isSound()))) {
+            return timeouts.lastResortNs();
+        }
+        for (Peer peer : peers) {
+            if (peer.heardWithin(nowNs, timeouts.takeoverNs()) && self.isFarBehind(peer)) {
+                return timeouts.patienceNs();
+            }
+        }
+        for (Peer peer : peers) {
+            boolean homeCanGo = peer.site == home
+                    && peer.heardWithin(nowNs, timeouts.takeoverNs())
+                    && (peer.isSound() || self.recovering);
+            if (homeCanGo) {
+                return timeouts.takeoverNs() / 2;
+            }
+        }
+        // West's longer tail is on its way, and would allow a proposal.
+        return peers[1].follows(self.epoch) && peers[1].said.journalEnd() > journal.end() ? timeouts.heartbeatNs() : 0;
+    }
+
+    /** A named successor goes before all, and its request may have to come from West. */
+    private boolean namesAnother(Peer peer) {
+        return peer.heard && peer.said.successor() != Standing.NO_SITE && peer.said.epoch() == self.promised();
+    }
+
+    private boolean isFarAheadOfAll(long nowNs) {
+        for (Peer peer : peers) {
+            if (peer.heardWithin(nowNs, timeouts.takeoverNs()) && !self.isFarAheadOf(peer)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
