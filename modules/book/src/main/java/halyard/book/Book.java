@@ -2,24 +2,53 @@ package halyard.book;
 
 import halyard.orders.Side;
 
-/** One instrument's two sides and its counters. */
+/**
+ * The record of one instrument, by its place in memory. One cache line holds its counters and the heads of both its
+ * ladders, and each ladder has one more for its shortcuts. A ladder is named by the place of its head.
+ */
 final class Book {
-    /** What each sequence number adds to the state hash. */
-    final long sequenceWeight;
+    static final int WORDS = 24;
 
-    long sequence;
-    int orderCount;
+    private static final int LADDER_SHIFT = 5;
+    private static final long SELL_BIT = 1 << LADDER_SHIFT;
+    private static final int LINE_BYTES = 64;
 
-    private final Ladder bids;
-    private final Ladder asks;
+    // Each ladder's head leaves its fourth word free.
+    private static final int SEQUENCE = 3;
+    private static final int ORDER_COUNT = 7;
 
-    Book(int instrument, Slab nodes) {
-        sequenceWeight = Hashing.hash(Hashing.hash(instrument)) | 1;
-        bids = new Ladder(nodes, Side.BUY);
-        asks = new Ladder(nodes, Side.SELL);
+    private Book() {}
+
+    static long ladder(long book, Side side) {
+        return book + (side.ordinal() << LADDER_SHIFT);
     }
 
-    Ladder ladder(Side side) {
-        return side == Side.BUY ? bids : asks;
+    static long opposite(long ladder) {
+        return ladder ^ SELL_BIT;
+    }
+
+    /** All ones for the bids, and zero for the offers. */
+    static long bidMask(long ladder) {
+        return ((ladder & SELL_BIT) >>> LADDER_SHIFT) - 1;
+    }
+
+    static long shortcuts(long ladder) {
+        return ladder + LINE_BYTES + (ladder & SELL_BIT);
+    }
+
+    static long sequence(long book) {
+        return Memory.get(book, SEQUENCE);
+    }
+
+    static void setSequence(long book, long sequence) {
+        Memory.set(book, SEQUENCE, sequence);
+    }
+
+    static int orderCount(long book) {
+        return (int) Memory.get(book, ORDER_COUNT);
+    }
+
+    static void countOrders(long book, int change) {
+        Memory.set(book, ORDER_COUNT, Memory.get(book, ORDER_COUNT) + change);
     }
 }

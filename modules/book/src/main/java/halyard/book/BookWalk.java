@@ -23,8 +23,7 @@ final class BookWalk implements OrderCursor {
         this.instruments = instruments;
         int count = 0;
         for (int instrument : instruments) {
-            Book book = resting.existingBook(instrument);
-            count += book == null ? 0 : book.orderCount;
+            count += Book.orderCount(resting.existingBook(instrument));
         }
         orderCount = count;
         skipFinishedLadders();
@@ -42,35 +41,34 @@ final class BookWalk implements OrderCursor {
 
     @Override
     public void step() {
-        current = resting.behind(resting.ladderOf(current), current);
+        current = resting.behind(orders.at(current));
         skipFinishedLadders();
     }
 
     @Override
     public boolean isAhead(int order) {
-        int instrument = orders.instrument(order);
+        long at = orders.at(order);
+        int instrument = Order.instrument(at);
         if (current == NONE || Arrays.binarySearch(instruments, instrument) < 0) {
             return false;
         }
-        if (instrument != orders.instrument(current)) {
-            return instrument > orders.instrument(current);
+        long here = orders.at(current);
+        if (instrument != Order.instrument(here)) {
+            return instrument > Order.instrument(here);
         }
-        if (orders.side(order) != orders.side(current)) {
-            return orders.side(order).compareTo(orders.side(current)) > 0;
+        if (Order.side(at) != Order.side(here)) {
+            return Order.side(at).compareTo(Order.side(here)) > 0;
         }
-        if (orders.level(order) != orders.level(current)) {
-            Ladder ladder = resting.ladderOf(order);
-            return ladder.rank(orders.level(order)) > ladder.rank(orders.level(current));
+        if (Order.level(at) != Order.level(here)) {
+            return Node.rank(resting.levelOf(at)) > Node.rank(resting.levelOf(here));
         }
-        return orders.priority(order) >= orders.priority(current);
+        return Order.priority(at) >= Order.priority(here);
     }
 
     private void skipFinishedLadders() {
         while (current == NONE && laddersBegun < instruments.length * SIDES.length) {
-            Book book = resting.existingBook(instruments[laddersBegun / SIDES.length]);
-            if (book != null) {
-                current = resting.first(book.ladder(SIDES[laddersBegun % SIDES.length]));
-            }
+            long book = resting.existingBook(instruments[laddersBegun / SIDES.length]);
+            current = resting.first(Book.ladder(book, SIDES[laddersBegun % SIDES.length]));
             laddersBegun++;
         }
     }

@@ -5,9 +5,12 @@ import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.Result;
 import halyard.orders.Rules;
+import java.lang.ref.Reference;
 import java.util.function.Consumer;
 
 /** All the order books of one shard. Deterministic, for one thread, and free of garbage once it has grown. */
+@SuppressWarnings(
+        "ReachabilityFenceUsage") // The fences keep the memory from being freed. Nothing is read after a throw.
 public final class Books {
     /** The most actions that {@link #prefetch} takes. */
     public static final int PREFETCH_GROUP = 32;
@@ -31,6 +34,7 @@ public final class Books {
     /** Makes the next {@code count} actions quicker to match. It changes nothing, and may be left out. */
     public void prefetch(Action[] actions, int count) {
         prefetcher.prefetch(actions, count);
+        Reference.reachabilityFence(resting);
     }
 
     /**
@@ -40,6 +44,7 @@ public final class Books {
      */
     public void apply(Action action, Result result, FillListener fills) {
         matcher.apply(action, result, fills);
+        Reference.reachabilityFence(resting);
     }
 
     /** What {@link #apply} refuses. They are no part of {@link #stateHash}. */
@@ -53,14 +58,16 @@ public final class Books {
     }
 
     public int openOrderCount(int instrument) {
-        Book book = resting.existingBook(instrument);
-        return book == null ? 0 : book.orderCount;
+        int count = Book.orderCount(resting.existingBook(instrument));
+        Reference.reachabilityFence(resting);
+        return count;
     }
 
     /** The instrument's last sequence number, or 0. */
     public long sequence(int instrument) {
-        Book book = resting.existingBook(instrument);
-        return book == null ? 0 : book.sequence;
+        long sequence = Book.sequence(resting.existingBook(instrument));
+        Reference.reachabilityFence(resting);
+        return sequence;
     }
 
     /** Gives the sequence numbers above 0, by rising instrument. */
@@ -87,6 +94,7 @@ public final class Books {
             return false;
         }
         resting.read(order, out);
+        Reference.reachabilityFence(resting);
         return true;
     }
 
@@ -101,8 +109,9 @@ public final class Books {
     }
 
     private int find(int account, int instrument, ClientId id) {
-        return resting.existingBook(instrument) == null
-                ? Slab.NONE
-                : resting.index().find(account, instrument, id);
+        boolean possible = instrument >= 0 && instrument < resting.instrumentLimit();
+        int order = possible ? resting.index().find(account, instrument, id) : Slab.NONE;
+        Reference.reachabilityFence(resting);
+        return order;
     }
 }

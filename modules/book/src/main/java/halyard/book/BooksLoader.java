@@ -3,8 +3,10 @@ package halyard.book;
 import halyard.orders.Action;
 import halyard.orders.MalformedDataException;
 import halyard.orders.OpenOrder;
+import java.lang.ref.Reference;
 
 /** Rebuilds {@link Books} from a view of all orders and the sequence numbers of the same moment, in any order. */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw.
 public final class BooksLoader {
     private static final int DIGIT_BITS = 11;
     private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
@@ -18,13 +20,14 @@ public final class BooksLoader {
     }
 
     public void sequence(int instrument, long sequence) {
-        Book book = book(instrument);
-        resting.advanceSequence(book, sequence - book.sequence);
+        long book = book(instrument);
+        resting.advanceSequence(instrument, book, sequence - Book.sequence(book));
+        Reference.reachabilityFence(resting);
     }
 
     /** Copies the order, or throws {@link MalformedDataException} if no book could have held it. */
     public void order(OpenOrder order) {
-        Book book = book(order.instrument);
+        long book = book(order.instrument);
         if (order.account < 1
                 || order.priority < 1
                 || order.price < 1
@@ -33,14 +36,19 @@ public final class BooksLoader {
                 || order.openQuantity > Action.MAX_QUANTITY) {
             throw new MalformedDataException("order " + order.clientId + " has impossible terms");
         }
+        OrderTable table = resting.table();
+        long at = table.at(table.create(order.account, order.instrument, order.clientId, order.side, order.postOnly));
+        int hash = resting.index().hash(order.account, order.instrument, order.clientId);
+        resting.admit(book, at, hash, order.session, order.orderId);
         resting.place(
-                book.ladder(order.side),
-                resting.create(book, order),
+                Book.ladder(book, order.side),
+                at,
                 order.price,
                 order.priority,
                 order.openQuantity,
                 order.filledQuantity);
         count++;
+        Reference.reachabilityFence(resting);
     }
 
     /** Ends the loader's use. */
@@ -51,10 +59,11 @@ public final class BooksLoader {
         // Indexing last, at full size and in a loop of its own, spares the splits and overlaps the cache misses.
         resting.index().makeRoomFor(count);
         for (int order : orders) {
-            resting.index().add(order);
+            resting.index().add(order, resting.table().at(order));
         }
         for (int order : orders) {
-            resting.enqueue(resting.ladderOf(order), order);
+            long at = resting.table().at(order);
+            resting.enqueue(resting.levelOf(at), order, at);
         }
         return new Books(resting);
     }
@@ -68,7 +77,7 @@ public final class BooksLoader {
         for (int i = 0, order = Slab.NONE; i < count; i++) {
             order = table.recordAfter(order);
             from.orders[i] = order;
-            from.priorities[i] = table.priority(order);
+            from.priorities[i] = Order.priority(table.at(order));
             usedBits |= from.priorities[i];
         }
         for (int shift = 0; shift < Long.SIZE && usedBits >>> shift != 0; shift += DIGIT_BITS) {
@@ -80,7 +89,7 @@ public final class BooksLoader {
         return from.orders;
     }
 
-    private Book book(int instrument) {
+    private long book(int instrument) {
         requireUnfinished();
         if (instrument < 1 || instrument > Action.MAX_INSTRUMENT) {
             throw new MalformedDataException("there is no instrument " + instrument);

@@ -6,7 +6,6 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
 import halyard.orders.Fill;
-import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.Rules;
@@ -21,19 +20,19 @@ final class Matcher {
     private final RestingOrders resting;
     private final Rules rules;
     private final OrderTable orders;
-    private final OpenOrder terms = new OpenOrder();
+    private final OrderIndex index;
     private final Fill fill = new Fill();
 
     Matcher(RestingOrders resting, Rules rules) {
         this.rules = rules;
         this.resting = resting;
         this.orders = resting.table();
+        this.index = resting.index();
     }
 
     void apply(Action action, Result result, FillListener fills) {
-        Book book = resting.book(action.instrument);
-        resting.advanceSequence(book, 1);
-        result.sequence = book.sequence;
+        long book = resting.book(action.instrument);
+        result.sequence = resting.advanceSequence(action.instrument, book, 1);
         result.change = BookChange.NONE;
         result.openQuantity = 0;
         result.filledQuantity = 0;
@@ -43,7 +42,7 @@ final class Matcher {
                 action.kind == ActionKind.NEW ? enter(book, action, result, fills) : amend(book, action, result, fills);
     }
 
-    private Outcome enter(Book book, Action action, Result result, FillListener fills) {
+    private Outcome enter(long book, Action action, Result result, FillListener fills) {
         result.orderId = result.sequence;
         result.side = action.side;
         if (action.reservation) {
@@ -53,12 +52,13 @@ final class Matcher {
         if (refusal != null) {
             return refusal;
         }
-        Ladder makers = book.ladder(action.side.opposite());
+        long ladder = Book.ladder(book, action.side);
+        long makers = Book.opposite(ladder);
         boolean market = action.price == Action.MARKET_PRICE;
-        long limit = market ? Ladder.WORST_RANK : makers.rankOf(action.price);
+        long limit = market ? Ladder.WORST_RANK : Ladder.rankOf(makers, action.price);
         TimeInForce timeInForce = action.timeInForce;
         long open = action.quantity;
-        if (makers.hasLevelThrough(limit)) {
+        if (Ladder.hasLevelThrough(makers, limit)) {
             if (timeInForce == TimeInForce.POST) {
                 return Outcome.REFUSED_WOULD_CROSS;
             }
@@ -66,44 +66,52 @@ final class Matcher {
                 return Outcome.CANCELLED_UNFILLED;
             }
             open = trade(book, makers, limit, action.account, open, result, fills);
-            if (open == 0 || makers.hasLevelThrough(limit)) {
+            if (open == 0 || Ladder.hasLevelThrough(makers, limit)) {
                 return endOfTrading(open);
             }
         }
         if (market || timeInForce == TimeInForce.IOC || timeInForce == TimeInForce.FOK) {
             return Outcome.CANCELLED_UNFILLED;
         }
+        int order = orders.create(
+                action.account, action.instrument, action.clientId, action.side, timeInForce == TimeInForce.POST);
+        long at = orders.at(order);
+        int hash = index.hash(action.account, action.instrument, action.clientId);
+        resting.admit(book, at, hash, action.session, result.sequence);
+        index.add(order, at);
         result.change = BookChange.ADDED;
-        return rest(book.ladder(action.side), create(book, action), action.price, open, result);
+        return rest(ladder, order, at, action.price, open, result);
     }
 
-    private Outcome amend(Book book, Action action, Result result, FillListener fills) {
-        int order = resting.index().find(action.account, action.instrument, action.refId);
+    private Outcome amend(long book, Action action, Result result, FillListener fills) {
+        int order = index.find(action.account, action.instrument, action.refId);
         if (order == NONE) {
             result.orderId = 0;
             result.side = Side.BUY;
             boolean reserves = action.kind == ActionKind.CANCEL && action.reservation;
             return reserves ? Outcome.RESERVED : Outcome.REFUSED_NO_OPEN_ORDER;
         }
-        result.orderId = orders.orderId(order);
-        result.side = orders.side(order);
-        result.filledQuantity = orders.filledQuantity(order);
+        long at = orders.at(order);
+        Side side = Order.side(at);
+        result.orderId = Order.orderId(at);
+        result.side = side;
+        result.filledQuantity = Order.filledQuantity(at);
         Outcome refusal = rules.refusal(action);
         if (refusal != null) {
-            result.openQuantity = orders.openQuantity(order);
+            result.openQuantity = Order.openQuantity(at);
             return refusal;
         }
-        Ladder ladder = book.ladder(result.side);
-        long open = openQuantityAskedFor(action, order);
+        long ladder = Book.ladder(book, side);
+        long open = openQuantityAskedFor(action, at);
         if (open <= 0) {
-            resting.withdraw(ladder, order);
-            resting.discard(book, order);
+            resting.withdraw(ladder, order, at);
+            resting.discard(book, order, at);
             result.change = BookChange.REMOVED;
             return Outcome.CANCELLED;
         }
         if (action.kind == ActionKind.REDUCE
-                || (action.price == ladder.price(orders.level(order)) && open <= orders.openQuantity(order))) {
-            resting.resize(ladder, order, open, result.filledQuantity);
+                || (action.price == Ladder.price(ladder, resting.levelOf(at)) && open <= Order.openQuantity(at))) {
+            resting.resize(ladder, order, at, open, result.filledQuantity);
             result.change = BookChange.RESIZED;
             result.openQuantity = open;
             return Outcome.RESTED;
@@ -111,45 +119,48 @@ final class Matcher {
         return move(book, order, action, open, result, fills);
     }
 
-    private long openQuantityAskedFor(Action action, int order) {
+    private static long openQuantityAskedFor(Action action, long at) {
         if (action.kind == ActionKind.CANCEL) {
             return 0;
         }
         return action.kind == ActionKind.REDUCE
-                ? orders.openQuantity(order) - action.quantity
-                : action.quantity - orders.filledQuantity(order);
+                ? Order.openQuantity(at) - action.quantity
+                : action.quantity - Order.filledQuantity(at);
     }
 
-    private Outcome move(Book book, int order, Action action, long quantity, Result result, FillListener fills) {
-        Ladder ladder = book.ladder(result.side);
-        Ladder makers = book.ladder(result.side.opposite());
-        long limit = makers.rankOf(action.price);
-        if (orders.isPostOnly(order) && makers.hasLevelThrough(limit)) {
-            result.openQuantity = orders.openQuantity(order);
+    private Outcome move(long book, int order, Action action, long quantity, Result result, FillListener fills) {
+        long at = orders.at(order);
+        long ladder = Book.ladder(book, result.side);
+        long makers = Book.opposite(ladder);
+        long limit = Ladder.rankOf(makers, action.price);
+        boolean crosses = Ladder.hasLevelThrough(makers, limit);
+        if (crosses && Order.has(at, Order.POST_ONLY)) {
+            result.openQuantity = Order.openQuantity(at);
             return Outcome.REFUSED_WOULD_CROSS;
         }
-        resting.withdraw(ladder, order);
-        long open = trade(book, makers, limit, action.account, quantity, result, fills);
-        if (open == 0 || makers.hasLevelThrough(limit)) {
-            resting.discard(book, order);
+        resting.withdraw(ladder, order, at);
+        long open = crosses ? trade(book, makers, limit, action.account, quantity, result, fills) : quantity;
+        if (open == 0 || Ladder.hasLevelThrough(makers, limit)) {
+            resting.discard(book, order, at);
             result.change = BookChange.REMOVED;
             return endOfTrading(open);
         }
         result.change = BookChange.MOVED;
-        return rest(ladder, order, action.price, open, result);
+        return rest(ladder, order, at, action.price, open, result);
     }
 
     /** Trades until the quantity, the limit or one of the account's own orders is reached. Returns what is left. */
     private long trade(
-            Book book, Ladder makers, long limit, int account, long quantity, Result result, FillListener fills) {
+            long book, long makers, long limit, int account, long quantity, Result result, FillListener fills) {
         long left = quantity;
-        while (left > 0 && makers.hasLevelThrough(limit)) {
-            int maker = makers.head(makers.best());
-            if (orders.account(maker) == account) {
+        while (left > 0 && Ladder.hasLevelThrough(makers, limit)) {
+            int maker = resting.first(makers);
+            long at = orders.at(maker);
+            if (Order.account(at) == account) {
                 break;
             }
-            long traded = Math.min(left, orders.openQuantity(maker));
-            fillMaker(book, makers, maker, traded);
+            long traded = Math.min(left, Order.openQuantity(at));
+            fillMaker(book, makers, maker, at, traded);
             left -= traded;
             result.filledQuantity += traded;
             result.fillCount++;
@@ -159,55 +170,46 @@ final class Matcher {
         return left;
     }
 
-    private void fillMaker(Book book, Ladder makers, int maker, long quantity) {
-        fill.price = makers.price(orders.level(maker));
+    private void fillMaker(long book, long makers, int maker, long at, long quantity) {
+        fill.price = Ladder.price(makers, resting.levelOf(at));
         fill.quantity = quantity;
-        fill.makerOrderId = orders.orderId(maker);
-        fill.makerAccount = orders.account(maker);
-        fill.makerSession = orders.session(maker);
-        orders.readId(maker, fill.makerId);
-        fill.makerOpenQuantity = orders.openQuantity(maker) - quantity;
-        fill.makerFilledQuantity = orders.filledQuantity(maker) + quantity;
+        fill.makerOrderId = Order.orderId(at);
+        fill.makerAccount = Order.account(at);
+        fill.makerSession = Order.session(at);
+        orders.readId(at, fill.makerId);
+        fill.makerOpenQuantity = Order.openQuantity(at) - quantity;
+        fill.makerFilledQuantity = Order.filledQuantity(at) + quantity;
         if (fill.makerOpenQuantity > 0) {
-            resting.resize(makers, maker, fill.makerOpenQuantity, fill.makerFilledQuantity);
+            resting.resize(makers, maker, at, fill.makerOpenQuantity, fill.makerFilledQuantity);
         } else {
-            resting.withdraw(makers, maker);
-            resting.discard(book, maker);
+            resting.withdraw(makers, maker, at);
+            resting.discard(book, maker, at);
         }
     }
 
-    private boolean canFill(Book book, Ladder makers, long limit, Action action) {
-        if (book.orderCount <= MAX_ORDERS_FOR_EXACT_TOTALS && makers.quantityThrough(limit) < action.quantity) {
+    private boolean canFill(long book, long makers, long limit, Action action) {
+        if (Book.orderCount(book) <= MAX_ORDERS_FOR_EXACT_TOTALS
+                && resting.ladders().quantityThrough(makers, limit) < action.quantity) {
             return false;
         }
         long needed = action.quantity;
-        int maker = resting.first(makers);
-        while (maker != NONE && orders.account(maker) != action.account && makers.rank(orders.level(maker)) <= limit) {
-            needed -= orders.openQuantity(maker);
+        for (int maker = resting.first(makers); maker != NONE; ) {
+            long at = orders.at(maker);
+            if (Order.account(at) == action.account || Node.rank(resting.levelOf(at)) > limit) {
+                return false;
+            }
+            needed -= Order.openQuantity(at);
             if (needed <= 0) {
                 return true;
             }
-            maker = resting.behind(makers, maker);
+            maker = resting.behind(at);
         }
         return false;
     }
 
-    private int create(Book book, Action action) {
-        terms.instrument = action.instrument;
-        terms.account = action.account;
-        terms.session = action.session;
-        terms.clientId.set(action.clientId);
-        terms.orderId = book.sequence;
-        terms.side = action.side;
-        terms.postOnly = action.timeInForce == TimeInForce.POST;
-        int order = resting.create(book, terms);
-        resting.index().add(order);
-        return order;
-    }
-
-    private Outcome rest(Ladder ladder, int order, long price, long open, Result result) {
-        resting.place(ladder, order, price, result.sequence, open, result.filledQuantity);
-        resting.enqueue(ladder, order);
+    private Outcome rest(long ladder, int order, long at, long price, long open, Result result) {
+        long level = resting.place(ladder, at, price, result.sequence, open, result.filledQuantity);
+        resting.enqueue(level, order, at);
         result.openQuantity = open;
         return Outcome.RESTED;
     }

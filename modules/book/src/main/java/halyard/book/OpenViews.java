@@ -28,16 +28,20 @@ final class OpenViews {
         views = ArrayUtil.remove(views, view);
     }
 
-    void stamp(int order) {
-        orders.setStamp(order, generation);
+    void stamp(long at) {
+        Order.setStamp(at, generation);
     }
 
     void beforeChange(int order) {
         if (views.length > 0) {
-            for (OrderView view : views) {
-                view.beforeChange(order);
-            }
-            stamp(order);
+            warn(order);
         }
+    }
+
+    private void warn(int order) {
+        for (OrderView view : views) {
+            view.beforeChange(order);
+        }
+        stamp(orders.at(order));
     }
 }

@@ -13,7 +13,7 @@ final class OrderIndex {
 
     private final OrderTable orders;
     private final long seed;
-    // Two buckets to a word. One-word records have consecutive addresses.
+    // Two buckets to a word. One-word records have consecutive numbers.
     private final Slab buckets = new Slab();
     private final int firstWord = buckets.allocate(1);
     private int bucketCount = 2;
@@ -31,21 +31,25 @@ final class OrderIndex {
         return size;
     }
 
+    int hash(int account, int instrument, ClientId id) {
+        return (int) id.quickHash(seed, account, instrument);
+    }
+
     int find(int account, int instrument, ClientId id) {
-        int order = head(bucketOf(account, instrument, id));
-        while (order != NONE && !orders.isNamed(order, account, instrument, id)) {
-            order = orders.chain(order);
+        int order = head(bucketAt(hash(account, instrument, id)));
+        while (order != NONE) {
+            long at = orders.at(order);
+            if (orders.isNamed(at, account, instrument, id)) {
+                break;
+            }
+            order = Order.chain(at);
         }
         return order;
     }
 
-    /** Notes the hash of an order's name, ready for {@link #add}. */
-    void label(int order, int account, int instrument, ClientId id) {
-        orders.setHash(order, hash(account, instrument, id));
-    }
-
-    void add(int order) {
-        push(order);
+    /** The order must have its hash. */
+    void add(int order, long at) {
+        push(order, at);
         makeRoomFor(++size);
     }
 
@@ -55,63 +59,61 @@ final class OrderIndex {
         }
     }
 
-    void remove(int order) {
+    void remove(int order, long at) {
         size--;
-        int bucket = bucketOf(orders.hash(order));
-        int before = head(bucket);
-        if (before == order) {
-            setHead(bucket, orders.chain(order));
+        long bucket = bucketAt(Order.hash(at));
+        if (head(bucket) == order) {
+            setHead(bucket, Order.chain(at));
             return;
         }
-        while (orders.chain(before) != order) {
-            before = orders.chain(before);
+        long before = orders.at(head(bucket));
+        while (Order.chain(before) != order) {
+            before = orders.at(Order.chain(before));
         }
-        orders.setChain(before, orders.chain(order));
+        Order.setChain(before, Order.chain(at));
+    }
+
+    /** The place of a hash's bucket, good until the next order is added. */
+    long bucketAt(int hash) {
+        int bucket = hash & (2 * roundSize - 1);
+        int allOnesIfNotSplitOff = (bucketCount - 1 - bucket) >> 31; // A branch here would be a coin toss.
+        return placeOf(bucket - (roundSize & allOnesIfNotSplitOff));
+    }
+
+    /** The first order in a bucket, if any. */
+    static int head(long bucket) {
+        return Memory.getHalf(bucket, 0);
     }
 
     private void splitOneBucket() {
         if (bucketCount % 2 == 0) {
             buckets.allocate(1);
         }
-        int bucket = bucketCount - roundSize;
+        long bucket = placeOf(bucketCount - roundSize);
         int order = head(bucket);
         setHead(bucket, NONE);
         if (++bucketCount == 2 * roundSize) {
             roundSize = bucketCount;
         }
         while (order != NONE) {
-            int next = orders.chain(order);
-            push(order);
+            long at = orders.at(order);
+            int next = Order.chain(at);
+            push(order, at);
             order = next;
         }
     }
 
-    private void push(int order) {
-        int bucket = bucketOf(orders.hash(order));
-        orders.setChain(order, head(bucket));
+    private void push(int order, long at) {
+        long bucket = bucketAt(Order.hash(at));
+        Order.setChain(at, head(bucket));
         setHead(bucket, order);
     }
 
-    private int hash(int account, int instrument, ClientId id) {
-        return (int) id.quickHash(seed, account, instrument);
+    private long placeOf(int bucket) {
+        return buckets.at(firstWord + (bucket >>> 1)) + (bucket & 1L) * Integer.BYTES;
     }
 
-    private int bucketOf(int hash) {
-        int bucket = hash & (2 * roundSize - 1);
-        int allOnesIfNotSplitOff = (bucketCount - 1 - bucket) >> 31; // A branch here would be a coin toss.
-        return bucket - (roundSize & allOnesIfNotSplitOff);
-    }
-
-    int bucketOf(int account, int instrument, ClientId id) {
-        return bucketOf(hash(account, instrument, id));
-    }
-
-    /** The first order in a bucket, if any. */
-    int head(int bucket) {
-        return buckets.getHalf(firstWord + (bucket >>> 1), bucket & 1);
-    }
-
-    private void setHead(int bucket, int order) {
-        buckets.setHalf(firstWord + (bucket >>> 1), bucket & 1, order);
+    private static void setHead(long bucket, int order) {
+        Memory.setHalf(bucket, 0, order);
     }
 }

@@ -1,6 +1,7 @@
 package halyard.book;
 
 import halyard.orders.OpenOrder;
+import java.lang.ref.Reference;
 import java.util.function.Consumer;
 
 /**
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
  *
  * <p>The consumer must copy what it keeps. It may close the view, but must not call the books.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw.
 public final class OrderView implements AutoCloseable {
     private final RestingOrders resting;
     private final OrderTable orders;
@@ -41,6 +43,7 @@ public final class OrderView implements AutoCloseable {
                 settle(order);
             }
         }
+        Reference.reachabilityFence(resting);
         if (owed > 0) {
             return false;
         }
@@ -69,12 +72,13 @@ public final class OrderView implements AutoCloseable {
     }
 
     private boolean isUnchanged(int order) {
-        return orders.stamp(order) < generation;
+        return Order.stamp(orders.at(order)) < generation;
     }
 
     private void settle(int order) {
         owed--;
-        if (filter.hasOwner(orders.account(order), orders.session(order))) {
+        long at = orders.at(order);
+        if (filter.hasOwner(Order.account(at), Order.session(at))) {
             resting.read(order, delivered);
             consumer.accept(delivered);
         }

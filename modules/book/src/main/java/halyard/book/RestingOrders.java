@@ -5,18 +5,18 @@ import static halyard.book.Slab.NONE;
 import halyard.orders.OpenOrder;
 import java.util.Arrays;
 import org.agrona.BitUtil;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a shard's books. Every change goes through here, which keeps the queues, the level totals, the index, the
- * open views and the state hash in step.
+ * open views and the state hash in step. Where a method takes an order and {@code at}, that is the order's place.
  */
 final class RestingOrders {
     private final OrderTable orders = new OrderTable();
+    private final Ladders ladders = new Ladders();
     private final OpenViews views = new OpenViews(orders);
-    private final Slab ladderNodes = new Slab();
+    private final Slab bookRecords = new Slab();
     private final OrderIndex index;
-    private @Nullable Book[] books = new Book[4];
+    private int[] books = new int[4];
     private long stateHash;
 
     RestingOrders(long hashSeed) {
@@ -25,6 +25,10 @@ final class RestingOrders {
 
     OrderTable table() {
         return orders;
+    }
+
+    Ladders ladders() {
+        return ladders;
     }
 
     OpenViews views() {
@@ -48,134 +52,138 @@ final class RestingOrders {
         return books.length;
     }
 
-    @Nullable
-    Book existingBook(int instrument) {
-        return instrument >= 0 && instrument < books.length ? books[instrument] : null;
+    /** The place of a book, only to be read. An instrument that has none gets an empty one. */
+    long existingBook(int instrument) {
+        return bookRecords.at(instrument >= 0 && instrument < books.length ? books[instrument] : NONE);
     }
 
-    Book book(int instrument) {
-        Book book = existingBook(instrument);
-        return book != null ? book : addBook(instrument);
+    /** The place of a book, good until another is made. */
+    long book(int instrument) {
+        int book = instrument < books.length ? books[instrument] : NONE;
+        return bookRecords.at(book != NONE ? book : addBook(instrument));
     }
 
-    Ladder ladderOf(int order) {
-        return book(orders.instrument(order)).ladder(orders.side(order));
+    long ladderOf(long at) {
+        return Book.ladder(existingBook(Order.instrument(at)), Order.side(at));
     }
 
-    void advanceSequence(Book book, long steps) {
-        book.sequence += steps;
-        stateHash += steps * book.sequenceWeight;
+    long levelOf(long at) {
+        return ladders.at(Order.level(at));
+    }
+
+    /** Returns the new sequence number. */
+    long advanceSequence(int instrument, long book, long steps) {
+        long sequence = Book.sequence(book) + steps;
+        Book.setSequence(book, sequence);
+        stateHash += steps * (Hashing.hash(Hashing.hash(instrument)) | 1);
+        return sequence;
     }
 
     void read(int order, OpenOrder out) {
-        out.instrument = orders.instrument(order);
-        out.account = orders.account(order);
-        out.session = orders.session(order);
-        orders.readId(order, out.clientId);
-        out.orderId = orders.orderId(order);
-        out.priority = orders.priority(order);
-        out.side = orders.side(order);
-        out.postOnly = orders.isPostOnly(order);
-        out.price = ladderOf(order).price(orders.level(order));
-        out.openQuantity = orders.openQuantity(order);
-        out.filledQuantity = orders.filledQuantity(order);
+        long at = orders.at(order);
+        out.instrument = Order.instrument(at);
+        out.account = Order.account(at);
+        out.session = Order.session(at);
+        orders.readId(at, out.clientId);
+        out.orderId = Order.orderId(at);
+        out.priority = Order.priority(at);
+        out.side = Order.side(at);
+        out.postOnly = Order.has(at, Order.POST_ONLY);
+        out.price = Ladder.price(ladderOf(at), levelOf(at));
+        out.openQuantity = Order.openQuantity(at);
+        out.filledQuantity = Order.filledQuantity(at);
     }
 
-    /** Makes an order. {@link OrderIndex#add}, {@link #place} and {@link #enqueue} must follow. */
-    int create(Book book, OpenOrder terms) {
-        int order = orders.create(terms);
-        views.stamp(order);
-        index.label(order, terms.account, terms.instrument, terms.clientId);
-        book.orderCount++;
-        return order;
+    /** Follows {@link OrderTable#create}. {@link OrderIndex#add}, {@link #place} and {@link #enqueue} must follow it. */
+    void admit(long book, long at, int hash, int session, long orderId) {
+        Order.setOrigin(at, session, orderId);
+        Order.setHash(at, hash);
+        views.stamp(at);
+        Book.countOrders(book, 1);
     }
 
-    /** Sets the level and quantities of an order that is in no queue. */
-    void place(Ladder ladder, int order, long price, long priority, long open, long filled) {
-        int level = ladder.levelAt(price);
-        orders.setPlace(order, level, priority);
-        orders.setQuantities(order, open, filled);
-        ladder.addQuantity(level, open);
-        stateHash += orders.digest(order, price);
+    /** Sets the level and quantities of an order that is in no queue, and returns the level's place. */
+    long place(long ladder, long at, long price, long priority, long open, long filled) {
+        int level = ladders.levelAt(ladder, Ladder.rankOf(ladder, price));
+        long levelAt = ladders.at(level);
+        Order.setPlace(at, level, priority);
+        Order.setQuantities(at, open, filled);
+        ladders.addQuantity(ladder, levelAt, open);
+        stateHash += orders.digest(at, price);
+        return levelAt;
     }
 
     /** Puts a placed order at the back of its level. */
-    void enqueue(Ladder ladder, int order) {
-        int level = orders.level(order);
-        int last = ladder.tail(level);
-        orders.setPrevious(order, last);
-        orders.setNext(order, NONE);
-        ladder.setTail(level, order);
+    void enqueue(long level, int order, long at) {
+        int last = Node.tail(level);
+        Order.setPrevious(at, last);
+        Order.setNext(at, NONE);
+        Node.setTail(level, order);
         if (last == NONE) {
-            ladder.setHead(level, order);
+            Node.setHead(level, order);
         } else {
-            orders.setNext(last, order);
+            Order.setNext(orders.at(last), order);
         }
     }
 
     /** Changes a queued order's quantities, keeping its place. Something must stay open. */
-    void resize(Ladder ladder, int order, long open, long filled) {
+    void resize(long ladder, int order, long at, long open, long filled) {
         views.beforeChange(order);
-        int level = orders.level(order);
-        long price = ladder.price(level);
-        stateHash -= orders.digest(order, price);
-        ladder.addQuantity(level, open - orders.openQuantity(order));
-        orders.setQuantities(order, open, filled);
-        stateHash += orders.digest(order, price);
+        long level = levelOf(at);
+        long price = Ladder.price(ladder, level);
+        stateHash -= orders.digest(at, price);
+        ladders.addQuantity(ladder, level, open - Order.openQuantity(at));
+        Order.setQuantities(at, open, filled);
+        stateHash += orders.digest(at, price);
     }
 
     /** Takes an order out of its queue, to be placed again or discarded. */
-    void withdraw(Ladder ladder, int order) {
+    void withdraw(long ladder, int order, long at) {
         views.beforeChange(order);
-        int level = orders.level(order);
-        stateHash -= orders.digest(order, ladder.price(level));
-        ladder.addQuantity(level, -orders.openQuantity(order));
-        int previous = orders.previous(order);
-        int next = orders.next(order);
-        if (previous == NONE && next == NONE) {
-            ladder.remove(level);
+        long level = levelOf(at);
+        stateHash -= orders.digest(at, Ladder.price(ladder, level));
+        ladders.addQuantity(ladder, level, -Order.openQuantity(at));
+        int previous = Order.previous(at);
+        int next = Order.next(at);
+        if ((previous | next) == NONE) {
+            ladders.remove(ladder, Order.level(at));
             return;
         }
         if (previous == NONE) {
-            ladder.setHead(level, next);
+            Node.setHead(level, next);
         } else {
-            orders.setNext(previous, next);
+            Order.setNext(orders.at(previous), next);
         }
         if (next == NONE) {
-            ladder.setTail(level, previous);
+            Node.setTail(level, previous);
         } else {
-            orders.setPrevious(next, previous);
+            Order.setPrevious(orders.at(next), previous);
         }
     }
 
     /** Forgets a withdrawn order. */
-    void discard(Book book, int order) {
-        index.remove(order);
-        orders.free(order);
-        book.orderCount--;
+    void discard(long book, int order, long at) {
+        index.remove(order, at);
+        orders.free(order, at);
+        Book.countOrders(book, -1);
     }
 
     /** The order that trades first on this side, if any. */
-    int first(Ladder ladder) {
-        return ladder.best() == NONE ? NONE : ladder.head(ladder.best());
+    int first(long ladder) {
+        return Node.head(ladders.at(Ladder.best(ladder)));
     }
 
-    /** The order that trades next on this side, if any. */
-    int behind(Ladder ladder, int order) {
-        int next = orders.next(order);
-        if (next != NONE) {
-            return next;
-        }
-        int level = ladder.after(orders.level(order));
-        return level == NONE ? NONE : ladder.head(level);
+    /** The order that trades after the one at this place, if any. */
+    int behind(long at) {
+        int next = Order.next(at);
+        return next != NONE ? next : Node.head(ladders.at(ladders.after(levelOf(at))));
     }
 
-    private Book addBook(int instrument) {
+    private int addBook(int instrument) {
         if (instrument >= books.length) {
             books = Arrays.copyOf(books, BitUtil.findNextPositivePowerOfTwo(instrument + 1));
         }
-        var book = new Book(instrument, ladderNodes);
-        books[instrument] = book;
-        return book;
+        books[instrument] = bookRecords.allocate(Book.WORDS);
+        return books[instrument];
     }
 }

@@ -1,19 +1,16 @@
 package halyard.book;
 
-import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.agrona.BufferUtil;
-import org.agrona.UnsafeApi;
 
 /**
  * Small records of 64-bit words, in pages of direct memory that are freed when the slab is collected. It grows a page at
  * a time, and neither it nor the collector ever copies a full page, so growth causes no pause.
  *
- * <p>A record is named by its address, which is never {@link #NONE}. Access is unchecked: use only addresses from
- * {@link #allocate}, and only words within the record.
+ * <p>A record is named by its number, which is never {@link #NONE}. That one reads as a record of zeros, and must not be
+ * written. Access is unchecked: see {@link Memory}.
  */
-@SuppressWarnings("ReachabilityFenceUsage") // A raw access throws nothing, so its fence needs no finally.
 final class Slab {
     static final int NONE = 0;
 
@@ -21,17 +18,29 @@ final class Slab {
     private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_WORDS);
     private static final int OFFSET_MASK = PAGE_WORDS - 1;
     private static final int MAX_PAGES = (1 << (Integer.SIZE - 1 - PAGE_BITS)) - 1;
-    private static final int MAX_RECORD_WORDS = 12;
-    /** Half a cache line, so that records of four or twelve words touch as few lines as they can. */
-    private static final int FIRST_RECORD = 4;
+    private static final int MAX_RECORD_WORDS = 24;
+    /** Whole cache lines, so that records touch as few as they can. */
+    private static final int FIRST_RECORD = MAX_RECORD_WORDS;
 
     private static final int FIRST_PAGE_WORDS = 256;
+    private static final int FIRST_PAGE_COUNT = 64;
     private static final int FIRST_PAGE_GROWTH = 4;
 
+    /** Stands in for the first page until there is a record. */
+    private static final ByteBuffer ZEROS = PageReserve.take(FIRST_RECORD * Long.BYTES);
+
+    private static final ByteBuffer NO_ORIGINS = PageReserve.take(Long.BYTES);
+
+    static {
+        Memory.set(BufferUtil.address(NO_ORIGINS), 0, BufferUtil.address(ZEROS));
+    }
+
     private final int[] freeBySize = new int[MAX_RECORD_WORDS + 1];
-    private ByteBuffer[] pages = new ByteBuffer[1];
-    /** For each page, where address 0 would lie in memory if the page reached back that far. */
-    private long[] origins = new long[1];
+    private ByteBuffer[] pages = {};
+    /** For each page, where record 0 would lie if the page reached back that far. An array would cost three checks a read. */
+    private ByteBuffer origins = NO_ORIGINS;
+
+    private long originsAt = BufferUtil.address(NO_ORIGINS);
 
     private int end = FIRST_RECORD;
     private int capacity;
@@ -57,31 +66,17 @@ final class Slab {
         return next < end ? next : NONE;
     }
 
+    /** A record's place in memory. It is good until the next {@link #allocate}, which may move the first page. */
+    long at(int record) {
+        return Memory.get(originsAt, record >>> PAGE_BITS) + (long) record * Long.BYTES;
+    }
+
     long get(int record, int word) {
-        long value = UnsafeApi.getLong(locate(record) + (long) word * Long.BYTES);
-        Reference.reachabilityFence(this);
-        return value;
+        return Memory.get(at(record), word);
     }
 
     void set(int record, int word, long value) {
-        UnsafeApi.putLong(locate(record) + (long) word * Long.BYTES, value);
-        Reference.reachabilityFence(this);
-    }
-
-    /** Halves {@code 2 * w} and {@code 2 * w + 1} share word {@code w}. */
-    int getHalf(int record, int half) {
-        int value = UnsafeApi.getInt(locate(record) + (long) half * Integer.BYTES);
-        Reference.reachabilityFence(this);
-        return value;
-    }
-
-    void setHalf(int record, int half, int value) {
-        UnsafeApi.putInt(locate(record) + (long) half * Integer.BYTES, value);
-        Reference.reachabilityFence(this);
-    }
-
-    private long locate(int record) {
-        return origins[record >>> PAGE_BITS] + (long) record * Long.BYTES;
+        Memory.set(at(record), word, value);
     }
 
     private int extend(int words) {
@@ -100,8 +95,10 @@ final class Slab {
             throw new OutOfMemoryError("a table of the books has reached 16 GiB");
         }
         if (page == pages.length) {
-            pages = Arrays.copyOf(pages, page * 2);
-            origins = Arrays.copyOf(origins, page * 2);
+            pages = Arrays.copyOf(pages, Math.max(FIRST_PAGE_COUNT, page * 2));
+            origins = PageReserve.take(pages.length * Long.BYTES)
+                    .put(origins.duplicate().clear());
+            originsAt = BufferUtil.address(origins.clear());
         }
         int words = page > 0 ? PAGE_WORDS : Math.max(FIRST_PAGE_WORDS, capacity * FIRST_PAGE_GROWTH);
         ByteBuffer memory = PageReserve.take(words * Long.BYTES);
@@ -109,11 +106,11 @@ final class Slab {
             memory.put(pages[page].clear());
         }
         pages[page] = memory;
-        origins[page] = BufferUtil.address(memory) - (long) page * PAGE_WORDS * Long.BYTES;
+        Memory.set(originsAt, page, BufferUtil.address(memory) - (long) page * PAGE_WORDS * Long.BYTES);
         capacity = page * PAGE_WORDS + words;
     }
 
-    private static int fit(int address, int words) {
-        return (address & OFFSET_MASK) + words > PAGE_WORDS ? (address | OFFSET_MASK) + 1 : address;
+    private static int fit(int record, int words) {
+        return (record & OFFSET_MASK) + words > PAGE_WORDS ? (record | OFFSET_MASK) + 1 : record;
     }
 }

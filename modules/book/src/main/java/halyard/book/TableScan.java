@@ -1,6 +1,6 @@
 package halyard.book;
 
-/** Tours all orders by their address, which is the quickest way to read many. */
+/** Tours all orders by their number, which is the quickest way to read many. */
 final class TableScan implements OrderCursor {
     private final OrderTable orders;
     private final int orderCount;

@@ -38,9 +38,16 @@ final class BenchmarkFlow {
     /** The order's client ID, which packs into one word. */
     private final long[] names;
 
+    private final int spacing;
     private final long finalHash;
 
     BenchmarkFlow(int instrumentCount, int length) {
+        this(instrumentCount, length, 1);
+    }
+
+    /** Every price is a multiple of {@code spacing}. */
+    BenchmarkFlow(int instrumentCount, int length, int spacing) {
+        this.spacing = spacing;
         kinds = new byte[length];
         sides = new byte[length];
         instruments = new short[length];
@@ -111,7 +118,7 @@ final class BenchmarkFlow {
         accounts[i] = accounts[order];
         sides[i] = sides[order];
         quantities[i] = quantities[order];
-        prices[i] = SIDES[sides[i]] == Side.BUY ? MID - away : MID + away;
+        prices[i] = spacing * (SIDES[sides[i]] == Side.BUY ? MID - away : MID + away);
         return order;
     }
 

@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 
 /** Times the books alone. docs/matching.md has the command. */
@@ -22,6 +23,8 @@ public final class BookBenchmark {
     private static final int MILLION = 1_000_000;
 
     private final Action action = new Action();
+    private final Action[] group =
+            Stream.generate(Action::new).limit(Books.PREFETCH_GROUP).toArray(Action[]::new);
     private final Result result = new Result();
     private final SplittableRandom random = new SplittableRandom(1);
     private long idCount;
@@ -33,37 +36,65 @@ public final class BookBenchmark {
         for (String part : parts) {
             var benchmark = new BookBenchmark();
             switch (part) {
-                case "one" -> benchmark.rate(1);
-                case "many" -> benchmark.rate(2400);
+                case "one" -> benchmark.rate(1, 1);
+                case "many" -> benchmark.rate(2400, 1);
+                case "sparse" -> benchmark.rate(1, 1009);
+                case "many-sparse" -> benchmark.rate(2400, 1009);
                 case "deep" -> benchmark.deep();
                 case "start" -> benchmark.start();
                 case "levels" -> benchmark.levels();
-                default -> throw new IllegalArgumentException("the parts are one, many, deep, levels and start");
+                default -> throw new IllegalArgumentException("docs/matching.md names the parts");
             }
         }
     }
 
-    private void rate(int instruments) {
+    private void rate(int instruments, int spacing) {
         int warmUp = 3 * MILLION;
         int length = warmUp + 10 * MILLION;
-        var flow = new BenchmarkFlow(instruments, length);
-        for (int run = 0; run < 3; run++) {
+        var flow = new BenchmarkFlow(instruments, length, spacing);
+        for (int run = 0; run < 4; run++) {
+            boolean grouped = run % 2 == 1;
             books = new Books(1);
-            play(flow, 0, warmUp);
-            double ms = millis(() -> play(flow, warmUp, length));
+            play(flow, 0, warmUp, grouped);
+            double ms = millis(() -> play(flow, warmUp, length, grouped));
             if (books.stateHash() != flow.finalHash()) {
                 throw new IllegalStateException("the replay ended in another state");
             }
             System.out.printf(
-                    "%d instruments, %d resting: %.1f million actions/s%n",
-                    instruments, books.openOrderCount(), (length - warmUp) / ms / 1e3);
+                    "%d instruments, %d resting, prices %d apart, %s: %.1f million actions/s%n",
+                    instruments,
+                    books.openOrderCount(),
+                    spacing,
+                    grouped ? "in groups" : "one by one",
+                    (length - warmUp) / ms / 1e3);
         }
     }
 
-    private void play(BenchmarkFlow flow, int from, int to) {
-        for (int i = from; i < to; i++) {
-            flow.read(i, action);
+    private void play(BenchmarkFlow flow, int from, int to, boolean grouped) {
+        for (int i = from; i < to; i += group.length) {
+            if (grouped) {
+                playGroup(flow, i);
+            } else {
+                playSingly(flow, i);
+            }
+        }
+    }
+
+    private void playSingly(BenchmarkFlow flow, int from) {
+        for (int i = 0; i < group.length; i++) {
+            flow.read(from + i, action);
             books.apply(action, result, IGNORE_FILLS);
+        }
+    }
+
+    /** As an engine does. */
+    private void playGroup(BenchmarkFlow flow, int from) {
+        for (int i = 0; i < group.length; i++) {
+            flow.read(from + i, group[i]);
+        }
+        books.prefetch(group, group.length);
+        for (Action each : group) {
+            books.apply(each, result, IGNORE_FILLS);
         }
     }
 

@@ -67,9 +67,9 @@ class ExtremesTest {
         crowded.sell(1, "a", 10, MAX_QUANTITY);
         // Stands in for ten million more such orders behind it, which would need a gigabyte.
         int more = 10_000_000;
-        Ladder offers = resting.book(1).ladder(Side.SELL);
-        offers.addQuantity(offers.best(), more * MAX_QUANTITY);
-        resting.book(1).orderCount += more;
+        long offers = Book.ladder(resting.book(1), Side.SELL);
+        resting.ladders().addQuantity(offers, resting.ladders().at(Ladder.best(offers)), more * MAX_QUANTITY);
+        Book.countOrders(resting.book(1), more);
 
         assertThat(crowded.buy(2, "b", 10, 5, TimeInForce.FOK).outcome).isEqualTo(Outcome.TRADED);
     }

@@ -24,6 +24,7 @@ class MatchingPropertyTest {
         var flow = new RandomFlow(seed);
         var books = new Books(seed);
         var reference = new ReferenceBooks();
+        var recent = new Action[Books.PREFETCH_GROUP];
         for (int i = 0; i < 1500; i++) {
             if (seed % 2 == 0 && i % 25 == 24) {
                 Setting setting = flow.nextSetting();
@@ -31,6 +32,9 @@ class MatchingPropertyTest {
                 reference.set(setting);
             }
             Action action = flow.next();
+            // Prefetching must be harmless for any actions, even those whose orders and levels have gone.
+            recent[i % recent.length] = action;
+            books.prefetch(recent, Math.min(i + 1, recent.length));
             var expected = new ArrayList<String>();
             var result = new Result();
             reference.apply(action, result, fill -> expected.add(Transcripts.of(fill)));
