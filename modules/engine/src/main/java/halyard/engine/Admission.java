@@ -2,11 +2,11 @@ package halyard.engine;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.replication.Replication;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Stands before the sequencer. Without a backlog, attempts pass straight through in the order that they came. With
@@ -28,10 +28,9 @@ final class Admission {
     private final Sequencer sequencer;
     private final Repeats repeats;
     private final DiskSpace space;
-    private final AttemptQueue.Unpacker unpacker;
     private final int maxWaiting;
     private final FairRate fairRate = new FairRate();
-    private final Int2ObjectHashMap<SessionQueue> sessions = new Int2ObjectHashMap<>();
+    private final SessionQueues sessions;
 
     private final ArrayDeque<SessionQueue> urgentLane = new ArrayDeque<>();
     private final ArrayDeque<SessionQueue> normalLane = new ArrayDeque<>();
@@ -49,7 +48,7 @@ final class Admission {
         this.repeats = repeats;
         this.space = space;
         maxWaiting = parts.settings().maxWaiting();
-        unpacker = new AttemptQueue.Unpacker(sequencer.lookahead());
+        sessions = new SessionQueues(new AttemptQueue.Unpacker(sequencer.lookahead()));
     }
 
     boolean isOpen() {
@@ -89,7 +88,7 @@ final class Admission {
             refuse(attempt, causeOfRefusal(epoch));
         } else if (!urgent && space.stopsNewOrders()) {
             refuse(attempt, RejectCause.DISK_FULL);
-        } else if (nowNs - attempt.arrivedNs > MAX_AGE_NS) {
+        } else if (nowNs - attempt.arrivedNs > MAX_AGE_NS && action.kind != ActionKind.CANCEL) {
             refuse(attempt, RejectCause.OVERLOAD);
         } else {
             fairRate.onArrived(nowNs - attempt.arrivedNs);
@@ -112,13 +111,14 @@ final class Admission {
             seenProgress = parts.history().progress();
             wakeDiskWaiters();
         }
+        sessions.forgetIdle(nowNs);
         // Short turns keep the sockets read, but whatever makes a turn long must not starve the sequencer.
         budget += (int) Math.min(MOST_MORE, (nowNs - lastTurnNs) / NS_FOR_ONE_MORE);
         lastTurnNs = nowNs;
         boolean moved = true;
         while (moved && budget > 0) {
-            moved = serve(urgentLane, true);
-            moved |= serve(normalLane, false);
+            moved = serve(urgentLane, true, nowNs);
+            moved |= serve(normalLane, false, nowNs);
         }
         boolean outOfBudget = budget <= 0;
         budget = ACTIONS_A_TURN;
@@ -144,7 +144,7 @@ final class Admission {
         if (!isFlowing() || !sequencer.hasRoom(urgent)) {
             return false;
         }
-        if (waiting > 0 && !queueOf(attempt.action.session).isEmpty()) {
+        if (waiting > 0 && (sessions.hasWaiting(attempt.action.session) || !(urgent || hasRoomForOrders()))) {
             return false;
         }
         return sequence(attempt);
@@ -161,28 +161,29 @@ final class Admission {
 
     private void enqueue(Attempt attempt, boolean urgent, long nowNs) {
         Action action = attempt.action;
-        SessionQueue queue = queueOf(action.session);
+        SessionQueue queue = sessions.use(action.session, nowNs);
         AttemptQueue into = action.kind == ActionKind.CANCEL ? queue.cancels : queue.others;
-        if (!hasRoomFor(into, urgent, into == queue.others)) {
+        if (!hasRoomFor(into, urgent)) {
             refuse(attempt, RejectCause.OVERLOAD);
             return;
         }
         into.add(attempt, nowNs);
-
         waiting++;
-
         schedule(queue);
     }
 
     /**
-     * New orders leave a quarter of the room to cancels and reduces, and each kind leaves an eighth to quiet sessions. A
-     * reduce waits behind its session's new orders, so it has room beyond theirs.
+     * New orders leave a quarter of the room to cancels and reduces, and each kind leaves an eighth to quiet sessions.
+     * No cancel or reduce lacks room until all new orders do.
      */
-    private boolean hasRoomFor(AttemptQueue queue, boolean urgent, boolean amongOrders) {
+    private boolean hasRoomFor(AttemptQueue queue, boolean urgent) {
         int eighth = maxWaiting / 8;
         int ofShard = (urgent ? 8 : 6) * eighth - (isQuiet(queue) ? 0 : eighth);
-        int ofSession = (amongOrders ? 4 * eighth : 0) + (urgent ? eighth : 0);
-        return waiting < ofShard && queue.size() < ofSession;
+        return waiting < ofShard && queue.size() < (urgent ? 6 : 4) * eighth;
+    }
+
+    private boolean hasRoomForOrders() {
+        return waiting < 6 * (maxWaiting / 8);
     }
 
     private boolean isQuiet(AttemptQueue queue) {
@@ -190,7 +191,7 @@ final class Admission {
     }
 
     /** Gives each session in a lane one turn. Returns whether anything was sequenced. */
-    private boolean serve(ArrayDeque<SessionQueue> lane, boolean urgent) {
+    private boolean serve(ArrayDeque<SessionQueue> lane, boolean urgent, long nowNs) {
         int before = budget;
         for (int turns = lane.size(); turns > 0 && budget > 0 && sequencer.hasRoom(urgent); turns--) {
             SessionQueue queue = lane.removeFirst();
@@ -199,8 +200,11 @@ final class Admission {
             int left = urgent ? URGENT_SHARE : NORMAL_SHARE;
 
             while (left-- > 0 && mayGo(queue, urgent)) {
-                if (sequence(queue.front().first())) {
-                    dropFirst(queue.front());
+                AttemptQueue front = queue.front();
+                if (isOverdue(front, nowNs)) {
+                    expireHeads(front, nowNs);
+                } else if (sequence(front.first())) {
+                    dropFirst(front);
                 } else {
                     queue.awaitsDisk = true;
                     awaitingDisk.addLast(queue);
@@ -244,7 +248,6 @@ final class Admission {
             SessionQueue queue = lane.removeFirst();
             lane.addLast(queue);
             longest = Math.max(longest, Math.max(waitOf(queue.others, nowNs), waitOf(queue.cancels, nowNs)));
-            expireHeads(queue.cancels, nowNs);
             expireHeads(queue.others, nowNs);
             if (lane != urgentLane && queue.isUrgent()) {
                 schedule(queue);
@@ -258,17 +261,20 @@ final class Admission {
     }
 
     private void expireHeads(AttemptQueue attempts, long nowNs) {
-        while (!attempts.isEmpty() && nowNs - attempts.first().queuedNs > maxWaitNs(attempts)) {
+        while (!attempts.isEmpty() && isOverdue(attempts, nowNs)) {
             refuse(attempts.first(), RejectCause.OVERLOAD);
             dropFirst(attempts);
         }
     }
 
-    private long maxWaitNs(AttemptQueue attempts) {
-        if (attempts.first().action.kind.isUrgent()) {
-            return MAX_AGE_NS;
+    /** Cancels and reduces wait for as long as it takes. A late mass cancel would cover orders that came after it. */
+    private boolean isOverdue(AttemptQueue attempts, long nowNs) {
+        Action action = attempts.first().action;
+        long waitNs = nowNs - attempts.first().queuedNs;
+        if (action.kind.isUrgent()) {
+            return waitNs > MAX_AGE_NS && MassCancel.isStandIn(action);
         }
-        return fairRate.isShedding() && !isQuiet(attempts) ? SHEDDING_ORDER_WAIT_NS : MAX_ORDER_WAIT_NS;
+        return waitNs > (fairRate.isShedding() && !isQuiet(attempts) ? SHEDDING_ORDER_WAIT_NS : MAX_ORDER_WAIT_NS);
     }
 
     private void refuseAll(RejectCause cause) {
@@ -304,14 +310,5 @@ final class Admission {
     private void dropFirst(AttemptQueue attempts) {
         waiting--;
         attempts.removeFirst();
-    }
-
-    private SessionQueue queueOf(int session) {
-        SessionQueue queue = sessions.get(session);
-        if (queue == null) {
-            queue = new SessionQueue(unpacker);
-            sessions.put(session, queue);
-        }
-        return queue;
     }
 }

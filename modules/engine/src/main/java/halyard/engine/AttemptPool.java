@@ -12,8 +12,9 @@ final class AttemptPool {
         this.capacity = capacity;
     }
 
-    boolean isExhausted() {
-        return inUse == capacity;
+    /** The last quarter is kept for cancels and reduces. */
+    boolean hasRoomFor(Attempt attempt) {
+        return inUse < (attempt.action.kind.isUrgent() ? capacity : capacity - capacity / 4);
     }
 
     Attempt copyOf(Attempt original) {

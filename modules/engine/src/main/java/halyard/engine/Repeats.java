@@ -13,6 +13,7 @@ final class Repeats {
     private static final int LOOKUPS_A_TURN = 256;
     private static final int MAX_PENDING_READS = 32;
     private static final int MAX_AWAITING_SWEEP = 1024;
+    private static final int SHORT_REPEAT_BYTES = 256;
 
     private final History history;
     private final ShardMatcher matcher;
@@ -81,7 +82,7 @@ final class Repeats {
     }
 
     private void enqueue(ArrayDeque<Attempt> queue, Attempt attempt, RejectCause missCause, long batchOffset) {
-        if (pool.isExhausted()) {
+        if (!pool.hasRoomFor(attempt)) {
             attempt.reject(RejectCause.OVERLOAD);
             return;
         }
@@ -115,14 +116,17 @@ final class Repeats {
             attempt.reject(attempt.missCause);
             return true;
         }
-        if (attempt.replies.isBackedUp()) {
-            attempt.reject(RejectCause.OVERLOAD); // One repeat may hold megabytes of fills.
-            return true;
-        }
-        if (!history.readAction(action.account, action.instrument, action.clientId, stored)) {
+        // One repeat may hold megabytes of fills. That of a cancel or a reduce is little longer than a reject.
+        boolean backedUp = attempt.replies.isBackedUp();
+        boolean wanted = !backedUp || action.kind.isUrgent();
+        if (wanted && !history.readAction(action.account, action.instrument, action.clientId, stored)) {
             return false;
         }
-        attempt.replies.repeat(attempt.number, stored);
+        if (wanted && (!backedUp || stored.length <= SHORT_REPEAT_BYTES)) {
+            attempt.replies.repeat(attempt.number, stored);
+        } else {
+            attempt.reject(RejectCause.OVERLOAD);
+        }
         return true;
     }
 }

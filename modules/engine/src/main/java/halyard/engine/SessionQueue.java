@@ -7,6 +7,7 @@ final class SessionQueue {
     boolean inUrgentLane;
     boolean inNormalLane;
     boolean awaitsDisk;
+    long usedNs;
 
     SessionQueue(AttemptQueue.Unpacker unpacker) {
         cancels = new AttemptQueue(unpacker);

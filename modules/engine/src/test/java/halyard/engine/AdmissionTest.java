@@ -79,6 +79,56 @@ class AdmissionTest {
     }
 
     @Test
+    void theCancelsThatAGatewayHeldForOneSessionAllFit() {
+        for (int i = 0; i < 80_000; i++) {
+            link.submit(change(ActionKind.CANCEL, 1, "held-" + i));
+        }
+        link.submit(change(ActionKind.REDUCE, 1, "reduce"));
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == 80_001);
+
+        assertThat(link.rejected).isEmpty();
+    }
+
+    @Test
+    void anOrderThatWaitedTooLongBehindReducesIsRejectedAndTheyAreNot() {
+        for (int i = 0; i < 60_000; i++) {
+            link.submit(change(ActionKind.REDUCE, 1, "reduce-" + i));
+        }
+        send(1);
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == 60_001);
+
+        assertThat(link.rejected).containsExactly(60_000L);
+    }
+
+    @Test
+    void aCancelIsTakenHoweverLongItWasHeldUp() {
+        String order = send(1);
+        shard.await(() -> link.matched.size() == 1);
+        link.delayNs = 1400 * MS;
+        link.submit(change(ActionKind.CANCEL, 1, "cancel"));
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == 2);
+
+        assertThat(link.matched).containsExactly(order, "cancel");
+    }
+
+    @Test
+    void resubmittedOrdersLeaveRoomForTheRepeatOfAReduce() {
+        Action order = order(1, "order-1", Side.BUY, 1, 100);
+        Action reduce = change(ActionKind.REDUCE, 2, "reduce");
+        IntStream.range(0, 140_000).forEach(unused -> link.submit(order));
+        link.submit(reduce);
+        long again = link.submit(reduce);
+
+        world.runFor(1000 * MS);
+
+        assertThat(link.rejected).isNotEmpty();
+        assertThat(link.rejected.contains(again)).isFalse();
+    }
+
+    @Test
     void anOrderThatWasHeldUpForOverASecondNeverEntersTheMarket() {
         String prompt = send(1);
         link.delayNs = 900 * MS;

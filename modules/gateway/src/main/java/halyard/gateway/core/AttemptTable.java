@@ -39,6 +39,10 @@ final class AttemptTable {
         return session.pendingAttempts[shard] < room;
     }
 
+    boolean isFull() {
+        return slots.size() - free.size() == capacity;
+    }
+
     Attempt add(Session session, Action action) {
         Attempt attempt = free.pollLast();
         if (attempt == null) {

@@ -19,6 +19,10 @@ final class Router {
     // Eighths of the table that each kind of attempt must leave free.
     private static final int NEW_ORDERS_LEAVE = 2;
     private static final int LOOKUPS_LEAVE = 1;
+    // How far each kind may fill a link. A reduce can't be held, so it has room that held cancels don't take.
+    private static final int LOUD_SHARE = 1;
+    private static final int FAVOURED_SHARE = 2;
+    private static final int REDUCE_SHARE = 3;
     /** In place of an epoch: sequenced, so no takeover ends it, but its session has yet to be sent the ack. */
     private static final int AWAITING_REPORT = Integer.MAX_VALUE;
 
@@ -53,8 +57,12 @@ final class Router {
     void submit(Session session, long request, Action action, boolean resubmission) {
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
-        boolean admitted =
-                withinRate && table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE) && throttle.passes(session, action);
+        boolean assured = urgent && throttle.assures(session);
+        boolean admitted = assured
+                ? !table.isFull()
+                : withinRate
+                        && table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE)
+                        && throttle.passes(session, action);
         if (!(admitted || (resubmission && table.admits(session, LOOKUPS_LEAVE)))
                 || table.isCrowded(action, MAX_ATTEMPTS_AT_ONE_ACTION)) {
             session.reject(request, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT, null);
@@ -69,9 +77,9 @@ final class Router {
         attempt.receivedNs = context.loop().nanoTime();
         ReplicaLink primary = replicas.primary();
         ReplicaLink source = replicas.source();
-        if (admitted && primary != null && hasRoom(primary, urgent || isQuiet(session)) && (urgent || held.isEmpty())) {
+        if (admitted && primary != null && hasRoom(primary, linkShare(attempt)) && (urgent || held.isEmpty())) {
             send(attempt, primary, primary.epoch, attempt.receivedNs);
-        } else if (resubmission && source != null && hasRoom(source, true)) {
+        } else if (resubmission && source != null && hasRoom(source, FAVOURED_SHARE)) {
             attempt.lookupCause = withinRate ? ownCause() : RejectCause.RATE_LIMIT;
             send(attempt, source, Attempt.LOOKUP);
         } else {
@@ -89,7 +97,7 @@ final class Router {
             attempt.epoch = attempt.doubtfulEpoch;
             attempt.doubtfulEpoch = 0;
         } else if (attempt.epoch == Attempt.LOOKUP) {
-            holdOrReject(attempt, replicas.primary() == null ? ownCause() : attempt.lookupCause);
+            holdOrReject(attempt, causeOfUnsent(attempt));
         } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
             if (attempt.epoch == from.epoch) {
                 from.refusing = true;
@@ -170,7 +178,7 @@ final class Router {
         while (!held.isEmpty()) {
             Attempt attempt = table.find(held.peekLong());
             if (attempt != null) {
-                if (primary == null || !hasRoom(primary, true)) {
+                if (primary == null || !hasRoom(primary, FAVOURED_SHARE)) {
                     return;
                 }
                 send(attempt, primary, primary.epoch);
@@ -184,7 +192,7 @@ final class Router {
                 attempt != null && context.clock().busyNs() - attempt.arrivedNs > ANSWER_LIMIT_NS;
                 attempt = table.oldest()) {
             if (attempt.epoch <= Attempt.LOOKUP) {
-                reject(attempt, ownCause());
+                reject(attempt, causeOfUnsent(attempt));
             } else {
                 attempt.owner().unknown(attempt.request);
                 table.remove(attempt);
@@ -198,7 +206,9 @@ final class Router {
      * behind those. Sending one twice is safe, because its ID is sequenced only once.
      */
     private void resendDoubtfulCancels(ReplicaLink primary) {
-        for (Attempt attempt = table.oldest(); attempt != null && hasRoom(primary, true); attempt = attempt.newer) {
+        for (Attempt attempt = table.oldest();
+                attempt != null && hasRoom(primary, FAVOURED_SHARE);
+                attempt = attempt.newer) {
             if (attempt.action.kind == ActionKind.CANCEL
                     && attempt.epoch > Attempt.LOOKUP
                     && attempt.epoch < primary.epoch
@@ -278,13 +288,20 @@ final class Router {
         return replicas.primary() == null ? replicas.absenceCause() : RejectCause.OVERLOAD;
     }
 
-    /** Loud sessions' new orders leave half of the link's room to the rest. */
-    private boolean hasRoom(ReplicaLink link, boolean favoured) {
-        return link.requests.backlog()
-                < (favoured ? 2L : 1L) * context.settings().replicaBacklogBytes();
+    /** A primary that has appeared since an attempt came doesn't make its fate a matter of load. */
+    private RejectCause causeOfUnsent(Attempt attempt) {
+        return attempt.epoch == Attempt.LOOKUP && replicas.primary() != null ? attempt.lookupCause : ownCause();
     }
 
-    private boolean isQuiet(Session session) {
-        return session.pendingAttempts[shard] <= QUIET_PENDING;
+    private boolean hasRoom(ReplicaLink link, long share) {
+        return link.requests.backlog() < share * context.settings().replicaBacklogBytes();
+    }
+
+    private int linkShare(Attempt attempt) {
+        return switch (attempt.action.kind) {
+            case REDUCE -> REDUCE_SHARE;
+            case CANCEL -> FAVOURED_SHARE;
+            case NEW, REPLACE -> attempt.owner().pendingAttempts[shard] <= QUIET_PENDING ? FAVOURED_SHARE : LOUD_SHARE;
+        };
     }
 }

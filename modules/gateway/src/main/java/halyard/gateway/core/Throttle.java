@@ -40,13 +40,18 @@ final class Throttle {
         untilNs = perSecond > 0 ? clock.nowNs() + HOLDS_FOR_NS : 0;
     }
 
-    /** Cancels and reduces within their session's own limit always pass. Past it, they count as new orders. */
+    /** Counts a cancel or a reduce against its session's own limit. False means that it is past that. */
+    boolean assures(Session session) {
+        boolean within = session.cancelsWholeNs[shard] - clock.nowNs() < CANCEL_BURST_NS;
+        if (within) {
+            take(session.cancelsWholeNs, shard, CANCEL_INTERVAL_NS);
+        }
+        return within;
+    }
+
+    /** For new orders, and for cancels and reduces that are not assured. */
     boolean passes(Session session, Action action) {
         long nowNs = clock.nowNs();
-        if (action.kind.isUrgent() && session.cancelsWholeNs[shard] - nowNs < CANCEL_BURST_NS) {
-            take(session.cancelsWholeNs, shard, CANCEL_INTERVAL_NS);
-            return true;
-        }
         if (nowNs >= untilNs) {
             return true;
         }
