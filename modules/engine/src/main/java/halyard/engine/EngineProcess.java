@@ -1,6 +1,7 @@
 package halyard.engine;
 
 import halyard.book.PageReserve;
+import halyard.journal.CommitLog;
 import halyard.runtime.Disk;
 import halyard.runtime.FileDisk;
 import halyard.runtime.NettyLoop;
@@ -28,8 +29,12 @@ public final class EngineProcess {
     public static void run(Venue venue, EngineNode node, Path dataDir) {
         var disk = new FileDisk(dataDir);
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
+            var log = new CommitLog(
+                    disk,
+                    ReplicaSettings.of(venue.tuning()).journal(),
+                    node.shards().size());
             List<Running> running = node.shards().parallelStream()
-                    .map(shard -> start(venue, node, shard, disk.folder("shard-" + shard)))
+                    .map(shard -> start(venue, node, shard, disk.folder("shard-" + shard), log))
                     .toList();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 handOver(running);
@@ -43,7 +48,7 @@ public final class EngineProcess {
         }
     }
 
-    private static Running start(Venue venue, EngineNode node, int shard, Disk disk) {
+    private static Running start(Venue venue, EngineNode node, int shard, Disk disk, CommitLog log) {
         var started = new CompletableFuture<ShardReplica>();
         var loop = new NettyLoop("shard-" + shard, venue.tuning().spinNs(node.site()), failure -> {
             if (started.isDone()) {
@@ -58,7 +63,7 @@ public final class EngineProcess {
         loop.logLongTurns();
         loop.start(self -> {
             started.complete(
-                    new ShardReplica(venue, node.site(), shard, self, disk, ReplicaSettings.of(venue.tuning())));
+                    new ShardReplica(venue, node.site(), shard, self, disk, log, ReplicaSettings.of(venue.tuning())));
             return started.join();
         });
         return new Running(loop, started.join());

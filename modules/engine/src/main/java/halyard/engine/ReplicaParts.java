@@ -1,6 +1,7 @@
 package halyard.engine;
 
 import halyard.history.History;
+import halyard.journal.CommitLog;
 import halyard.journal.Journal;
 import halyard.journal.ReplicaIdentity;
 import halyard.orders.Site;
@@ -24,10 +25,11 @@ record ReplicaParts(
         ShardMatcher matcher) {
 
     /** Opens the replica's folder, or throws if it is another replica's. Blocks. */
-    static ReplicaParts open(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
+    static ReplicaParts open(
+            Venue venue, Site site, int shard, Loop loop, Disk disk, CommitLog log, ReplicaSettings settings) {
         MatchedState state = CheckpointFile.readLatest(disk, loop.random().nextLong(), loop);
         var identity = new ReplicaIdentity(venue.id(), venue.shardCount(), shard, site.ordinal());
-        var journal = new Journal(loop, disk.folder("journal"), settings.journal(), identity, state.anchor());
+        var journal = new Journal(loop, disk.folder("journal"), log, settings.journal(), identity, state.anchor());
         var history = new History(loop, disk.folder("history"), settings.history(), venue.id(), state.historyOffset);
         var replication = new Replication(venue, site, shard, loop, journal);
         var matcher = new ShardMatcher(state, journal, history, replication, settings.markEvery());

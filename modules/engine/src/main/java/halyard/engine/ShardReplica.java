@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.journal.CommitLog;
 import halyard.journal.Journal;
 import halyard.orders.Site;
 import halyard.replication.Replication;
@@ -44,9 +45,15 @@ public final class ShardReplica implements Duty {
     private long nextStatusNs;
     private long lastTurnNs;
 
-    /** Opens the folder and starts to listen. Blocks, and throws if the folder is another replica's. */
+    /** A replica that shares its disk with no other, and so keeps the commit log in its own folder. */
     public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
-        parts = ReplicaParts.open(venue, site, shard, loop, disk, settings);
+        this(venue, site, shard, loop, disk, new CommitLog(disk, settings.journal(), 1), settings);
+    }
+
+    /** Opens the folder and starts to listen. Blocks, and throws if the folder is another replica's. */
+    public ShardReplica(
+            Venue venue, Site site, int shard, Loop loop, Disk disk, CommitLog log, ReplicaSettings settings) {
+        parts = ReplicaParts.open(venue, site, shard, loop, disk, log, settings);
         replication = parts.replication();
         matcher = parts.matcher();
         Worker files = loop.worker("checkpoints");
@@ -65,6 +72,7 @@ public final class ShardReplica implements Duty {
 
     @Override
     public long work(long nowNs) {
+        parts.journal().poll();
         arrivals.flush(nowNs);
         sequencer.seal();
         replication.decide(nowNs, matcher.offset());

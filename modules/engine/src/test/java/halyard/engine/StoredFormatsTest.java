@@ -51,6 +51,9 @@ class StoredFormatsTest {
             new Setting.Block(3, true),
             new Setting.Rate(2, 500));
 
+    // From format 3.
+    private static final Setting ONLY_IN_THE_COMMIT_LOG = new Setting.Rate(4, 700);
+
     private final FakeWorld world = new FakeWorld(1);
 
     static IntStream formats() {
@@ -88,7 +91,11 @@ class StoredFormatsTest {
         }
 
         if (format >= 2) {
-            assertThat(shard.connect(shard.primary()).rules()).containsExactlyInAnyOrderElementsOf(SETTINGS);
+            assertThat(shard.connect(shard.primary()).rules())
+                    .containsExactlyInAnyOrderElementsOf(Stream.concat(
+                                    SETTINGS.stream(),
+                                    Stream.of(ONLY_IN_THE_COMMIT_LOG).filter(unused -> format >= 3))
+                            .toList());
             assertThat(shard.connect(shard.primary()).massCancel(9, MASS_CANCEL).cancelled())
                     .isEqualTo(SWEPT_ORDERS);
         }
@@ -112,6 +119,8 @@ class StoredFormatsTest {
         shard.trade(swept);
         shard.connect(shard.primary()).massCancel(9, MASS_CANCEL);
         world.runFor(2000 * TestShard.MS);
+        shard.connect(shard.primary()).change(List.of(ONLY_IN_THE_COMMIT_LOG));
+        world.runFor(10 * TestShard.MS);
         shard.kill();
 
         Path archive = archive(StateFile.FORMAT_VERSION);

@@ -103,6 +103,9 @@ public final class Backup {
             for (long offset = start - start % stored.size(); offset < replay.end(); offset += stored.size()) {
                 copyIfThere(from.journal(), journal, stored.fileNameOf(offset));
             }
+            while (stored.end().offset() < replay.end() && stored.next()) {
+                stored.fileInCopy(journal);
+            }
             stored.writeStateOfCopy(journal, replay.end());
         }
         try (var replay = new Replay(copy)) {

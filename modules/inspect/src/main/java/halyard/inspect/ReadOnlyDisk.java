@@ -39,6 +39,11 @@ final class ReadOnlyDisk implements Disk, AutoCloseable {
         return new ReadOnlyDisk(folder.resolve("journal"), true, openFiles);
     }
 
+    /** The folder above a shard's, which has the commit log. */
+    Disk nodeFolder() {
+        return new ReadOnlyDisk(folder.resolve(".."), true, openFiles);
+    }
+
     Disk history() {
         return folder("history");
     }

@@ -151,7 +151,7 @@ public final class Replicas {
     private static Reach reach(Replica replica) {
         try (var disk = new ReadOnlyDisk(replica.folder())) {
             return new Reach(
-                    Era.of(new StoredJournal(disk.journal(), replica.owner()).incarnation()),
+                    Era.of(new StoredJournal(disk.journal(), disk.nodeFolder(), replica.owner()).incarnation()),
                     replica.ask(StoredHistory::end));
         }
     }

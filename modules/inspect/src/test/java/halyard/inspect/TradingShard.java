@@ -6,6 +6,7 @@ import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.journal.CommitLog;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.Setting;
@@ -60,8 +61,9 @@ final class TradingShard implements LinkHandler {
         caller.start(unused -> nowNs -> Long.MAX_VALUE);
         for (Site site : Site.values()) {
             world.newLoop(site.toString(), site.ordinal()).start(loop -> {
-                replicas.add(
-                        new ShardReplica(VENUE, site, 0, loop, FileDisk.scratch(folder(site)), ReplicaSettings.tiny()));
+                var settings = ReplicaSettings.tiny();
+                var log = new CommitLog(FileDisk.scratch(root.resolve(site.toString())), settings.journal(), 1);
+                replicas.add(new ShardReplica(VENUE, site, 0, loop, FileDisk.scratch(folder(site)), log, settings));
                 return replicas.get(site.ordinal());
             });
         }

@@ -3,10 +3,12 @@ package halyard.inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.history.StoredHistory;
 import halyard.orders.Site;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class VerifierTest {
-    private static final int ACTIONS = 1500;
+    private static final int ACTIONS = 2500;
 
     @TempDir
     static Path made = Path.of("");
@@ -98,7 +100,15 @@ class VerifierTest {
 
     @Test
     void eachMissingFileOfTheLogIsNamedAndNothingIsReadPastIt() throws IOException {
-        List<Path> files = FileTree.files(folder, "history/events-");
+        long remadeFrom;
+        try (var replay = new Replay(Replica.at(folder))) {
+            remadeFrom = replay.state.historyOffset();
+        }
+        // A start makes the events after the checkpoint again, so a last file with only those may be missing.
+        long needed = Arrays.stream(Replica.at(folder).ask(StoredHistory::fileStarts))
+                .filter(start -> start < remadeFrom)
+                .count();
+        List<Path> files = FileTree.files(folder, "history/events-").subList(0, (int) needed);
         assertThat(files).hasSizeGreaterThan(2);
         for (Path file : files) {
             Files.move(file, root.resolve("away"));

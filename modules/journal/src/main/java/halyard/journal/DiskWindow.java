@@ -46,6 +46,10 @@ final class DiskWindow {
         }
     }
 
+    boolean covers(long offset, int bytesWanted) {
+        return offset >= start && offset + bytesWanted <= start + length;
+    }
+
     /** Where the batch for an offset lies in {@link #buffer}, or -1 if it is not here whole and intact. */
     int find(long offset, Batch checker) {
         long index = offset - start;

@@ -1,109 +1,129 @@
 package halyard.journal;
 
-import halyard.runtime.Disk;
-import halyard.runtime.DiskFile;
 import halyard.runtime.Loop;
-import halyard.runtime.Worker;
-import java.nio.ByteBuffer;
-import org.agrona.BitUtil;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
-/** Writes whatever is waiting through to the disk, one write at a time, with any change to the state file first. */
+/**
+ * Gets a journal's tail onto the disk. A few new batches go to the node's {@link CommitLog} at once, and to the
+ * segments later. Many go straight to the segments, as does everything while the log can't be used.
+ *
+ * <p>A start believes the log over the segments, but only under the tag in the state file. So after a cut, nothing
+ * past it counts as synced until what lies before it is filed and the state has a new tag. A start does the same.
+ */
 final class GroupCommit {
-    private final Worker worker;
+    private static final long FILING_DELAY_NS = 50_000_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private enum Tag {
+        IN_USE,
+        OUTDATED,
+        BEING_REPLACED
+    }
+
+    private final Loop loop;
     private final StateFile state;
     private final TailRing ring;
-    private final Segments segments;
-    private final ByteBuffer staged;
-    private final UnsafeBuffer stagedView;
-    private final Runnable write = this::write;
-    private final Runnable onWritten = this::onWritten;
-    private @Nullable DiskFile stagedFile;
-    private long stagedOffset;
-    private long stagedPosition;
-    private boolean stagedState;
-    private boolean busy;
-    private long writingTo;
-    private long written;
-    private long synced;
+    private final SegmentWriter writer;
+    private final CommitLog.Lane lane;
+    private final int mostForTheLog;
+    private final int mostUnfiled;
+    private Tag tag = Tag.OUTDATED;
+    private long offered;
+    private long logged;
+    private long trustedUpTo;
+    private long fileAtNs = NEVER;
 
-    GroupCommit(Loop loop, Disk disk, JournalSettings settings, StateFile state, TailRing ring, Segments segments) {
+    GroupCommit(
+            Loop loop,
+            JournalSettings settings,
+            StateFile state,
+            TailRing ring,
+            SegmentWriter writer,
+            CommitLog.Lane lane) {
+        this.loop = loop;
         this.state = state;
         this.ring = ring;
-        this.segments = segments;
-        worker = loop.promptWorker("sync");
-        staged = disk.allocateAligned(settings.maxTransfer());
-        stagedView = new UnsafeBuffer(staged);
+        this.writer = writer;
+        this.lane = lane;
+        mostForTheLog = 2 * settings.maxBatch();
+        mostUnfiled = settings.maxTransfer() / 4;
     }
 
-    /** The end of the last batch that is wholly on disk. */
+    /** The end of the last batch that a start would find. It moves only in {@link #poll} and the writer's callbacks. */
     long synced() {
-        return synced;
+        long onDisk = Math.max(writer.filed(), logged);
+        return tag == Tag.IN_USE ? onDisk : Math.min(onDisk, trustedUpTo);
     }
 
-    /** The first offset whose file may yet be written. A write under way can lie far behind an adopted checkpoint. */
-    long filesInUseFrom() {
-        return busy && stagedFile != null ? Math.min(stagedOffset, synced) : synced;
+    /** Says that a start has found the journal up to an offset, in the segments or the log. */
+    void onFound(long offset) {
+        offered = offset;
+        logged = offset;
+        trustedUpTo = offset;
     }
 
-    boolean isBusy() {
-        return busy;
-    }
-
-    /** Says that the disk is right up to an offset and no further, whatever write is under way. */
+    /** Says that the journal now begins at a checkpoint. */
     void restartAt(long offset) {
-        synced = offset;
-        written = offset;
-        writingTo = offset;
+        distrustFrom(offset);
+        trustedUpTo = offset;
+        writer.restartAt(offset);
     }
 
     /** Says that the bytes from a batch's offset on have changed. */
     void invalidateFrom(long offset) {
-        synced = Math.min(synced, offset);
-        written = Math.min(written, offset);
-        writingTo = Math.min(writingTo, offset);
+        distrustFrom(offset);
+        writer.invalidateFrom(offset);
     }
 
-    void start(long end) {
-        stagedState = state.stage();
-        long from = written & -Disk.BLOCK_SIZE;
-        stagedFile = written < end ? segments.fileFor(from) : null;
-        if (stagedFile != null) {
-            int length = (int) Math.min(end - from, Math.min(staged.capacity(), segments.roomAfter(from)));
-            int padded = BitUtil.align(length, Disk.BLOCK_SIZE);
-            ring.get(from, stagedView, length);
-            stagedView.setMemory(length, padded - length, (byte) 0);
-            staged.clear().limit(padded);
-            stagedOffset = from;
-            stagedPosition = segments.positionOf(from);
-            writingTo = from + length;
+    /** Takes note of the writes that have ended. */
+    void poll() {
+        lane.onFiled(writer.filed());
+        if (tag == Tag.OUTDATED && writer.filed() >= trustedUpTo) {
+            state.setLogTag(loop.random().nextLong() | 1);
+            tag = Tag.BEING_REPLACED;
+        } else if (tag == Tag.BEING_REPLACED && state.isDurable()) {
+            lane.restart(state.logTag());
+            offered = 0;
+            tag = Tag.IN_USE;
         }
-        if (stagedState || stagedFile != null) {
-            busy = true;
-            worker.run(write, onWritten);
+        if (tag == Tag.IN_USE) {
+            logged = lane.durable();
         }
     }
 
-    private void write() {
-        if (stagedState) {
-            state.write();
-        }
-        if (stagedFile != null) {
-            stagedFile.write(stagedPosition, staged);
+    void sync(long end) {
+        poll();
+        long from = Math.max(offered, writer.filed());
+        boolean isTaken = tag == Tag.IN_USE
+                && state.isDurable()
+                && end - from <= mostForTheLog
+                && (from >= end || lane.offer(ring, from, end));
+        if (isTaken) {
+            offered = from < end ? end : offered;
+        } else if (!writer.isBusy()) {
+            writer.start(end);
         }
     }
 
-    private void onWritten() {
-        busy = false;
-        state.onWritten();
-        written = writingTo;
-        while (synced < written) {
-            long batchEnd = synced + Batch.length(ring.buffer(), ring.indexOf(synced));
-            if (batchEnd > written) {
-                break;
-            }
-            synced = batchEnd;
+    /** Brings the segments up to the log in good time. Returns the next deadline. */
+    long fileLogged(long nowNs) {
+
+        if (tag != Tag.IN_USE || writer.isBusy() || writer.filed() >= offered) {
+            return NEVER;
         }
+        fileAtNs = Math.min(fileAtNs, nowNs + FILING_DELAY_NS);
+        if (nowNs >= fileAtNs || offered - writer.filed() >= mostUnfiled) {
+            fileAtNs = NEVER;
+            writer.start(offered);
+        }
+        return fileAtNs;
+    }
+
+    private void distrustFrom(long offset) {
+        if (tag == Tag.IN_USE && offered > offset) {
+            tag = Tag.OUTDATED;
+            trustedUpTo = offset;
+        }
+        trustedUpTo = Math.min(trustedUpTo, offset);
+        logged = Math.min(logged, offset);
     }
 }

@@ -18,6 +18,7 @@ public final class Journal {
     private final StateFile state;
     private final Segments segments;
     private final TailRing ring;
+    private final SegmentWriter writer;
     private final GroupCommit commit;
     private final Batch checker;
     private long start;
@@ -32,16 +33,24 @@ public final class Journal {
     private boolean heldActionsBefore;
 
     /** Opens the journal from a checkpoint on, keeping the batches that are intact and chained to it. */
-    public Journal(Loop loop, Disk disk, JournalSettings settings, ReplicaIdentity identity, Anchor checkpoint) {
+    public Journal(
+            Loop loop,
+            Disk disk,
+            CommitLog log,
+            JournalSettings settings,
+            ReplicaIdentity identity,
+            Anchor checkpoint) {
         this.disk = disk;
         this.settings = settings;
         state = new StateFile(disk, identity, settings.segment());
         segments = new Segments(loop, disk, state.segmentSize());
         ring = new TailRing(disk, settings);
-        commit = new GroupCommit(loop, disk, settings, state, ring, segments);
+        writer = new SegmentWriter(loop, disk, settings, state, ring, segments);
+        LoggedBatches.Tagged logged = log.left(state.logTag());
+        commit = new GroupCommit(loop, settings, state, ring, writer, log.join(loop));
         checker = new Batch(settings.maxBatch());
         moveTo(checkpoint);
-        scan();
+        scan(logged);
         if (end < state.syncedAtLeast()) {
             loop.log("the journal is damaged at byte " + end + ", and will be repaired from a peer");
             state.setIncomplete(true);
@@ -108,9 +117,9 @@ public final class Journal {
         return rewrites;
     }
 
-    /** The offset that appends may not pass until more is synced. */
+    /** The offset that appends may not pass until more is in the segments. */
     public long appendLimit() {
-        return (synced() & -Disk.BLOCK_SIZE) + ring.capacity() - Disk.BLOCK_SIZE;
+        return (filed() & -Disk.BLOCK_SIZE) + ring.capacity() - Disk.BLOCK_SIZE;
     }
 
     public JournalReader newReader() {
@@ -198,22 +207,30 @@ public final class Journal {
         start = Math.max(start, offset);
     }
 
-    /** Starts to sync what is waiting, unless a write is under way. */
+    /** Takes note of the writes that have ended. Call it before anything is decided from {@link #synced}. */
+    public void poll() {
+        commit.poll();
+    }
+
+    /** Starts to sync what is waiting, unless that must wait for a write under way. */
     public void sync() {
-        if (!commit.isBusy()) {
-            commit.start(heldFrom == null ? end : heldFrom.offset());
-        }
+        commit.sync(heldFrom == null ? end : heldFrom.offset());
     }
 
     /** Looks after the files. Those that end by {@code neededFrom} may be reused. Returns the next deadline. */
     public long work(long nowNs, long neededFrom) {
         if (nowNs >= nextWitnessNs) {
             nextWitnessNs = nowNs + WITNESS_INTERVAL_NS;
-            state.setSyncedAtLeast(synced());
+            state.setSyncedAtLeast(Math.min(filed(), synced()));
         }
-        long reusableBefore = Math.min(neededFrom, commit.filesInUseFrom());
+        long reusableBefore = Math.min(neededFrom, writer.filesInUseFrom());
         forgetBefore(reusableBefore - segments.positionOf(reusableBefore));
-        return segments.work(nowNs, reusableBefore, synced());
+        return Math.min(commit.fileLogged(nowNs), segments.work(nowNs, reusableBefore, filed()));
+    }
+
+    /** The end of the last batch that is in the segments. */
+    long filed() {
+        return writer.filed();
     }
 
     private int checksumEndingAt(long offset) {
@@ -254,20 +271,16 @@ public final class Journal {
         commit.restartAt(start);
     }
 
-    private void scan() {
-        var window = new DiskWindow(disk, segments, settings);
-        while (true) {
-            int batch = window.find(end, checker);
-            if (batch < 0) {
-                window.aimAt(end);
-                window.read();
-                batch = window.find(end, checker);
+    private void scan(LoggedBatches.Tagged logged) {
+        var scan = new JournalScan(new DiskWindow(disk, segments, settings), logged, checker);
+        scan.seek(tip());
+        for (boolean allFiled = true; scan.next(); ) {
+            append(scan.buffer(), scan.batch());
+            allFiled &= scan.isFiled();
+            if (allFiled) {
+                writer.restartAt(end);
             }
-            if (batch < 0 || Batch.previousChecksum(window.buffer(), batch) != lastChecksum) {
-                return;
-            }
-            append(window.buffer(), batch);
-            commit.restartAt(end);
         }
+        commit.onFound(end);
     }
 }

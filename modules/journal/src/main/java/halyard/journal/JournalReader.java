@@ -59,7 +59,7 @@ public final class JournalReader {
         reading = true;
         readFor = offset;
         readAtRewrite = journal.rewrites();
-        syncedAtRead = journal.synced();
+        syncedAtRead = journal.filed();
         window.aimAt(offset);
         segments.read(read, onRead);
         return PENDING;

@@ -9,12 +9,19 @@ package halyard.journal;
  * @param segment the size of a file; a folder keeps the size that it was made with
  */
 public record JournalSettings(int maxBatch, int memory, int maxTransfer, int segment) {
+    static final int LONGEST_BATCH = 16 << 10;
+
     public static JournalSettings withSegmentMb(int segmentMb) {
-        return new JournalSettings(16 << 10, 32 << 20, 512 << 10, segmentMb << 20);
+        return new JournalSettings(LONGEST_BATCH, 32 << 20, 512 << 10, segmentMb << 20);
     }
 
     /** So small that a few hundred actions reach every limit. */
     public static JournalSettings tiny() {
         return new JournalSettings(512, 16 << 10, 8 << 10, 8 << 10);
+    }
+
+    /** The size of a node's commit log. */
+    int commitLog() {
+        return Math.max(4 * maxTransfer, Math.min(segment / 2, memory / 2));
     }
 }

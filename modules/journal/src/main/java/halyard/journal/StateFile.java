@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateFile {
     /** The version of everything in a replica's folder that has no version of its own. */
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     static final String NAME = "state";
     private static final long MAGIC = 0x44524159_4C414801L;
@@ -28,6 +28,7 @@ public final class StateFile {
     private int incarnation;
     private boolean incomplete = true;
     private long syncedAtLeast;
+    private long logTag;
     private boolean dirty = true;
     private boolean writing;
 
@@ -95,6 +96,16 @@ public final class StateFile {
         syncedAtLeast = offset;
     }
 
+    /** What marks this journal's records in the commit log, or 0. */
+    long logTag() {
+        return logTag;
+    }
+
+    void setLogTag(long tag) {
+        logTag = tag;
+        dirty = true;
+    }
+
     /** Stages any change for {@link #write}. */
     boolean stage() {
         if (!dirty) {
@@ -103,7 +114,8 @@ public final class StateFile {
         slot.clear().putLong(MAGIC).putInt(FORMAT_VERSION).putLong(identity.venueId());
         slot.putInt(identity.shardCount()).putInt(identity.shard()).putInt(identity.site());
         slot.putLong(++writes).putInt(segmentSize).putInt(promised).putInt(incarnation);
-        slot.putInt(incomplete ? 1 : 0).putLong(syncedAtLeast).putInt(CHECKSUM_AT, checksum(slot));
+        slot.putInt(incomplete ? 1 : 0).putLong(syncedAtLeast).putLong(logTag);
+        slot.putInt(CHECKSUM_AT, checksum(slot));
         dirty = false;
         writing = true;
         return true;
@@ -160,6 +172,7 @@ public final class StateFile {
             incarnation = slot.getInt();
             incomplete = slot.getInt() != 0;
             syncedAtLeast = slot.getLong();
+            logTag = slot.getLong();
             dirty = false;
         }
     }

@@ -2,6 +2,7 @@ package halyard.journal;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,18 +19,20 @@ public final class StoredJournal implements SegmentFiles {
     private final StateFile state;
     private final List<String> names;
     private final Map<String, DiskFile> files = new HashMap<>();
-    private final Batch checker = new Batch(SETTINGS.maxBatch());
-    private final DiskWindow window;
-    private Anchor end = Anchor.ORIGIN;
-    private int batch;
+    private final JournalScan scan;
 
-    /** The disk's owner closes the files. The state is read first, so the journal reaches at least what it says. */
-    public StoredJournal(Disk disk, ReplicaIdentity owner) {
+    /** The disks' owner closes the files. The state is read first, so the journal reaches at least what it says. */
+    public StoredJournal(Disk disk, Disk nodeFolder, ReplicaIdentity owner) {
         this.disk = disk;
         this.owner = owner;
         state = new StateFile(disk, owner, SETTINGS.segment());
+        // Before the segments, which by then have whatever the log has given up.
+        LoggedBatches logged = nodeFolder.list().contains(CommitLog.NAME)
+                ? LoggedBatches.read(nodeFolder, nodeFolder.openWriteThrough(CommitLog.NAME))
+                : LoggedBatches.none();
         names = disk.list();
-        window = new DiskWindow(disk, this, SETTINGS);
+        scan = new JournalScan(
+                new DiskWindow(disk, this, SETTINGS), logged.under(state.logTag()), new Batch(SETTINGS.maxBatch()));
     }
 
     /** Whose journal a folder holds, or null if its state is missing or damaged. Throws for another format. */
@@ -53,43 +56,48 @@ public final class StoredJournal implements SegmentFiles {
     }
 
     public void seek(Anchor anchor) {
-        end = anchor;
+        scan.seek(anchor);
     }
 
     /** Moves to the next batch, unless none is intact and chained to the last. */
     public boolean next() {
-        batch = window.find(end.offset(), checker);
-        if (batch < 0) {
-            window.aimAt(end.offset());
-            window.read();
-            batch = window.find(end.offset(), checker);
-        }
-        DirectBuffer bytes = buffer();
-        if (batch < 0 || Batch.previousChecksum(bytes, batch) != end.checksum()) {
-            return false;
-        }
-        end = new Anchor(
-                end.offset() + Batch.length(bytes, batch), Batch.checksum(bytes, batch), Batch.epoch(bytes, batch));
-        return true;
+        return scan.next();
     }
 
     public DirectBuffer buffer() {
-        return window.buffer();
+        return scan.buffer();
     }
 
     /** Where the batch lies in {@link #buffer}. */
     public int batch() {
-        return batch;
+        return scan.batch();
     }
 
     /** The place after the batch. */
     public Anchor end() {
-        return end;
+        return scan.end();
     }
 
     /** The name of the file that holds an offset. */
     public String fileNameOf(long offset) {
         return Segments.nameOf(offset / size());
+    }
+
+    /** Adds the present batch to a copy of the segments, if it is from the commit log: the copy may lack it. */
+    public void fileInCopy(Disk copy) {
+        if (!scan.isLogged()) {
+            return;
+        }
+        byte[] bytes = new byte[Batch.length(buffer(), batch())];
+        buffer().getBytes(batch(), bytes);
+        for (int done = 0, length; done < bytes.length; done += length) {
+            long offset = end().offset() - bytes.length + done;
+            length = (int) Math.min(bytes.length - done, roomAfter(offset));
+            try (DiskFile file = copy.open(fileNameOf(offset))) {
+                file.write(positionOf(offset), ByteBuffer.wrap(bytes, done, length));
+                file.sync();
+            }
+        }
     }
 
     /** Writes this state into a copy of the folder. It is marked incomplete, since the original may have gone on. */

@@ -50,11 +50,11 @@ final class TailRing {
         start = Math.max(start, offset + length - capacity);
     }
 
-    void get(long offset, MutableDirectBuffer into, int length) {
+    void get(long offset, MutableDirectBuffer into, int at, int length) {
         int index = indexOf(offset);
         int first = Math.min(length, capacity - index);
-        into.putBytes(0, buffer, index, first);
-        into.putBytes(first, buffer, 0, length - first);
+        into.putBytes(at, buffer, index, first);
+        into.putBytes(at + first, buffer, 0, length - first);
     }
 
     private void copyIn(int index, DirectBuffer from, int at, int length) {

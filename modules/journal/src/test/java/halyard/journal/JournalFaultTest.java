@@ -91,6 +91,8 @@ class JournalFaultTest {
         own.settle();
         long torn = own.append(1, 100);
         own.sync();
+        world.runFor(60 * MS);
+        disk.delete(CommitLog.NAME);
         TestJournal.flipBitAt(disk, torn + 99);
 
         own.restart();

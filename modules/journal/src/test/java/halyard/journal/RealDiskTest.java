@@ -56,8 +56,9 @@ class RealDiskTest {
     void aReaderBehindMemorySeesEveryBatchWhileRealThreadsWriteAndReuseFiles(@TempDir Path folder) throws Exception {
         var done = new CompletableFuture<Long>();
         try (var loop = new NettyLoop("journal", 0, done::completeExceptionally)) {
-            loop.start(self ->
-                    new Chase(new Journal(self, new FileDisk(folder), SETTINGS, IDENTITY, Anchor.ORIGIN), done));
+            var disk = new FileDisk(folder);
+            var log = new CommitLog(disk, SETTINGS, 1);
+            loop.start(self -> new Chase(new Journal(self, disk, log, SETTINGS, IDENTITY, Anchor.ORIGIN), done));
 
             assertThat(done.get(120, TimeUnit.SECONDS)).isEqualTo(Chase.GOAL);
         }

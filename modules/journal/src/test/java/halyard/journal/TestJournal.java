@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A journal on a fake loop, used as a replica uses it, with a copy of every batch that it should hold. */
@@ -27,10 +28,16 @@ final class TestJournal {
     Anchor checkpoint = Anchor.ORIGIN;
 
     private final Disk disk;
+    private final Supplier<CommitLog> log;
 
     TestJournal(FakeWorld world, Disk disk) {
+        this(world, disk, () -> new CommitLog(disk, SETTINGS, 1));
+    }
+
+    TestJournal(FakeWorld world, Disk disk, Supplier<CommitLog> log) {
         this.world = world;
         this.disk = disk;
+        this.log = log;
         loop = world.newLoop("journal", 0);
         journal = open();
     }
@@ -138,7 +145,7 @@ final class TestJournal {
     }
 
     private Journal open() {
-        var opened = new Journal(loop, disk, SETTINGS, IDENTITY, checkpoint);
+        var opened = new Journal(loop, disk, log.get(), SETTINGS, IDENTITY, checkpoint);
         loop.start(unused -> nowNs -> {
             opened.sync();
             return Math.min(opened.work(nowNs, checkpoint.offset()), nowNs + 20 * MS);

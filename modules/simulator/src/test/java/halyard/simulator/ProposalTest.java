@@ -72,11 +72,12 @@ final class ProposalTest extends Scenario {
         world.runFor(80 * MS);
         network.unblock(Site.NORTH.ordinal(), Site.WEST.ordinal());
         world.runFor(MS);
-        north.kill();
+        north.loop().pause(); // A kill might lose the packets that are on their way to West.
 
         runUntilLogged(south, "proposes epoch 4");
         Action early = send(south, 1).get(0);
         runUntilLogged(south, "withdraws its proposal");
+        north.kill();
 
         assertThat(ack(south, stranded.get(0)).epoch()).isEqualTo(3);
         assertThat(ack(south, early).epoch()).isEqualTo(7);

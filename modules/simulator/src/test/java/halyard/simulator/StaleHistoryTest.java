@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
 import halyard.fakeruntime.FakeDisk;
+import halyard.journal.CommitLog;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.runtime.Disk;
@@ -25,7 +26,10 @@ final class StaleHistoryTest extends Scenario {
         world.runFor(3 * SECOND);
         venue.acceptLoss();
         venue.losePower(Site.NORTH);
-        restartWith(south, disk -> rollBack(disk.folder("journal"), old.folder("journal")));
+        restartWith(south, disk -> {
+            rollBack(disk.folder("journal"), old.folder("journal"));
+            disk.delete(CommitLog.NAME);
+        });
         south.expectAlarm();
         west.startIfDown();
         world.runFor(SECOND);

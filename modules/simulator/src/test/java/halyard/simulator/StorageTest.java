@@ -9,6 +9,7 @@ import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
+import halyard.journal.CommitLog;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Outcome;
@@ -41,7 +42,10 @@ final class StorageTest extends Scenario {
         world.runFor(SECOND);
         long end = journal(south).end();
 
-        restartWith(south, disk -> disk.flipBit(FIRST_SEGMENT, end / 2, 0));
+        restartWith(south, disk -> {
+            disk.flipBit(FIRST_SEGMENT, end / 2, 0);
+            disk.delete(CommitLog.NAME); // It still has the batch.
+        });
 
         assertThat(journal(south).state().isIncomplete()).isTrue();
         runUntilLogged(south, "has caught up");

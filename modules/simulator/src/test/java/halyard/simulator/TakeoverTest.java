@@ -168,8 +168,8 @@ final class TakeoverTest extends Scenario {
             send(north, 1);
             world.runFor(2 * MS);
         }
-        FakeDisk beforeTheCut = north.disk.copy();
         runUntil("South's takeover", SECOND, () -> south.isIn(Phase.PRIMARY));
+        FakeDisk beforeTheCut = north.disk.copy();
         world.runFor(MS);
         send(south, 2); // With the start record, they end just where North's third order begins.
         world.runFor(100 * MS);

@@ -1,0 +1,197 @@
+package halyard.journal;
+
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import halyard.runtime.Loop;
+import halyard.runtime.Worker;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.BitUtil;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the newest batches of all of a node's journals durable with one write. Journals that each sync for themselves
+ * queue behind one another on a disk. The file is a ring of two halves, and a half is used again only when the
+ * journals' own files have everything in it. Shards share it from their own threads.
+ */
+public final class CommitLog {
+    public static final String NAME = "commit-log";
+
+    private final DiskFile file;
+    private final int halfSize;
+    private final List<Lane> lanes = new ArrayList<>();
+    private final Lane[] toWake;
+    private @Nullable LoggedBatches found;
+    private int unsettledLanes;
+    private ByteBuffer filling;
+    private ByteBuffer writing;
+    private final UnsafeBuffer fillingView;
+    private int filled;
+    private int fillingAt;
+    private boolean draining;
+
+    /** Blocks. Nothing is overwritten until each of the journals has filed what an earlier run left here for it. */
+    public CommitLog(Disk disk, JournalSettings settings, int journals) {
+        halfSize = settings.commitLog() / 2;
+        filling = disk.allocateAligned(settings.maxTransfer() / 2);
+        writing = disk.allocateAligned(filling.capacity());
+        fillingView = new UnsafeBuffer(filling);
+        toWake = new Lane[journals];
+        unsettledLanes = journals;
+        file = disk.openWriteThrough(NAME);
+        file.sync(); // A killed process may have left a write that can be read but is not yet durable.
+        found = LoggedBatches.read(disk, file);
+        for (long size = file.size() & -Disk.BLOCK_SIZE; size < 2L * halfSize; size += writing.capacity()) {
+            file.write(size, writing.clear());
+        }
+        disk.syncFolder();
+    }
+
+    /** What an earlier run left here under a tag. Only for a journal that is opening. */
+    synchronized LoggedBatches.Tagged left(long tag) {
+        return Objects.requireNonNull(found).under(tag);
+    }
+
+    synchronized Lane join(Loop loop) {
+        if (lanes.size() == toWake.length) {
+            throw new IllegalStateException("the commit log was opened for " + toWake.length + " journals");
+        }
+        var lane = new Lane(loop);
+        lanes.add(lane);
+        found = lanes.size() == toWake.length ? null : found;
+        return lane;
+    }
+
+    private boolean hasRoom(int length) {
+        if (unsettledLanes > 0 || filled + length > filling.capacity()) {
+            return false;
+        }
+        for (int i = 0; filled == 0 && fillingAt % halfSize == 0 && i < lanes.size(); i++) {
+            if (lanes.get(i).filed < lanes.get(i).endInHalf[fillingAt / halfSize]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Writes until nothing waits, so that under load no write waits for a thread to wake. */
+    private void drain(Lane driver) {
+        for (boolean more = true; more; ) {
+            int position = takeFilled();
+            file.write(position, writing);
+            int count = 0;
+            synchronized (this) {
+                more = filled > 0;
+                for (int i = 0; i < lanes.size(); i++) {
+                    Lane lane = lanes.get(i);
+                    lane.written = lane.inWrite;
+                    // The driver hears of the last write when its job ends.
+                    if (lane.written != lane.durable && (more || lane != driver)) {
+                        lane.durable = lane.written;
+                        toWake[count++] = lane;
+                    }
+                }
+            }
+            for (int i = 0; i < count; i++) {
+                toWake[i].loop.wake();
+            }
+            more = more || !stopDraining();
+        }
+    }
+
+    private synchronized boolean stopDraining() {
+        draining = filled > 0;
+        return !draining;
+    }
+
+    /** Every write starts a fresh block, so a torn one harms no earlier one. Returns where it goes. */
+    private synchronized int takeFilled() {
+        int position = fillingAt;
+        int padded = BitUtil.align(filled, Disk.BLOCK_SIZE);
+        fillingView.setMemory(filled, padded - filled, (byte) 0);
+        ByteBuffer taken = filling;
+        filling = writing;
+        writing = taken.clear().limit(padded);
+        fillingView.wrap(filling.clear());
+        filled = 0;
+        int halfEnd = (position / halfSize + 1) * halfSize;
+        fillingAt = position + padded + filling.capacity() <= halfEnd ? position + padded : halfEnd % (2 * halfSize);
+        for (int i = 0; i < lanes.size(); i++) {
+            lanes.get(i).inWrite = lanes.get(i).offered;
+        }
+        return position;
+    }
+
+    /** One journal's way in. Its offsets are that journal's, and only that journal's thread calls it. */
+    final class Lane {
+        private final Loop loop;
+        private final Worker worker;
+        private final Runnable drain = () -> drain(this);
+        private final Runnable onDrained = this::onDrained;
+        private final long[] endInHalf = new long[2];
+        private long tag;
+        private long offered;
+        private long inWrite;
+        private long written;
+        private volatile long durable;
+        private volatile long filed;
+
+        private Lane(Loop loop) {
+            this.loop = loop;
+            worker = loop.promptWorker("sync-log");
+        }
+
+        /** How far what was offered under the present tag is on disk. */
+        long durable() {
+            return durable;
+        }
+
+        /** Says how far the journal's own files reach. */
+        void onFiled(long offset) {
+            filed = offset;
+        }
+
+        /** Gives up all that was offered so far. */
+        void restart(long newTag) {
+            synchronized (CommitLog.this) {
+                unsettledLanes -= tag == 0 ? 1 : 0;
+                tag = newTag;
+                offered = 0;
+                inWrite = 0;
+                written = 0;
+                durable = 0;
+                Arrays.fill(endInHalf, 0);
+            }
+        }
+
+        /** Takes whole batches, or returns false if there is no room for them now. */
+        boolean offer(TailRing ring, long from, long to) {
+            int length = (int) (to - from);
+            synchronized (CommitLog.this) {
+                if (!hasRoom(LoggedBatches.recordLength(length))) {
+                    return false;
+                }
+                ring.get(from, fillingView, LoggedBatches.putHeader(fillingView, filled, tag, from, length), length);
+                filled += LoggedBatches.recordLength(length);
+                offered = to;
+                endInHalf[fillingAt / halfSize] = to;
+                if (draining) {
+                    return true;
+                }
+                draining = true;
+            }
+            worker.run(drain, onDrained);
+            return true;
+        }
+
+        private void onDrained() {
+            synchronized (CommitLog.this) {
+                durable = written;
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package halyard.journal;
+
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The records in a {@link CommitLog}'s file. Each is a journal's tag, an offset, a length and whole batches. A tag is
+ * random and no client sees it, so records are found by searching for it, among whatever else the ring holds.
+ */
+final class LoggedBatches {
+    private static final int OFFSET_AT = 8;
+    private static final int LENGTH_AT = 16;
+    private static final int HEADER_LENGTH = 20;
+
+    private final UnsafeBuffer bytes;
+
+    private LoggedBatches(UnsafeBuffer bytes) {
+        this.bytes = bytes;
+    }
+
+    /** Blocks. */
+    static LoggedBatches read(Disk disk, DiskFile file) {
+        ByteBuffer whole = disk.allocateAligned(BitUtil.align(Math.toIntExact(file.size()), Disk.BLOCK_SIZE));
+        int length = file.read(0, whole);
+        return new LoggedBatches(new UnsafeBuffer(whole, 0, length));
+    }
+
+    static LoggedBatches none() {
+        return new LoggedBatches(new UnsafeBuffer(new byte[0]));
+    }
+
+    static int recordLength(int batchesLength) {
+        return BitUtil.align(HEADER_LENGTH + batchesLength, Long.BYTES);
+    }
+
+    /** Returns where the batches go. */
+    static int putHeader(MutableDirectBuffer into, int at, long tag, long offset, int batchesLength) {
+        into.putLong(at, tag);
+        into.putLong(at + OFFSET_AT, offset);
+        into.putInt(at + LENGTH_AT, batchesLength);
+        return at + HEADER_LENGTH;
+    }
+
+    Tagged under(long tag) {
+        var tagged = new Tagged();
+        var checker = new Batch(JournalSettings.LONGEST_BATCH);
+        for (int at = 0; tag != 0 && at + HEADER_LENGTH <= bytes.capacity(); at += Long.BYTES) {
+            if (bytes.getLong(at) == tag) {
+                long offset = bytes.getLong(at + OFFSET_AT);
+                int batch = at + HEADER_LENGTH;
+                int limit = (int) Math.min(bytes.capacity(), batch + (long) bytes.getInt(at + LENGTH_AT));
+                while (batch < limit && checker.isIntact(bytes, batch, limit, offset)) {
+                    tagged.byOffset.put(offset, batch);
+                    offset += Batch.length(bytes, batch);
+                    batch += Batch.length(bytes, batch);
+                }
+            }
+        }
+        return tagged;
+    }
+
+    /** One journal's intact batches. No two are for one offset, since a journal that is cut takes a new tag. */
+    final class Tagged {
+        private final Long2LongHashMap byOffset = new Long2LongHashMap(-1);
+
+        DirectBuffer buffer() {
+            return bytes;
+        }
+
+        /** Where the batch for an offset lies in {@link #buffer}, or -1. */
+        int find(long offset) {
+            return (int) byOffset.get(offset);
+        }
+    }
+}
