@@ -61,7 +61,8 @@ public final class StoredJournal implements SegmentFiles {
 
     /** Moves to the next batch, unless none is intact and chained to the last. */
     public boolean next() {
-        return scan.next();
+        // The log would hide damage to a segment, but only until it is overwritten.
+        return scan.next() && (scan.isFiled() || end().offset() > syncedAtLeast());
     }
 
     public DirectBuffer buffer() {
