@@ -83,6 +83,7 @@
   </sbe:message>
   <sbe:message name="Resume" id="12" description="An operator lets this replica go on without the one in a site. Answered by CommandResult.">
     <field name="missingSite" id="1" type="uint8"/>
+    <field name="leastEra" id="2" type="uint16" description="Earlier ones may have been used by overrides that neither disk remembers."/>
   </sbe:message>
   <sbe:message name="CopyHistory" id="13" description="Like Follow, for a peer that is catching up. Sent again to raise the limit.">
     <field name="historyOffset" id="1" type="int64" description="Used only the first time."/>

@@ -4,6 +4,8 @@ import halyard.monitor.ShardState;
 import halyard.orders.Site;
 import halyard.testbed.ClusterException;
 import halyard.testbed.ShardOperator;
+import halyard.testbed.UsedEras;
+import halyard.venue.VenueFolder;
 import java.io.PrintWriter;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -36,7 +38,7 @@ final class ResumeCommand implements Runnable {
         if (!acceptLoss) {
             throw new ClusterException("nothing was changed; bring " + missing + " back, or add --accept-loss");
         }
-        ShardState state = operator.resumeWithout(missing);
+        ShardState state = operator.resumeWithout(missing, new UsedEras(VenueFolder.beside(source.path())));
         out.println("Shard " + shard + " is led by " + state.primary() + " in epoch " + state.epoch() + ".");
     }
 }

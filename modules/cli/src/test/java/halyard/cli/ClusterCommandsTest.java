@@ -83,9 +83,13 @@ class ClusterCommandsTest {
         refused.failsWith("--accept-loss");
         assertThat(refused.out()).contains("lost for good");
         assertThat(status().at("/shards/0/primary").isNull()).isTrue();
+        // An earlier override, which these disks know nothing of.
+        Files.createFile(Files.createDirectory(folder.resolve("eras")).resolve("shard-0-era-2"));
         Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--accept-loss")
                 .succeeds();
         awaitPrimary("north", "south");
+        assertThat(status().at("/shards/0/epoch").asInt()).isBetween(3_000_000, 3_000_100);
+        assertThat(folder.resolve("eras/shard-0-era-3")).exists();
     }
 
     @Test

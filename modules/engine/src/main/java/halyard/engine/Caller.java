@@ -289,8 +289,9 @@ final class Caller implements LinkHandler {
             }
             case ResumeDecoder.TEMPLATE_ID -> {
                 require(Role.OPERATOR);
-                Site missing = Site.at(open(new ResumeDecoder(), frame).missingSite());
-                replies.commandResult(parts.replication().waive(missing, heardNs));
+                ResumeDecoder resume = open(new ResumeDecoder(), frame);
+                Site missing = Site.at(resume.missingSite());
+                replies.commandResult(parts.replication().waive(missing, resume.leastEra(), heardNs));
             }
             default -> throw new MalformedDataException("unknown message " + header.templateId());
         }

@@ -123,6 +123,9 @@ final class Campaign {
             int overridden = Math.max(peers[0].said.incarnation(), peers[1].said.incarnation());
             int reached = Math.max(journal.lastEpoch(), journal.state().incarnation());
             epoch = Math.max(epoch, Era.firstEpochAfter(Math.max(overridden, reached)));
+            while (Era.of(epoch) < self.leastEra) {
+                epoch = Era.firstEpochAfter(epoch);
+            }
         }
         while (Site.owning(epoch) != self.site) {
             epoch++;

@@ -2,6 +2,7 @@ package halyard.replication;
 
 import halyard.journal.Anchor;
 import halyard.journal.Journal;
+import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
@@ -171,8 +172,11 @@ public final class Replication {
         return null;
     }
 
-    /** The operator's override: lets a takeover go on without a site. Returns why it can't, or null. */
-    public @Nullable String waive(Site missing, long nowNs) {
+    /** The operator's override: lets a takeover go on without a site, in a new era. Returns why it can't, or null. */
+    public @Nullable String waive(Site missing, int leastEra, long nowNs) {
+        if (leastEra > Era.of(Integer.MAX_VALUE)) {
+            return "the shard has used up its eras";
+        }
         if (missing == self.site || self.diverged) {
             return "this replica can't be one of the two that go on";
         }
@@ -180,6 +184,7 @@ public final class Replication {
             return "the shard has a primary";
         }
         self.waived = missing.ordinal();
+        self.leastEra = leastEra;
         if (isPrimary()) {
             self.standDown();
         }

@@ -40,6 +40,8 @@ final class Standing {
     int successor = NO_SITE;
     boolean pinned;
     int waived = NO_SITE;
+    /** The operator's word that earlier eras may be taken. */
+    int leastEra;
 
     Standing(Site site, long nonce, Journal journal) {
         this.site = site;

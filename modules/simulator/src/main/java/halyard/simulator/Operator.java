@@ -38,6 +38,10 @@ final class Operator implements LinkHandler {
 
     /** Returns the replica's objection, or an empty text. */
     static String resume(SimulatedVenue venue, SimulatedReplica at, Site without) {
+        return resume(venue, at, without, 1);
+    }
+
+    static String resume(SimulatedVenue venue, SimulatedReplica at, Site without, int leastEra) {
         return call(
                 venue,
                 venue.venue,
@@ -45,6 +49,7 @@ final class Operator implements LinkHandler {
                 link -> link.commit(new ResumeEncoder()
                         .wrapAndApplyHeader(link.claim(MAX_FRAME), 0, new MessageHeaderEncoder())
                         .missingSite((short) without.ordinal())
+                        .leastEra(leastEra)
                         .limit()));
     }
 

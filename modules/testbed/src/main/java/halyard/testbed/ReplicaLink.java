@@ -87,7 +87,7 @@ final class ReplicaLink implements AutoCloseable {
                         .encodedLength());
     }
 
-    static Answer resume(Venue venue, int shard, Site site, Site missing) {
+    static Answer resume(Venue venue, int shard, Site site, Site missing, int leastEra) {
         return command(
                 venue,
                 shard,
@@ -95,6 +95,7 @@ final class ReplicaLink implements AutoCloseable {
                 link -> new ResumeEncoder()
                         .wrapAndApplyHeader(link.out, 0, link.header)
                         .missingSite((short) missing.ordinal())
+                        .leastEra(leastEra)
                         .encodedLength());
     }
 

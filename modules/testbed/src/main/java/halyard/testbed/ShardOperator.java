@@ -3,6 +3,7 @@ package halyard.testbed;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ReplicaState.Standing;
 import halyard.monitor.ShardState;
+import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.venue.Venue;
 import java.time.Duration;
@@ -62,17 +63,25 @@ public final class ShardOperator {
                 + missing + " held are lost for good, and their sequence numbers are given out again.";
     }
 
-    /** Returns once the two remaining replicas have a primary. */
-    public ShardState resumeWithout(Site missing) {
+    /** Returns once the two remaining replicas have a primary. The era is noted before it can be used. */
+    public ShardState resumeWithout(Site missing, UsedEras used) {
+        int reached = state().replicas().stream()
+                .mapToInt(replica -> Era.of(replica.epoch()))
+                .max()
+                .orElse(0);
+        int era = Math.max(reached, used.latest(shard)) + 1;
+        used.note(shard, era);
         for (Site site : Site.values()) {
             if (site != missing) {
-                ReplicaLink.Answer answer = ReplicaLink.resume(venue, shard, site, missing);
+                ReplicaLink.Answer answer = ReplicaLink.resume(venue, shard, site, missing, era);
                 if (!answer.accepted()) {
                     throw new ClusterException(site + " did not resume shard " + shard + ": " + answer.message());
                 }
             }
         }
-        return await(state -> state.primary() != null, "no primary appeared");
+        ShardState resumed = await(state -> state.primary() != null, "no primary appeared");
+        used.note(shard, Era.of(resumed.epoch()));
+        return resumed;
     }
 
     private ShardState state() {

@@ -88,7 +88,7 @@ final class CursorCheck {
             start(reader);
             return true;
         }
-        survey.lookAt(Math.min(cursor.seen(), shard.streams.position()));
+        survey.lookInto(cursor.era(), cursor.seen(), shard.streams.position());
         return false;
     }
 

@@ -3,6 +3,7 @@ package halyard.gateway.core;
 import halyard.events.EventBlock;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 
@@ -19,29 +20,43 @@ final class EraSurvey {
         lasts.put(0, 0L);
     }
 
-    /** Whether the position is known to be of a later era than this one. */
+    /**
+     * Whether what a reader of this era saw at the position is known to be lost. An era that the history skips may have
+     * begun anywhere, so nothing of it counts.
+     */
     boolean isKnownToBeAfter(int era, long position) {
         var next = firsts.higherEntry(era);
-        return next != null && next.getValue() <= position;
-    }
-
-    /** Whether the position is known to be of this era or an earlier one. */
-    boolean isKnownToBeWithin(int era, long position) {
-        var last = lasts.floorEntry(era);
-        return last != null && position <= last.getValue();
-    }
-
-    /** Reads the page around a position that exists, unless that is known or another page is being read. */
-    void lookAt(long position) {
-        if (!reading && position > 0 && !isKnown(position)) {
-            reading = true;
-            queries.start(new PageRead(position));
+        if (next == null || position == 0) {
+            return false;
         }
+        return next.getValue() <= position || (!lasts.containsKey(era) && next.getValue() <= lastUpTo(era) + 1);
+    }
+
+    /** Whether the history is known to have this era, and the position to be of it or an earlier one. */
+    boolean isKnownToBeWithin(int era, long position) {
+        return position == 0 || (lasts.containsKey(era) && position <= lastUpTo(era));
+    }
+
+    /** Reads one more page toward the answer, unless another is being read. The history reaches {@code end}. */
+    void lookInto(int era, long position, long end) {
+        long wanted = Math.min(position, end);
+        if (isKnown(wanted) && !lasts.containsKey(era)) {
+            var next = firsts.higherEntry(era);
+            wanted = next == null ? end : (lastUpTo(era) + next.getValue()) / 2;
+        }
+        if (!reading && wanted > 0 && !isKnown(wanted)) {
+            reading = true;
+            queries.start(new PageRead(wanted));
+        }
+    }
+
+    private long lastUpTo(int era) {
+        return Objects.requireNonNull(lasts.floorEntry(era)).getValue();
     }
 
     private boolean isKnown(long position) {
         return firsts.entrySet().stream()
-                .anyMatch(first -> first.getValue() <= position && isKnownToBeWithin(first.getKey(), position));
+                .anyMatch(first -> first.getValue() <= position && position <= lastUpTo(first.getKey()));
     }
 
     private final class PageRead extends Query {
