@@ -106,7 +106,8 @@ final class Doorkeeper {
                 }
                 return expected;
             };
-            SslHandler tls = security.contexts().of(End.MEMBER_DIALLING).newHandler(channel.alloc());
+            SslHandler tls =
+                    NativeTls.around(security.contexts().of(End.MEMBER_DIALLING).newEngine(channel.alloc()));
             Handshake.begin(channel, tls, security.encrypts(callee), check, distrust(callee.address()));
             link.attach(channel);
         };
@@ -115,8 +116,8 @@ final class Doorkeeper {
 
     void dialAsClient(Address address, Consumer<SocketChannel> setUp, Runnable onFailure) {
         Consumer<SocketChannel> secured = channel -> {
-            SslHandler tls =
-                    security.contexts().of(End.CLIENT).newHandler(channel.alloc(), address.bareHost(), address.port());
+            SslHandler tls = NativeTls.around(
+                    security.contexts().of(End.CLIENT).newEngine(channel.alloc(), address.bareHost(), address.port()));
             Handshake.begin(channel, tls, true, session -> true, distrust(address));
             setUp.accept(channel);
         };
@@ -194,7 +195,7 @@ final class Doorkeeper {
                 String caller = String.valueOf(channel.remoteAddress());
                 Handshake.begin(
                         channel,
-                        context.newHandler(channel.alloc()),
+                        NativeTls.around(context.newEngine(channel.alloc())),
                         encrypts,
                         session -> strangers.remove(channel) && admit.test(channel, session),
                         reason -> notice("refuses " + caller + " on " + address + ": " + reason));

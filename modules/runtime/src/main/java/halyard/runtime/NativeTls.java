@@ -1,6 +1,7 @@
 package halyard.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
@@ -83,6 +84,12 @@ final class NativeTls extends SslHandler {
     public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
         closing = true;
         super.close(context, promise);
+    }
+
+    @Override
+    public ChannelFuture closeOutbound(ChannelPromise promise) {
+        closing = true;
+        return super.closeOutbound(promise);
     }
 
     @Override

@@ -14,12 +14,16 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,10 +35,12 @@ class SecureClosingTest {
 
     private final Credentials credentials;
     private final Address gateway;
+    private final Path authority;
     private final List<NettyLoop> loops = new ArrayList<>();
 
     SecureClosingTest(@TempDir Path root) {
         Venue venue = new TestVenue(root).read();
+        authority = new VenueFolder(root).authorityCertificate();
         credentials = venue.credentials();
         gateway = venue.gateways().get(0).address();
     }
@@ -90,16 +96,17 @@ class SecureClosingTest {
                         gateway, channel -> channel.eventLoop().execute(() -> onceSecure.accept(channel))));
     }
 
-    private void dial(boolean reads, ChannelHandler handler) {
-        start(
-                credentials.ofClient(),
-                sockets -> sockets.dialAsClient(
-                        gateway,
-                        channel -> {
-                            channel.config().setAutoRead(reads);
-                            channel.pipeline().addLast(handler);
-                        },
-                        () -> {}));
+    /** With Netty's own handler on the JDK's TLS, which tells how the stream ended. */
+    private void dial(boolean reads, ChannelHandler handler) throws SSLException {
+        SslContext tls = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(authority.toFile())
+                .build();
+        Consumer<SocketChannel> setUp = channel -> {
+            channel.config().setAutoRead(reads);
+            channel.pipeline().addLast(tls.newHandler(channel.alloc(), gateway.host(), gateway.port()), handler);
+        };
+        start(Security.NONE, sockets -> sockets.dial(gateway, setUp, () -> {}));
     }
 
     private void start(Security security, Consumer<Sockets> use) {
