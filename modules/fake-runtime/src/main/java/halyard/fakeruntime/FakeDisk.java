@@ -153,4 +153,12 @@ public final class FakeDisk implements Disk {
         device.root.collect("", files);
         return files;
     }
+
+    /** Overwrites a file of the top folder with zeros. */
+    public void erase(String name) {
+        try (DiskFile file = open(name)) {
+            file.write(0, ByteBuffer.allocate((int) file.size()));
+            file.sync();
+        }
+    }
 }

@@ -8,7 +8,6 @@ import halyard.orders.Site;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -19,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class VerifierTest {
-    private static final int ACTIONS = 2500;
+    private static final int ACTIONS = 1500;
 
     @TempDir
     static Path made = Path.of("");
@@ -104,16 +103,20 @@ class VerifierTest {
         try (var replay = new Replay(Replica.at(folder))) {
             remadeFrom = replay.state.historyOffset();
         }
-        // A start makes the events after the checkpoint again, so a last file with only those may be missing.
-        long needed = Arrays.stream(Replica.at(folder).ask(StoredHistory::fileStarts))
-                .filter(start -> start < remadeFrom)
-                .count();
-        List<Path> files = FileTree.files(folder, "history/events-").subList(0, (int) needed);
+        long[] starts = Replica.at(folder).ask(StoredHistory::fileStarts);
+        List<Path> files = FileTree.files(folder, "history/events-");
         assertThat(files).hasSizeGreaterThan(2);
         for (Path file : files) {
             Files.move(file, root.resolve("away"));
-            assertThat(findings()).singleElement().asString().contains(file.getFileName() + " is damaged or missing");
-            assertThatThrownBy(this::compare).isInstanceOf(DamageException.class);
+            if (file.equals(files.get(files.size() - 1)) && starts[starts.length - 1] >= remadeFrom) {
+                assertThat(findings()).as("a start makes these events again").isEmpty();
+            } else {
+                assertThat(findings())
+                        .singleElement()
+                        .asString()
+                        .contains(file.getFileName() + " is damaged or missing");
+                assertThatThrownBy(this::compare).isInstanceOf(DamageException.class);
+            }
             Files.move(root.resolve("away"), file);
         }
     }

@@ -23,6 +23,7 @@ public final class CommitLog {
 
     private final DiskFile file;
     private final int halfSize;
+    private final boolean isNew;
     private final List<Lane> lanes = new ArrayList<>();
     private final Lane[] toWake;
     private @Nullable LoggedBatches found;
@@ -44,11 +45,16 @@ public final class CommitLog {
         unsettledLanes = journals;
         file = disk.openWriteThrough(NAME);
         file.sync(); // A killed process may have left a write that can be read but is not yet durable.
+        isNew = file.size() == 0;
         found = LoggedBatches.read(disk, file);
         for (long size = file.size() & -Disk.BLOCK_SIZE; size < 2L * halfSize; size += writing.capacity()) {
             file.write(size, writing.clear());
         }
         disk.syncFolder();
+    }
+
+    boolean isNew() {
+        return isNew;
     }
 
     /** What an earlier run left here under a tag. Only for a journal that is opening. */

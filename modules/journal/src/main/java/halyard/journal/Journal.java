@@ -56,6 +56,10 @@ public final class Journal {
             state.setIncomplete(true);
             state.setSyncedAtLeast(end);
         }
+        if (log.isNew() && state.logTag() != 0) {
+            loop.log("the commit log is missing, so the journal's end will be repaired from a peer");
+            state.setIncomplete(true);
+        }
         state.promise(lastEpoch);
         segments.prepareNow(end);
     }
@@ -275,6 +279,9 @@ public final class Journal {
         var scan = new JournalScan(new DiskWindow(disk, segments, settings), logged, checker);
         scan.seek(tip());
         for (boolean allFiled = true; scan.next(); ) {
+            if (scan.end().offset() > appendLimit()) {
+                break; // The log has bridged old damage, and all after it must be filed again. A peer has the rest.
+            }
             append(scan.buffer(), scan.batch());
             allFiled &= scan.isFiled();
             if (allFiled) {

@@ -104,9 +104,25 @@ class CommitLogTest {
 
         assertThat(own.journal.filed()).isZero();
         node.world.runFor(60 * TestJournal.MS);
-        node.disk.delete(CommitLog.NAME);
+        node.disk.erase(CommitLog.NAME);
         node.restart();
         assertThat(own.journal.end()).isEqualTo(100);
+    }
+
+    @Test
+    void aMissingLogMarksTheFoldersIncomplete() {
+        var node = new Node(1);
+        TestJournal own = node.any();
+        own.journal.state().setIncomplete(false);
+        own.sync();
+        node.restart();
+        assertThat(own.journal.state().isIncomplete()).isFalse();
+
+        node.disk.delete(CommitLog.NAME);
+        node.disk.syncFolder();
+        node.restart();
+
+        assertThat(own.journal.state().isIncomplete()).isTrue();
     }
 
     @Test

@@ -69,6 +69,31 @@ class JournalFaultTest {
     }
 
     @Test
+    void damageThatTheLogCoversDoesNotOverfillMemoryAtAStart() {
+        own.journal.state().setIncomplete(false);
+        own.settle();
+        long damaged = own.append(1, 100);
+        own.settle();
+        // Too much at a time for the log, which so keeps the first batch.
+        while (own.journal.end() < 2L * TestJournal.SETTINGS.memory()) {
+            for (int i = 0; i < 4; i++) {
+                own.append(1, 500);
+            }
+            own.journal.learnFinal(own.journal.end());
+            own.sync();
+        }
+        own.settle();
+        TestJournal.flipBitAt(disk, damaged + 99);
+
+        own.restart();
+
+        assertThat(own.journal.end()).isGreaterThan(damaged);
+        assertThat(own.journal.state().isIncomplete()).isTrue();
+        own.grow(30_000);
+        own.assertHoldsItsBatches();
+    }
+
+    @Test
     void aMissingSegmentIsDamage() {
         own.journal.state().setIncomplete(false);
         own.grow(30_000);
@@ -92,7 +117,7 @@ class JournalFaultTest {
         long torn = own.append(1, 100);
         own.sync();
         world.runFor(60 * MS);
-        disk.delete(CommitLog.NAME);
+        disk.erase(CommitLog.NAME);
         TestJournal.flipBitAt(disk, torn + 99);
 
         own.restart();

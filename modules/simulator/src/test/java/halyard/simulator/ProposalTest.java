@@ -70,14 +70,14 @@ final class ProposalTest extends Scenario {
     void westRefusesAProposalThatLacksWhatItHasSinceAcked() {
         List<Action> stranded = strandOrdersInNorth(3);
         world.runFor(80 * MS);
+        network.setDelay(Site.NORTH.ordinal(), Site.WEST.ordinal(), MS / 10, 0); // A kill can lose what is in flight.
         network.unblock(Site.NORTH.ordinal(), Site.WEST.ordinal());
         world.runFor(MS);
-        north.loop().pause(); // A kill might lose the packets that are on their way to West.
+        north.kill();
 
         runUntilLogged(south, "proposes epoch 4");
         Action early = send(south, 1).get(0);
         runUntilLogged(south, "withdraws its proposal");
-        north.kill();
 
         assertThat(ack(south, stranded.get(0)).epoch()).isEqualTo(3);
         assertThat(ack(south, early).epoch()).isEqualTo(7);

@@ -28,7 +28,7 @@ final class StaleHistoryTest extends Scenario {
         venue.losePower(Site.NORTH);
         restartWith(south, disk -> {
             rollBack(disk.folder("journal"), old.folder("journal"));
-            disk.delete(CommitLog.NAME);
+            disk.erase(CommitLog.NAME);
         });
         south.expectAlarm();
         west.startIfDown();

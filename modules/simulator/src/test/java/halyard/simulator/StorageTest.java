@@ -44,7 +44,7 @@ final class StorageTest extends Scenario {
 
         restartWith(south, disk -> {
             disk.flipBit(FIRST_SEGMENT, end / 2, 0);
-            disk.delete(CommitLog.NAME); // It still has the batch.
+            disk.erase(CommitLog.NAME); // It still has the batch.
         });
 
         assertThat(journal(south).state().isIncomplete()).isTrue();
