@@ -60,7 +60,8 @@ final class NativeTls extends SslHandler {
             for (boolean more = true; more; ) {
                 ByteBuf sealed = seal(context, plain);
                 more = plain.isReadable() || SSL.bioLengthNonApplication(bio) > 0;
-                context.write(sealed, more ? context.voidPromise() : promise);
+                // If one record fails, so does the last.
+                context.write(sealed, more && !promise.isVoid() ? context.newPromise() : promise);
                 // A write tells handlers that the channel is full, and one of them may close it.
                 if (more && !isEstablished()) {
                     throw new SSLException("closed in the middle of a write");
