@@ -108,6 +108,15 @@
   </sbe:message>
   <sbe:message name="QueryRules" id="18" description="Answered by ShardRules with all of an operator's settings, or by QueryFailed.">
   </sbe:message>
+  <sbe:message name="Filter" id="19" description="From now until Unfollow, this link's Events are excerpts with only the groups of its topics. Answered by Filtered.">
+    <field name="version" id="1" type="int64" description="Echoed. It is 0 in all but the last message of a long change."/>
+    <group name="added" id="2">
+      <field name="topic" id="3" type="int32" description="See Topic."/>
+    </group>
+    <group name="removed" id="4" description="Applied after those added.">
+      <field name="topic" id="5" type="int32"/>
+    </group>
+  </sbe:message>
 
   <!-- From a replica. -->
   <sbe:message name="Refusal" id="20">
@@ -122,7 +131,7 @@
     <field name="openOrders" id="6" type="int64"/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
-  <sbe:message name="Events" id="22" description="Whole blocks of final events. Each message starts where the last one ended.">
+  <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">
     <field name="historyOffset" id="1" type="int64"/>
     <data name="blocks" id="2" type="Bytes"/>
   </sbe:message>
@@ -179,5 +188,8 @@
   <sbe:message name="ShardRules" id="33" description="A link that follows gets all listings and rate limits at once, and again before the event of each change.">
     <field name="position" id="1" type="int64" description="Where they were true."/>
     <data name="settings" id="2" type="Bytes" description="Setting.encode"/>
+  </sbe:message>
+  <sbe:message name="Filtered" id="34" description="All later Events obey that Filter.">
+    <field name="version" id="1" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

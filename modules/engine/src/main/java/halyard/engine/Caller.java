@@ -17,6 +17,7 @@ import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
 import halyard.shardprotocol.sbe.EndQueryDecoder;
+import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.HandoverDecoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
@@ -73,7 +74,7 @@ final class Caller implements LinkHandler {
         this.arrivals = arrivals;
         this.link = link;
         replies = new Replies(link);
-        events = new EventStream(parts.history(), link, replies);
+        events = new EventStream(parts.history(), parts.dealer(), link, replies);
         queries = new Queries(parts, replies);
         checkpoint = new CheckpointSender(parts, checkpoints, replies);
 
@@ -152,6 +153,7 @@ final class Caller implements LinkHandler {
             peer.onClosed(from);
         }
         closed = true;
+        events.stop();
         queries.close();
         checkpoint.close();
     }
@@ -250,6 +252,10 @@ final class Caller implements LinkHandler {
             case FollowDecoder.TEMPLATE_ID -> {
                 events.follow(open(new FollowDecoder(), frame).historyOffset());
                 queries.watchRules();
+            }
+            case FilterDecoder.TEMPLATE_ID -> {
+                requireGateway();
+                events.filter(open(new FilterDecoder(), frame));
             }
             case PresenceDecoder.TEMPLATE_ID -> {
                 requireGateway();

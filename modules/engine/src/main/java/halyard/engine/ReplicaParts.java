@@ -22,7 +22,8 @@ record ReplicaParts(
         Journal journal,
         History history,
         Replication replication,
-        ShardMatcher matcher) {
+        ShardMatcher matcher,
+        Dealer dealer) {
 
     /** Opens the replica's folder, or throws if it is another replica's. Blocks. */
     static ReplicaParts open(
@@ -35,7 +36,8 @@ record ReplicaParts(
         var matcher = new ShardMatcher(state, journal, history, replication, settings.markEvery());
         loop.log("starts at position " + state.position + ", with " + (journal.end() - state.journalOffset)
                 + " bytes of journal after it");
-        return new ReplicaParts(venue, site, shard, loop, disk, settings, journal, history, replication, matcher);
+        return new ReplicaParts(
+                venue, site, shard, loop, disk, settings, journal, history, replication, matcher, new Dealer());
     }
 
     Timeouts timeouts() {

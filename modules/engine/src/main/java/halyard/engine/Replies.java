@@ -15,6 +15,7 @@ import halyard.shardprotocol.sbe.CheckpointPartEncoder;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FairRateEncoder;
+import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
@@ -92,6 +93,24 @@ final class Replies {
             link.commit(lengthAt + Integer.BYTES + length);
         }
         return length;
+    }
+
+    /** Sends a seat's excerpts of the piece that its dealer has loaded. */
+    void excerpts(long offset, int pieceLength, Seat seat) {
+        MutableDirectBuffer frame = claim(pieceLength);
+        int lengthAt = events.wrapAndApplyHeader(frame, 0, header)
+                .historyOffset(offset)
+                .limit();
+        int length = seat.dealer.deal(seat.bit, frame, lengthAt + Integer.BYTES);
+        frame.putInt(lengthAt, length);
+        link.commit(lengthAt + Integer.BYTES + length);
+    }
+
+    void filtered(long version) {
+        link.commit(new FilteredEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .version(version)
+                .limit());
     }
 
     void events(long offset, DirectBuffer blocks, int length) {

@@ -22,6 +22,8 @@ public final class EventBlock {
     private static final int EPOCH = 24;
     private static final int GROUPS_ENDED = 28;
     private static final int CONTINUES = 30;
+    // An excerpt keeps its span above the lowest bit of CONTINUES.
+    private static final int SPAN_SHIFT = 1;
 
     private final CRC32C crc = new CRC32C();
     private final byte[] scratch = new byte[MAX_LENGTH];
@@ -29,6 +31,12 @@ public final class EventBlock {
     /** The block's length, header included. */
     public static int length(DirectBuffer buffer, int block) {
         return buffer.getInt(block + LENGTH);
+    }
+
+    /** How much of the history the block stands for. That is its length, unless it is an excerpt. */
+    public static int span(DirectBuffer buffer, int block) {
+        int span = Short.toUnsignedInt(buffer.getShort(block + CONTINUES)) >>> SPAN_SHIFT;
+        return span == 0 ? length(buffer, block) : span;
     }
 
     /** The position of the block's first event. */
@@ -43,7 +51,7 @@ public final class EventBlock {
 
     /** Whether the block starts with fills of a group that began in an earlier one. */
     public static boolean continuesGroup(DirectBuffer buffer, int block) {
-        return buffer.getShort(block + CONTINUES) != 0;
+        return (buffer.getShort(block + CONTINUES) & 1) != 0;
     }
 
     public static long timeMicros(DirectBuffer buffer, int block) {
@@ -85,9 +93,17 @@ public final class EventBlock {
         block.putShort(CONTINUES, (short) (continues ? 1 : 0));
     }
 
+    static void markAsExcerpt(MutableDirectBuffer header) {
+        header.putShort(CONTINUES, (short) (header.getShort(CONTINUES) | length(header, 0) << SPAN_SHIFT));
+    }
+
     void seal(MutableDirectBuffer block, int length, int groupsEnded) {
-        block.putInt(LENGTH, length);
         block.putShort(GROUPS_ENDED, (short) groupsEnded);
+        seal(block, length);
+    }
+
+    void seal(MutableDirectBuffer block, int length) {
+        block.putInt(LENGTH, length);
         block.putInt(CHECKSUM, compute(block, 0));
     }
 

@@ -17,4 +17,6 @@ public enum EventKind {
     static final int FILL_TAG = Action.FIRST_OTHER_TAG + 1;
     static final int LAST_FILL_TAG = Action.FIRST_OTHER_TAG + 2;
     static final int VENUE_CANCEL_TAG = Action.FIRST_OTHER_TAG + 3;
+    /** Only in an excerpt: a count of groups that were left out. */
+    static final int SKIP_TAG = Action.FIRST_OTHER_TAG + 4;
 }

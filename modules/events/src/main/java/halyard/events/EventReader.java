@@ -57,6 +57,15 @@ public final class EventReader {
         return in.offset();
     }
 
+    /** Passes over any groups that an excerpt leaves out here. Call it before each {@link #next} of an excerpt. */
+    public void skipOmitted() {
+        if (in.hasMore() && in.peekByte() == EventKind.SKIP_TAG) {
+            in.readByte();
+            position += in.readVarInt() - (endsGroup ? 0 : 1);
+            endsGroup = true;
+        }
+    }
+
     /** Reads the next event, or returns false at the end. */
     public boolean next() {
         if (!in.hasMore()) {

@@ -4,6 +4,7 @@ import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FairRateDecoder;
+import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
@@ -40,6 +41,7 @@ public final class ReplicaFrames {
                 holds(frame, header, ReplicaStatusDecoder.BLOCK_LENGTH, TEXT) && hasKnownPhase(frame);
             case RejectDecoder.TEMPLATE_ID -> holds(frame, header, RejectDecoder.BLOCK_LENGTH, NO_DATA);
             case FairRateDecoder.TEMPLATE_ID -> holds(frame, header, FairRateDecoder.BLOCK_LENGTH, NO_DATA);
+            case FilteredDecoder.TEMPLATE_ID -> holds(frame, header, FilteredDecoder.BLOCK_LENGTH, NO_DATA);
             case RepeatDecoder.TEMPLATE_ID -> holds(frame, header, RepeatDecoder.BLOCK_LENGTH, BYTES);
             case RefusalDecoder.TEMPLATE_ID -> holds(frame, header, RefusalDecoder.BLOCK_LENGTH, TEXT);
             case HistoryPageDecoder.TEMPLATE_ID -> holds(frame, header, HistoryPageDecoder.BLOCK_LENGTH, BYTES);

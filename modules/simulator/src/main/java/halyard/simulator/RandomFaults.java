@@ -226,7 +226,7 @@ final class RandomFaults {
     private void losePower(Site site) {
         lasting(() -> venue.losePower(site), () -> {
             venue.replicasIn(site).forEach(SimulatedReplica::startIfDown);
-            venue.gateway(site).startIfDown();
+            venue.gatewaysIn(site).forEach(SimulatedGateway::startIfDown);
         });
     }
 

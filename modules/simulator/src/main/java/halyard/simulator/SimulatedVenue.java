@@ -43,7 +43,7 @@ final class SimulatedVenue {
     static final int INSTRUMENTS = 4;
 
     private static final long RECOVERY_LIMIT_NS = 20 * SECOND;
-    private static final String KEY = "simulated";
+    static final String KEY = "simulated";
 
     final FakeWorld world;
     final Venue venue;
@@ -61,6 +61,10 @@ final class SimulatedVenue {
     private record ScopedId(int account, int instrument, String id) {}
 
     SimulatedVenue(FakeWorld world, int shardCount, Consumer<LogLine> log) {
+        this(world, shardCount, 1, log);
+    }
+
+    SimulatedVenue(FakeWorld world, int shardCount, int gatewaysInASite, Consumer<LogLine> log) {
         this.world = world;
         onLog(log);
         onLog(line -> tally.onLog(line.text()));
@@ -69,7 +73,7 @@ final class SimulatedVenue {
         ledgers = IntStream.range(0, shardCount)
                 .mapToObj(shard -> new Ledger(tally))
                 .toList();
-        venue = describe(world.random().nextLong(), shardCount);
+        venue = describe(world.random().nextLong(), shardCount, gatewaysInASite);
         for (Site site : Site.values()) {
             for (int shard = 0; shard < shardCount; shard++) {
                 replicas.add(new SimulatedReplica(this, site, shard, ledgers.get(shard)));
@@ -152,8 +156,14 @@ final class SimulatedVenue {
         return replicas.stream().filter(replica -> replica.site == site).toList();
     }
 
+    /** Any one of the site's gateways. */
     SimulatedGateway gateway(Site site) {
-        return gateways.get(site.ordinal());
+        List<SimulatedGateway> local = gatewaysIn(site);
+        return local.get(local.size() == 1 ? 0 : world.random().nextInt(local.size()));
+    }
+
+    List<SimulatedGateway> gatewaysIn(Site site) {
+        return gateways.stream().filter(gateway -> gateway.node.site() == site).toList();
     }
 
     /** The primary of the highest epoch, if any replica thinks that it leads. */
@@ -170,7 +180,7 @@ final class SimulatedVenue {
 
     void losePower(Site site) {
         replicasIn(site).forEach(SimulatedReplica::losePower);
-        gateway(site).loop().killSilently();
+        gatewaysIn(site).forEach(gateway -> gateway.loop().killSilently());
     }
 
     /** Ends every fault, and starts what is down. */
@@ -283,6 +293,10 @@ final class SimulatedVenue {
     }
 
     static Venue describe(long id, int shardCount) {
+        return describe(id, shardCount, 1);
+    }
+
+    private static Venue describe(long id, int shardCount, int gatewaysInASite) {
         List<Integer> shards = IntStream.range(0, shardCount).boxed().toList();
         List<Site> sites = List.of(Site.values());
         return new Venue(
@@ -292,7 +306,11 @@ final class SimulatedVenue {
                         .map(site -> new EngineNode("engine-" + site, site, new Address(site.toString(), 100), shards))
                         .toList(),
                 sites.stream()
-                        .map(site -> new GatewayNode("gateway-" + site, site, new Address(site.toString(), 200)))
+                        .flatMap(site -> IntStream.range(0, gatewaysInASite)
+                                .mapToObj(i -> new GatewayNode(
+                                        "gateway-" + site + (i == 0 ? "" : "-" + i),
+                                        site,
+                                        new Address(site.toString(), 200 + i))))
                         .toList(),
                 IntStream.rangeClosed(1, INSTRUMENTS)
                         .mapToObj(number -> new Instrument(number, "I" + number))

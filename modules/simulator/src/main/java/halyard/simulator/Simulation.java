@@ -3,6 +3,7 @@ package halyard.simulator;
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 
+import halyard.client.Cursors;
 import halyard.client.Retries;
 import halyard.client.Subscription;
 import halyard.fakeruntime.FakeDisk;
@@ -36,7 +37,7 @@ public final class Simulation {
     private Simulation(long seed, Consumer<LogLine> log) {
         world = new FakeWorld(seed);
         random = world.random();
-        venue = new SimulatedVenue(world, random.nextInt(4) == 0 ? 2 : 1, log);
+        venue = new SimulatedVenue(world, random.nextInt(4) == 0 ? 2 : 1, filters() ? 3 : 1, log);
         queries = new QueryAudit(venue);
         trading = new RandomTrading(venue, queries);
     }
@@ -46,10 +47,20 @@ public final class Simulation {
         return new Simulation(seed, log).run();
     }
 
+    /** With three gateways in a site, each gets only the events that it asks for. */
+    private boolean filters() {
+        return world.seed() % 3 == 0;
+    }
+
     private Tally run() {
         shapeNetwork();
         for (Site site : Site.values()) {
-            venue.newClient(site, Retries.ALL).subscribe(Subscription.WHOLE_VENUE);
+            boolean whole = !filters() || random.nextInt(4) == 0;
+            venue.newClient(site, Retries.ALL)
+                    .subscribe(
+                            whole
+                                    ? Subscription.WHOLE_VENUE
+                                    : new Subscription(List.of(1 + site.ordinal()), true, Cursors.NONE));
         }
         venue.newClient(venue.anySite(), Retries.IN_DOUBT);
         if (random.nextInt(8) > 0) {

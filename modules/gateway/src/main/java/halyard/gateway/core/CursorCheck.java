@@ -36,6 +36,7 @@ final class CursorCheck {
 
     /** With no cursor, the reader starts from now. The client hears nothing during this call. */
     void admit(Reader reader, @Nullable Cursor cursor) {
+        shard.streams.expect(reader);
         if (cursor == null) {
             shard.streams.add(reader);
             return;

@@ -6,6 +6,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.venue.Instrument;
 import java.util.Arrays;
+import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.collections.LongArrayList;
 
@@ -22,11 +23,14 @@ final class LatestSequences {
     // By instrument.
     private long[] sequences = {};
     private long[] updatedNs = {};
-    /** What a replica said of the time before the stream started. It is true once the stream reaches its position. */
+    /** What a replica said of the time before the stream started, or covered a feed. It is true once the stream reaches its position. */
     private final LongArrayList seed = new LongArrayList();
 
     private long seedPosition = Long.MAX_VALUE;
-    private boolean complete;
+    /** The table is true of each instrument that the stream has covered since this position or before. */
+    private long seededPosition = Session.NO_POSITION;
+
+    private boolean seeding;
     private int[] listed = {};
     private int listedVersion = -1;
 
@@ -39,6 +43,8 @@ final class LatestSequences {
     }
 
     void start(long streamPosition) {
+        seeding = true;
+        seedPosition = Long.MAX_VALUE;
         queries.start(new SeedView(streamPosition));
     }
 
@@ -50,8 +56,9 @@ final class LatestSequences {
     }
 
     void work(long streamPosition) {
-        if (!complete && streamPosition >= seedPosition) {
-            complete = true;
+        if (seeding && streamPosition >= seedPosition) {
+            seeding = false;
+            seededPosition = seedPosition;
             for (int i = 0; i < seed.size(); i += 2) {
                 int instrument = (int) seed.getLong(i);
                 if (hasRoomFor(instrument)) {
@@ -63,7 +70,11 @@ final class LatestSequences {
 
     /** The reader must be level with the live stream. */
     void sendIdle(Reader reader) {
-        if (!complete) {
+        long coveredFrom = Objects.requireNonNull(reader.coveredFrom).position();
+        if (seededPosition < coveredFrom) {
+            if (!seeding) {
+                start(coveredFrom);
+            }
             return;
         }
         for (int instrument : reader.instruments == null ? listed() : reader.instruments) {

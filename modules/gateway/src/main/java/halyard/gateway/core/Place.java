@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Place(long position, long offset, GroupReader.@Nullable Progress group) {
     static final long NO_OFFSET = -1;
+    static final Place START = new Place(0, 0, null);
 
     static Place after(long position) {
         return new Place(position, NO_OFFSET, null);

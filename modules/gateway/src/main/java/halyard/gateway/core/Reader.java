@@ -1,5 +1,7 @@
 package halyard.gateway.core;
 
+import halyard.shardprotocol.Topic;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,12 @@ final class Reader {
     /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
     boolean isCopy;
 
+    /** The version of the {@link Interests} that has its topics, or 0 if it is not counted in them. */
+    long version;
+    /** From here on the live stream has all that it wants. Null until the replica has confirmed that. */
+    @Nullable
+    Place coveredFrom = Place.START;
+
     boolean live;
     boolean ended;
     /** It must leave its scan at the end of the block. */
@@ -48,6 +56,20 @@ final class Reader {
 
     static Reader ofFeed(Session session, int @Nullable [] instruments, @Nullable Cursor cursor) {
         return new Reader(session, true, instruments, cursor);
+    }
+
+    int[] topics() {
+        if (!isFeed) {
+            return new int[] {session.key};
+        }
+        return instruments == null
+                ? new int[] {Topic.EVERYTHING}
+                : Arrays.stream(instruments).map(Topic::ofInstrument).toArray();
+    }
+
+    /** Whether the live stream has left out nothing that it lacks. */
+    boolean isCovered() {
+        return coveredFrom != null && place().isReachedFrom(coveredFrom);
     }
 
     Place place() {

@@ -12,6 +12,7 @@ import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FairRateDecoder;
+import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.RefusalDecoder;
@@ -32,13 +33,15 @@ final class ReplicaLink implements LinkHandler {
     private static final String CLOSED = "it closed";
 
     final Site site;
-    final ReplicaRequests requests = new ReplicaRequests();
+    final ReplicaRequests requests;
 
     Phase phase = Phase.RECOVERING;
     int epoch;
     long position;
     long historyOffset;
     long statusNs;
+    /** Of the {@link Interests} that its events now obey. */
+    long filterVersion;
     /** It has turned an attempt away since it last said that it leads. */
     boolean refusing;
     /** Counts the links that have ended. What was asked on one is never answered on the next. */
@@ -67,6 +70,7 @@ final class ReplicaLink implements LinkHandler {
         this.clock = context.clock();
         this.shard = shard;
         this.site = site;
+        requests = new ReplicaRequests(shard.interests);
         address = context.venue().route(context.site(), context.venue().replicaAddress(shard.index, site));
     }
 
@@ -111,6 +115,7 @@ final class ReplicaLink implements LinkHandler {
         }
         close();
         generation++;
+        filterVersion = 0;
         phase = Phase.RECOVERING;
         repeatedAttempt = -1;
         connectAtNs = clock.nowNs() + clock.timeoutNs() / 2;
@@ -176,6 +181,14 @@ final class ReplicaLink implements LinkHandler {
             case FairRateDecoder.TEMPLATE_ID ->
                 shard.router.onFairRate(
                         this, fairRate.wrapAndApplyHeader(frame, 0, header).perSecond());
+            case FilteredDecoder.TEMPLATE_ID -> {
+                filterVersion = Math.max(
+                        filterVersion,
+                        new FilteredDecoder()
+                                .wrapAndApplyHeader(frame, 0, header)
+                                .version());
+                shard.onFiltered(filterVersion);
+            }
             case RepeatDecoder.TEMPLATE_ID -> onRepeat(frame);
             case ShardRulesDecoder.TEMPLATE_ID -> onRules(new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, header));
             case RefusalDecoder.TEMPLATE_ID ->

@@ -7,6 +7,7 @@ import halyard.orders.MassCancel;
 import halyard.runtime.Link;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
+import halyard.shardprotocol.sbe.FilterEncoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
@@ -23,21 +24,30 @@ import halyard.venue.Venue;
 import java.nio.ByteOrder;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes what a gateway sends to a replica. Without a link, it is dropped. */
 final class ReplicaRequests {
     private static final int ROOM = 64 + Action.MAX_ENCODED_LENGTH;
     private static final int LENGTH_PREFIX = SubmitEncoder.actionHeaderLength();
+    private static final int MAX_TOPICS_IN_A_MESSAGE = 16_384;
 
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final SubmitEncoder submit = new SubmitEncoder();
     private final PingEncoder ping = new PingEncoder();
     private final ByteWriter out = new ByteWriter();
+    private final Gate gate = new Gate();
+    private final Interests interests;
     private @Nullable Link link;
+
+    ReplicaRequests(Interests interests) {
+        this.interests = interests;
+    }
 
     void use(@Nullable Link open) {
         link = open;
+        gate.clear();
     }
 
     boolean isOpen() {
@@ -45,7 +55,7 @@ final class ReplicaRequests {
     }
 
     int backlog() {
-        return link == null ? 0 : link.backlog();
+        return link == null ? 0 : link.backlog() + gate.bytes();
     }
 
     void hello(Venue venue, int shard) {
@@ -70,7 +80,7 @@ final class ReplicaRequests {
                 .resubmission(attempt.resubmission ? Bool.YES : Bool.NO)
                 .graceMs(attempt.graceMs);
         attempt.action.write(out.wrap(frame, submit.limit() + LENGTH_PREFIX));
-        commitWritten(frame, submit.limit());
+        commitAttempt(frame, submit.limit(), attempt.action.session);
     }
 
     void massCancel(long number, int epoch, long sentNs, int session, MassCancel request) {
@@ -82,7 +92,37 @@ final class ReplicaRequests {
                 .sentNs(sentNs)
                 .session(session);
         request.write(out.wrap(frame, message.limit() + LENGTH_PREFIX));
-        commitWritten(frame, message.limit());
+        commitAttempt(frame, message.limit(), session);
+    }
+
+    /** Lets out the attempts that were waiting for the stream to cover their sessions. */
+    void release(long coveredVersion) {
+        if (link != null) {
+            gate.release(coveredVersion, link);
+        }
+    }
+
+    void filter(long version, IntArrayList added, IntArrayList removed) {
+        int nextAdded = 0;
+        int nextRemoved = 0;
+        int left = added.size() + removed.size();
+        do {
+            int count = Math.min(left, MAX_TOPICS_IN_A_MESSAGE);
+            int addedCount = Math.min(count, added.size() - nextAdded);
+            left -= count;
+            var message = new FilterEncoder()
+                    .wrapAndApplyHeader(claim(ROOM + count * Integer.BYTES), 0, header)
+                    .version(left == 0 ? version : 0);
+            var adds = message.addedCount(addedCount);
+            for (int i = 0; i < addedCount; i++) {
+                adds.next().topic(added.getInt(nextAdded++));
+            }
+            var removals = message.removedCount(count - addedCount);
+            for (int i = addedCount; i < count; i++) {
+                removals.next().topic(removed.getInt(nextRemoved++));
+            }
+            commit(message.limit());
+        } while (left > 0);
     }
 
     void presence(byte[] guards) {
@@ -120,7 +160,7 @@ final class ReplicaRequests {
                 .account(account)
                 .instrument(instrument);
         id.write(out.wrap(frame, query.limit() + LENGTH_PREFIX));
-        commitWritten(frame, query.limit());
+        commit(endWritten(frame, query.limit()));
     }
 
     void queryOrders(long request, View.Scope scope) {
@@ -154,10 +194,20 @@ final class ReplicaRequests {
         return link == null ? new ExpandableArrayBuffer(length) : link.claim(length);
     }
 
-    /** Ends a frame whose last field was written in place, behind its length. */
-    private void commitWritten(MutableDirectBuffer frame, int field) {
+    private void commitAttempt(MutableDirectBuffer frame, int field, int session) {
+        int length = endWritten(frame, field);
+        long awaited = interests.awaitedBy(session);
+        if (awaited == 0) {
+            commit(length);
+        } else if (link != null) {
+            gate.hold(awaited, frame, length);
+        }
+    }
+
+    /** Ends a frame whose last field was written in place, behind its length. Returns the frame's length. */
+    private int endWritten(MutableDirectBuffer frame, int field) {
         frame.putInt(field, out.offset() - field - LENGTH_PREFIX, ByteOrder.LITTLE_ENDIAN);
-        commit(out.offset());
+        return out.offset();
     }
 
     private void commit(int length) {

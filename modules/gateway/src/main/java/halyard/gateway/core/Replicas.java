@@ -51,6 +51,15 @@ final class Replicas {
             link.work();
         }
         choose();
+        if (source != null) {
+            shard.interests.sendChanges(source.requests);
+        }
+    }
+
+    void releaseAttempts(long coveredVersion) {
+        for (ReplicaLink link : links) {
+            link.requests.release(coveredVersion);
+        }
     }
 
     /** Returns whether the stream has just reached a later epoch. */
@@ -155,6 +164,7 @@ final class Replicas {
             }
             source = best;
             if (best != null) {
+                shard.interests.sendAll(best.requests);
                 best.requests.follow(shard.streams.offset());
             }
         }

@@ -88,7 +88,7 @@ final class Scan {
 
     void read(DirectBuffer buffer, int block) {
         event.wrapBlock(buffer, block);
-        for (int start = event.offset(); group.next(); start = event.offset()) {
+        for (int start = nextStart(); group.next(); start = nextStart()) {
             if (event.kind == EventKind.CONTROL) {
                 observer.onEvent(event, buffer, start);
             } else if (event.kind != EventKind.EPOCH_START) {
@@ -98,7 +98,7 @@ final class Scan {
             }
         }
         position = EventBlock.lastCompletePosition(buffer, block);
-        offset += EventBlock.length(buffer, block);
+        offset += EventBlock.span(buffer, block);
         insideGroup = !event.endsGroup;
         place = null;
         for (int i = 0; i < backedUp.size(); i++) {
@@ -106,6 +106,11 @@ final class Scan {
             onBackedUp.accept(backedUp.get(i));
         }
         backedUp.clear();
+    }
+
+    private int nextStart() {
+        event.skipOmitted();
+        return event.offset();
     }
 
     private void report() {

@@ -11,6 +11,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
 final class Shard {
     final int index;
+    final Interests interests;
     final Replicas replicas;
     final Queries queries;
     final Router router;
@@ -32,6 +33,7 @@ final class Shard {
         this.index = index;
         this.era = era;
         latestEra = era;
+        interests = new Interests(context);
         replicas = new Replicas(context, this);
         queries = new Queries(context, index, replicas);
         rules = new ShardRules(context, index);
@@ -39,7 +41,7 @@ final class Shard {
         massCancels = new MassCancels(context, index, replicas);
         lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
-        streams = new Streams(context, queries, update, this::onLiveEvent, router::onLateAck);
+        streams = new Streams(context, queries, interests, update, this::onLiveEvent, router::onLateAck);
         cursors = new CursorCheck(context, this, queries);
     }
 
@@ -83,13 +85,21 @@ final class Shard {
 
     /** Takes whatever continues the stream, from any replica: the history is the same on all of them. */
     void onEvents(ReplicaLink from, long historyOffset, DirectBuffer buffer, int start, int end) {
+        if (!interests.accepts(from.filterVersion)) {
+            return;
+        }
         if (historyOffset < 0 || historyOffset > streams.offset()) {
             from.drop("it left a gap in the events");
             return;
         }
-        int block = start + (int) Math.min(end - start, streams.offset() - historyOffset);
-        for (; block < end; block += EventBlock.length(buffer, block)) {
-            if (!blocks.isIntact(buffer, block, end) || EventBlock.position(buffer, block) != streams.position() + 1) {
+        long offset = historyOffset;
+        for (int block = start; block < end; block += EventBlock.length(buffer, block)) {
+            boolean intact = blocks.isIntact(buffer, block, end);
+            offset += intact ? EventBlock.span(buffer, block) : 0;
+            if (intact && offset <= streams.offset()) {
+                continue;
+            }
+            if (!intact || EventBlock.position(buffer, block) != streams.position() + 1) {
                 from.drop("its events don't continue those already read");
                 return;
             }
@@ -102,6 +112,12 @@ final class Shard {
                 router.onEpochStart(epoch);
             }
             streams.onLiveBlock(buffer, block);
+        }
+    }
+
+    void onFiltered(long version) {
+        if (streams.onFiltered(version)) {
+            replicas.releaseAttempts(version);
         }
     }
 

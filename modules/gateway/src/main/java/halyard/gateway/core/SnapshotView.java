@@ -14,6 +14,7 @@ final class SnapshotView extends View {
         super(scopeOf(reader.instruments));
         this.shard = shard;
         this.reader = reader;
+        shard.streams.expect(reader);
     }
 
     private static Scope scopeOf(int @Nullable [] instruments) {

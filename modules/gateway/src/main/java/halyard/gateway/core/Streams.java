@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * A shard's report streams and feeds. A reader is either live or behind. One that is behind costs no memory, and is
  * served as its client drains: from the recent history if that reaches back far enough, or else from a replica. Each
  * piece of history that is read serves every reader that can use it, so crowds merge as they go.
+ *
+ * <p>The live stream and the recent history may be excerpts, which serve only the readers that they cover. A replica's
+ * pages are always whole.
  */
 final class Streams {
     /** How often to look whether a client has drained. */
@@ -27,6 +30,7 @@ final class Streams {
 
     private final AwakeClock clock;
     private final Queries queries;
+    private final Interests interests;
     private final RecentHistory recent;
     private final Scan live;
     private final Scan catchUp;
@@ -39,9 +43,16 @@ final class Streams {
     private long nextLookNs;
 
     /** {@code observer} hears the live stream, and {@code onLateAck} each ack that a catch-up has sent. */
-    Streams(Context context, Queries queries, FeedUpdate update, Scan.Observer observer, Consumer<Action> onLateAck) {
+    Streams(
+            Context context,
+            Queries queries,
+            Interests interests,
+            FeedUpdate update,
+            Scan.Observer observer,
+            Consumer<Action> onLateAck) {
         this.clock = context.clock();
         this.queries = queries;
+        this.interests = interests;
         recent = new RecentHistory(context.settings().recentBytes());
         live = new Scan(update, observer, this::fallBehind);
         this.onLateAck = onLateAck;
@@ -74,6 +85,17 @@ final class Streams {
         liveBytesThisTurn += EventBlock.length(buffer, block);
     }
 
+    /** Has the live stream take in what a reader will want. */
+    void expect(Reader reader) {
+        interests.add(reader, live);
+    }
+
+    /** Returns whether the live stream covers more from now on. */
+    boolean onFiltered(long version) {
+        nextLookNs = 0;
+        return interests.onEcho(version, live);
+    }
+
     void add(Reader reader) {
         if (isStarted() && reader.place == null) {
             reader.place = Place.after(live.position() + (live.isInsideGroup() ? 1 : 0));
@@ -85,6 +107,7 @@ final class Streams {
 
     void remove(Reader reader) {
         reader.ended = true;
+        interests.remove(reader);
         if (reader.live) {
             reader.live = false;
             live.leave(reader);
@@ -114,7 +137,7 @@ final class Streams {
         return !reader.doubted
                 && reader.lacks(event.position, live.offset())
                 && event.reportNumber > reader.reportNumber
-                && recent.reaches(reader.place());
+                && isInRecent(reader);
     }
 
     /** Returns how long it can wait for its next turn. */
@@ -140,7 +163,7 @@ final class Streams {
                 return POLL_NS;
             }
             RecentHistory.Slice slice = recent.sliceAt(rearmost.place());
-            serve(rearmost.place(), slice.start, slice.blocks, 0, slice.length);
+            serve(rearmost.place(), slice.start, slice.blocks, 0, slice.length, false);
             budget -= slice.length;
         } while (budget > 0);
         return 0;
@@ -158,11 +181,18 @@ final class Streams {
     }
 
     private boolean tryToGoLive(Reader reader) {
-        if (!reader.ended && reader.place().isReachedFrom(live.place()) && isReady(reader)) {
+        if (!reader.ended
+                && reader.coveredFrom != null
+                && reader.place().isReachedFrom(live.place())
+                && isReady(reader)) {
             reader.live = true;
             live.join(reader);
         }
         return reader.live;
+    }
+
+    private boolean isInRecent(Reader reader) {
+        return reader.isCovered() && recent.reaches(reader.place());
     }
 
     private static boolean isReady(Reader reader) {
@@ -173,7 +203,7 @@ final class Streams {
         Reader rearmost = null;
         for (Reader reader : behind) {
             if ((rearmost == null || reader.place().isBefore(rearmost.place()))
-                    && recent.reaches(reader.place())
+                    && isInRecent(reader)
                     && isReady(reader)) {
                 rearmost = reader;
             }
@@ -209,7 +239,10 @@ final class Streams {
                 return false;
             }
         }
-        return !recent.reaches(reader.place()) && !reader.place().isReachedFrom(live.place()) && isReady(reader);
+        return reader.coveredFrom != null
+                && !isInRecent(reader)
+                && !reader.place().isReachedFrom(live.place())
+                && isReady(reader);
     }
 
     private static boolean isJustBehind(Place rear, Place front) {
@@ -217,18 +250,21 @@ final class Streams {
     }
 
     /** Reads blocks to the readers at {@code wanted}, and to any others whose places lie among them. */
-    private void serve(Place wanted, Place start, DirectBuffer buffer, int first, int limit) {
+    private void serve(Place wanted, Place start, DirectBuffer buffer, int first, int limit, boolean whole) {
         // Only the live stream settles attempts, so no reader may hear of an action before it has.
-        int end = first + (int) Math.min(limit - first, Math.max(0, live.offset() - start.offset()));
+        int end = first;
         long lastPosition = start.position();
-        for (int block = first; block < end; block += EventBlock.length(buffer, block)) {
-            lastPosition = EventBlock.lastCompletePosition(buffer, block);
+        for (long offset = start.offset();
+                end < limit && offset < live.offset();
+                end += EventBlock.length(buffer, end)) {
+            lastPosition = EventBlock.lastCompletePosition(buffer, end);
+            offset += EventBlock.span(buffer, end);
         }
         catchUp.seek(start);
         for (Reader reader : behind) {
             Place place = reader.place();
             boolean near = place.position() <= lastPosition || place.equals(wanted);
-            if (near && place.isReachedFrom(start) && isReady(reader)) {
+            if (near && (whole || reader.isCovered()) && place.isReachedFrom(start) && isReady(reader)) {
                 riders.add(reader);
                 catchUp.join(reader);
             }
@@ -273,7 +309,7 @@ final class Streams {
             pageReads.remove(this);
             long position = EventBlock.position(buffer, first) - 1;
             var group = continues ? from.group() : null;
-            serve(from, new Place(position, historyOffset, group), buffer, first, end);
+            serve(from, new Place(position, historyOffset, group), buffer, first, end, true);
         }
 
         @Override

@@ -1,0 +1,137 @@
+package halyard.gateway.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * The topics that this gateway wants of one shard, and which of them the live stream covers. Each change has a version,
+ * which the replica echoes at the point of the stream from which it holds.
+ */
+final class Interests {
+    /** Up to this many gateways in a site, sending each the whole stream costs a replica less than sorting it. */
+    private static final int MAX_UNFILTERED_GATEWAYS = 2;
+
+    private static final class Wish {
+        /** The first version that has the topic. */
+        final long version;
+
+        int readers;
+
+        Wish(long version) {
+            this.version = version;
+        }
+    }
+
+    private final boolean filters;
+    private final Int2ObjectHashMap<Wish> wishes = new Int2ObjectHashMap<>();
+    private final IntArrayList added = new IntArrayList();
+    private final IntHashSet unwanted = new IntHashSet();
+    private final List<Reader> uncovered = new ArrayList<>();
+    private long sent;
+    /** The version with which the present source was asked to follow. */
+    private long followed;
+
+    private long covered;
+
+    Interests(Context context) {
+        filters = context.venue().gateways().stream()
+                        .filter(node -> node.site() == context.site())
+                        .count()
+                > MAX_UNFILTERED_GATEWAYS;
+    }
+
+    /** Has the stream cover a reader soon, if it doesn't at {@code live}. */
+    void add(Reader reader, Scan live) {
+        if (!filters || reader.version != 0) {
+            return;
+        }
+        reader.version = 1;
+        for (int topic : reader.topics()) {
+            Wish wish = wishes.get(topic);
+            if (wish == null) {
+                wish = new Wish(sent + 1);
+                wishes.put(topic, wish);
+                added.addInt(topic);
+            }
+            wish.readers++;
+            unwanted.remove(topic);
+            reader.version = Math.max(reader.version, wish.version);
+        }
+        reader.coveredFrom = reader.version <= covered ? live.place() : null;
+        if (reader.coveredFrom == null) {
+            uncovered.add(reader);
+        }
+    }
+
+    /** A topic stays until the turn ends, so a reader that replaces another leaves no hole. */
+    void remove(Reader reader) {
+        if (reader.version != 0) {
+            reader.version = 0;
+            for (int topic : reader.topics()) {
+                if (--wishes.get(topic).readers == 0) {
+                    unwanted.add(topic);
+                }
+            }
+        }
+    }
+
+    /** The version that a session's attempts must wait for, or 0 if the stream will show them. */
+    long awaitedBy(int session) {
+        Wish wish = covered == sent && added.isEmpty() ? null : wishes.get(session);
+        return wish == null || wish.version <= covered ? 0 : wish.version;
+    }
+
+    /** Tells a new source all the topics. Call it just before asking it to follow. */
+    void sendAll(ReplicaRequests source) {
+        if (filters) {
+            forgetUnwanted();
+            added.clear();
+            wishes.forEachInt((topic, wish) -> added.addInt(topic));
+            send(source, new IntArrayList());
+            followed = sent;
+        }
+    }
+
+    void sendChanges(ReplicaRequests source) {
+        if (!added.isEmpty() || !unwanted.isEmpty()) {
+            send(source, forgetUnwanted());
+        }
+    }
+
+    /** Whether events behind that echo have all that counts as covered. An earlier source's may not. */
+    boolean accepts(long echoed) {
+        return echoed >= followed;
+    }
+
+    /** Returns whether the stream covers more from {@code live} on. */
+    boolean onEcho(long version, Scan live) {
+        if (!accepts(version) || version <= covered || version > sent) {
+            return false;
+        }
+        covered = version;
+        for (Reader reader : uncovered) {
+            reader.coveredFrom = reader.version <= covered ? live.place() : null;
+        }
+        uncovered.removeIf(reader -> reader.coveredFrom != null);
+        return true;
+    }
+
+    private void send(ReplicaRequests source, IntArrayList removed) {
+        source.filter(++sent, added, removed);
+        added.clear();
+    }
+
+    private IntArrayList forgetUnwanted() {
+        var removed = new IntArrayList();
+        unwanted.forEachInt(topic -> {
+            wishes.remove(topic);
+            removed.addInt(topic);
+        });
+        unwanted.clear();
+        uncovered.removeIf(reader -> reader.ended);
+        return removed;
+    }
+}

@@ -1,0 +1,84 @@
+package halyard.simulator;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.Client;
+import halyard.gateway.core.EndCause;
+import halyard.gateway.core.FeedUpdate;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.Sequences;
+import halyard.gateway.core.ViewPart;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Notes what a gateway's core tells one session. */
+final class Onlooker implements Client {
+    final List<String> heard = new ArrayList<>();
+    final List<String> idle = new ArrayList<>();
+
+    @Override
+    public int backlog() {
+        return 0;
+    }
+
+    @Override
+    public void onAck(EventReader event, boolean repeat) {
+        heard.add((repeat ? "repeat " : "ack ") + event.action.clientId);
+    }
+
+    @Override
+    public void onFill(EventReader event, OwnFill own, boolean repeat) {
+        heard.add("fill " + own.orderName + " at " + event.position);
+    }
+
+    @Override
+    public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        heard.add("reject " + cause);
+    }
+
+    @Override
+    public void onInvalid(long request, String reason) {
+        heard.add("invalid");
+    }
+
+    @Override
+    public void onUnknown(long request) {
+        heard.add("unknown");
+    }
+
+    @Override
+    public void onFeedUpdate(FeedUpdate update) {
+        heard.add("update " + update.instrument + ":" + update.sequence);
+    }
+
+    @Override
+    public void onFeedHeartbeat(Sequences sequences) {
+        for (int i = 0; i < sequences.size(); i++) {
+            idle.add(sequences.instrument(i) + ":" + sequences.sequence(i));
+        }
+    }
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        heard.add("ended " + cause);
+    }
+
+    @Override
+    public void onTick() {}
+
+    @Override
+    public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {}
+
+    @Override
+    public void onOpenOrders(long request, ViewPart part, boolean last) {}
+
+    @Override
+    public void onSubscribed(long request) {}
+
+    @Override
+    public void onSnapshot(ViewPart part) {}
+}
