@@ -71,6 +71,7 @@
     <field name="markDigest" id="32" type="int64"/>
     <field name="diskLow" id="33" type="Bool" sinceVersion="1" description="Its disk is nearly full."/>
     <field name="proposedAfterEpoch" id="34" type="int32" sinceVersion="2" description="In a proposal to this peer, the epoch of the last batch before the start record. Otherwise 0."/>
+    <field name="parcelsTaken" id="35" type="int64" sinceVersion="3"/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>
@@ -79,7 +80,8 @@
     <field name="journalOffset" id="4" type="int64"/>
     <data name="batches" id="5" type="Bytes"/>
   </sbe:message>
-  <sbe:message name="Ticket" id="4" sinceVersion="3" description="On the link, it holds the place of an Entries that went by a lane. On a lane, it only keeps the connection in use.">
-    <field name="lane" id="1" type="uint8"/>
+  <sbe:message name="Parcel" id="4" sinceVersion="3" description="An Entries on a lane. An empty one on the link marks where the Entries change from the link to the lanes, or back.">
+    <field name="sequence" id="1" type="int64" description="From 1 for each link. 0 only keeps a lane in use."/>
+    <data name="zstd" id="2" type="Bytes"/>
   </sbe:message>
 </sbe:messageSchema>

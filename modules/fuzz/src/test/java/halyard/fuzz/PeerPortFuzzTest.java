@@ -9,10 +9,11 @@ import halyard.replication.sbe.EntriesDecoder;
 import halyard.replication.sbe.EntriesEncoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.MessageHeaderEncoder;
+import halyard.replication.sbe.ParcelDecoder;
+import halyard.replication.sbe.ParcelEncoder;
 import halyard.replication.sbe.PeerHelloEncoder;
 import halyard.replication.sbe.StatusDecoder;
 import halyard.replication.sbe.StatusEncoder;
-import halyard.replication.sbe.TicketDecoder;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PeerPortFuzzTest {
     private static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
     private static final List<Integer> MAY_FOLLOW_HELLO =
-            List.of(EntriesDecoder.TEMPLATE_ID, TicketDecoder.TEMPLATE_ID);
+            List.of(EntriesDecoder.TEMPLATE_ID, ParcelDecoder.TEMPLATE_ID);
 
     private static @Nullable FuzzedVenue shared;
 
@@ -41,7 +42,12 @@ class PeerPortFuzzTest {
                         .epoch(3)
                         .putBatches(new byte[40], 0, 40)
                         .limit());
-        return Stream.of(Frames.join(hello, status), Frames.join(hello, entries));
+        byte[] parcel = Frames.encode(frame -> new ParcelEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .sequence(1)
+                .putZstd(new byte[40], 0, 40)
+                .limit());
+        return Stream.of(Frames.join(hello, status), Frames.join(hello, entries), Frames.join(hello, parcel));
     }
 
     @MethodSource("seeds")

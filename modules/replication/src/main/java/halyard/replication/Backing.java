@@ -86,7 +86,13 @@ final class Backing {
                 current = peer;
             }
         }
-        intake.want(current == null ? Stream.NONE : Stream.FINAL, current);
+        if (current != null) {
+            intake.want(Stream.FINAL, current);
+        } else if (primary != null && primary.said.journalStart() <= neededFrom(primary)) {
+            intake.want(Stream.LEAD, primary); // A change would throw away all that is still on its way.
+        } else {
+            intake.want(Stream.NONE, null);
+        }
     }
 
     private long neededFrom(Peer primary) {

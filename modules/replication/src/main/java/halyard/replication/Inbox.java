@@ -64,6 +64,14 @@ final class Inbox implements PeerLinks.Listener {
     }
 
     @Override
+    public void onParcel(Peer peer, long nowNs) {
+        peer.heardNs = nowNs;
+        if (readers.backing.followed() == peer) {
+            self.leaderHeardNs = nowNs;
+        }
+    }
+
+    @Override
     public void onLinkChanged(Peer peer) {
         if (peer.heard && peer.site == Site.owning(self.promised())) {
             self.leaderHeardNs = -Timeouts.FOREVER_NS; // A process that died closes its links.

@@ -3,106 +3,115 @@ package halyard.replication;
 import halyard.orders.MalformedDataException;
 import halyard.replication.sbe.EntriesDecoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
-import halyard.replication.sbe.TicketDecoder;
-import java.util.ArrayDeque;
+import halyard.replication.sbe.ParcelDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntArrayQueue;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Hands on the frames of a link and its {@link Lanes}. Batches keep the order in which they were sent, and never pass a
- * status. A status may pass batches.
+ * Hands on the frames of a link and its {@link Lanes}. Batches keep the order in which they were sent, and never pass
+ * the status that announced their stream. Other statuses and batches may pass each other.
  */
 final class LaneOrder {
     /** The lane number of the link itself. */
     static final int LINK = 0;
 
-    private static final int BODY = MessageHeaderDecoder.ENCODED_LENGTH;
-    private static final int MAX_TICKETS = 1 << 16;
+    /** More than a peer sends beyond what this replica has synced. */
+    private static final long MAX_PARKED_BYTES = 64 << 20;
 
-    private final long maxParkedBytes;
+    private static final int BYTES_FOR_BOOKKEEPING = 128;
+
+    /** A parcel. One from the link is followed by the batches that came behind it there. */
+    private static final class Parked {
+        final byte[] packed;
+        final List<byte[]> followers = new ArrayList<>();
+
+        Parked(byte[] packed) {
+            this.packed = packed;
+        }
+    }
+
+    private final Parcels parcels;
     private final Consumer<DirectBuffer> reader;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    /** The lane of each frame that is due. */
-    private final IntArrayQueue tickets = new IntArrayQueue();
-
-    private final List<ArrayDeque<byte[]>> parked = Stream.generate(() -> new ArrayDeque<byte[]>())
-            .limit(Lanes.COUNT + 1)
-            .toList();
+    private final Long2ObjectHashMap<Parked> parked = new Long2ObjectHashMap<>();
+    private long taken;
+    private long lastOnLink;
     private long parkedBytes;
     private long movedNs;
 
-    LaneOrder(long maxParkedBytes, Consumer<DirectBuffer> reader) {
-        this.maxParkedBytes = maxParkedBytes;
+    LaneOrder(Parcels parcels, Consumer<DirectBuffer> reader) {
+        this.parcels = parcels;
         this.reader = reader;
     }
 
-    /** How long the frame that is due has been awaited. */
+    long parcelsTaken() {
+        return taken;
+    }
+
+    /** How long the parcel that is due has kept later ones waiting. */
     long stalledNs(long nowNs) {
-        return tickets.isEmpty() ? 0 : nowNs - movedNs;
+        return parked.isEmpty() ? 0 : nowNs - movedNs;
     }
 
     void excuse(long pauseNs) {
         movedNs += pauseNs;
     }
 
-    void onFrame(int lane, DirectBuffer frame, long nowNs) {
-        int template = frame.capacity() > BODY ? header.wrap(frame, 0).templateId() : 0;
-        if (template == TicketDecoder.TEMPLATE_ID) {
-            if (lane == LINK) {
-                expect(laneNamedBy(frame), nowNs);
-            }
-        } else if (lane != LINK) {
-            take(lane, frame, nowNs);
-        } else if (template == EntriesDecoder.TEMPLATE_ID && !tickets.isEmpty()) {
-            expect(LINK, nowNs);
-            take(LINK, frame, nowNs);
+    /** Returns false for a frame that only keeps a lane in use. */
+    boolean onFrame(int lane, DirectBuffer frame, long nowNs) {
+        int template = frame.capacity() >= MessageHeaderDecoder.ENCODED_LENGTH
+                ? header.wrap(frame, 0).templateId()
+                : 0;
+        if (template == ParcelDecoder.TEMPLATE_ID) {
+            return onParcel(lane, frame, nowNs);
+        }
+        if (lane != LINK) {
+            throw new MalformedDataException("a lane carried more than parcels");
+        }
+        Parked mark = lastOnLink > taken ? parked.get(lastOnLink) : null;
+        if (template == EntriesDecoder.TEMPLATE_ID && mark != null) {
+            byte[] copy = new byte[frame.capacity()];
+            frame.getBytes(0, copy);
+            mark.followers.add(count(copy, 1));
         } else {
             reader.accept(frame);
         }
-        while (!tickets.isEmpty() && !parked.get(tickets.peekInt()).isEmpty()) {
-            byte[] due = parked.get(tickets.peekInt()).remove();
-            parkedBytes -= due.length;
-            handOn(new UnsafeBuffer(due), nowNs);
-        }
+        return true;
     }
 
-    private static int laneNamedBy(DirectBuffer ticket) {
-        int lane = ticket.getByte(BODY + TicketDecoder.laneEncodingOffset());
-        if (lane < 1 || lane > Lanes.COUNT) {
-            throw new MalformedDataException("its ticket names no lane");
+    private boolean onParcel(int lane, DirectBuffer frame, long nowNs) {
+        long sequence = Parcels.sequenceOf(frame);
+        if (sequence == 0) {
+            return false;
         }
-        return lane;
+        if (sequence <= taken || parked.containsKey(sequence)) {
+            throw new MalformedDataException("it sent a parcel twice");
+        }
+        movedNs = parked.isEmpty() ? nowNs : movedNs;
+        lastOnLink = lane == LINK ? sequence : lastOnLink;
+        parked.put(sequence, new Parked(count(Parcels.packedIn(frame), 1)));
+        for (Parked due = parked.remove(taken + 1); due != null; due = parked.remove(taken + 1)) {
+            taken++;
+            movedNs = nowNs;
+            if (count(due.packed, -1).length > 0) {
+                reader.accept(parcels.unpack(due.packed));
+            }
+            for (byte[] follower : due.followers) {
+                reader.accept(new UnsafeBuffer(count(follower, -1)));
+            }
+        }
+        return true;
     }
 
-    private void expect(int lane, long nowNs) {
-        if (tickets.size() == MAX_TICKETS) {
-            throw new MalformedDataException("too many of its frames are overdue");
+    private byte[] count(byte[] bytes, long sign) {
+        parkedBytes += sign * (bytes.length + BYTES_FOR_BOOKKEEPING);
+        if (parkedBytes > MAX_PARKED_BYTES) {
+            throw new MalformedDataException("its lanes ran too far ahead of each other");
         }
-        movedNs = tickets.isEmpty() ? nowNs : movedNs;
-        tickets.addInt(lane);
-    }
-
-    private void take(int lane, DirectBuffer frame, long nowNs) {
-        if (!tickets.isEmpty() && tickets.peekInt() == lane) {
-            handOn(frame, nowNs);
-            return;
-        }
-        parkedBytes += frame.capacity();
-        if (parkedBytes > maxParkedBytes || !Intake.isWellFormed(frame)) {
-            throw new MalformedDataException("its lanes ran too far ahead, or carried more than batches");
-        }
-        byte[] copy = new byte[frame.capacity()];
-        frame.getBytes(0, copy);
-        parked.get(lane).add(copy);
-    }
-
-    private void handOn(DirectBuffer frame, long nowNs) {
-        tickets.pollInt();
-        movedNs = nowNs;
-        reader.accept(frame);
+        return bytes;
     }
 }

@@ -1,24 +1,20 @@
 package halyard.replication;
 
-import halyard.replication.sbe.MessageHeaderEncoder;
-import halyard.replication.sbe.TicketEncoder;
 import halyard.runtime.Link;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sending side of the further connections that a link to or from West has. TCP moves one window in each round trip,
- * so a backlog is dealt over all of them, and statuses don't queue behind it. The link itself carries a ticket for each
- * such frame, by which {@link LaneOrder} restores the order. Lanes are numbered from 1, and end with their link.
+ * so a backlog is dealt over all of them in numbered {@link Parcels}, and statuses don't queue behind it. {@link
+ * LaneOrder} restores the order. Lanes are numbered from 1, and end with their link.
  */
 final class Lanes {
     static final int COUNT = 8;
 
-    private static final int TICKET_LENGTH = MessageHeaderEncoder.ENCODED_LENGTH + TicketEncoder.BLOCK_LENGTH;
-
     private final @Nullable Link[] links = new Link[COUNT + 1];
-    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
-    private final TicketEncoder ticket = new TicketEncoder();
     private int current;
+    private long sent;
+    private boolean inUse;
 
     /** Returns false if there is no such lane, or it is taken. */
     boolean add(int lane, Link link) {
@@ -27,6 +23,10 @@ final class Lanes {
         }
         links[lane] = link;
         return true;
+    }
+
+    long parcelsSent() {
+        return sent;
     }
 
     boolean isBackedUp() {
@@ -51,17 +51,23 @@ final class Lanes {
         return null;
     }
 
-    /** Says that a frame went by the lane that {@link #nextFree} gave. */
-    void sendTicket(Link on) {
-        ticket.wrapAndApplyHeader(on.claim(TICKET_LENGTH), 0, header).lane((short) current);
-        on.commit(TICKET_LENGTH);
+    /** Says which way the next batches go. A change is marked on the link, behind all that it has carried. */
+    void use(boolean lanes, Link link, Parcels parcels) {
+        if (lanes != inUse) {
+            inUse = lanes;
+            parcels.send(link, ++sent, 0);
+        }
+    }
+
+    void send(Link lane, Parcels parcels, int contentsLength) {
+        parcels.send(lane, ++sent, contentsLength);
     }
 
     /** Firewalls forget idle connections, and a lane may be idle for months. */
-    void keepInUse() {
+    void keepInUse(Parcels parcels) {
         for (Link link : links) {
             if (link != null && link.backlog() == 0) {
-                sendTicket(link);
+                parcels.send(link, 0, 0);
             }
         }
     }

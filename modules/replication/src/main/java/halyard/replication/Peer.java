@@ -21,6 +21,7 @@ final class Peer {
     /** Those of the present link. */
     Lanes lanes = new Lanes();
 
+    long parcelsTaken;
     boolean heard;
     long heardNs;
     /** The highest offset that it has called final, kept while it is away so that the journal waits for it. */
@@ -49,6 +50,7 @@ final class Peer {
     void forget() {
         saidBytes.setMemory(0, saidBytes.capacity(), (byte) 0);
         heard = false;
+        parcelsTaken = 0;
     }
 
     boolean heardWithin(long nowNs, long periodNs) {

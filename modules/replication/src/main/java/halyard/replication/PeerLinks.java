@@ -21,19 +21,19 @@ final class PeerLinks {
     interface Listener {
         void onFrame(Peer peer, DirectBuffer frame);
 
+        /** Something came by a lane. It shows that the peer is there, while a full network holds its statuses up. */
+        void onParcel(Peer peer, long nowNs);
+
         /** The link has opened, closed or been replaced, so nothing said on the last one holds. */
         void onLinkChanged(Peer peer);
     }
-
-    /** More than a peer sends beyond what this replica has synced. */
-    private static final long MAX_PARKED_BYTES = 64 << 20;
 
     private final Venue venue;
     private final Site site;
     private final int shard;
     private final Loop loop;
     private final Timeouts timeouts;
-    private final int maxFrameLength;
+    private final Parcels parcels;
     private final Listener listener;
     private final Line[] lines;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -45,7 +45,7 @@ final class PeerLinks {
         this.listener = listener;
         site = self.site;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
-        maxFrameLength = Shipper.maxFrameLength(self.journal.maxBatch());
+        parcels = self.parcels;
         lines = new Line[] {new Line(peers[0]), new Line(peers[1])};
     }
 
@@ -114,7 +114,7 @@ final class PeerLinks {
                 replace(null, 0);
             } else if (nowNs >= nextLaneUseNs) {
                 nextLaneUseNs = nowNs + timeouts.settleNs();
-                peer.lanes.keepInUse();
+                peer.lanes.keepInUse(parcels);
             }
         }
 
@@ -137,7 +137,7 @@ final class PeerLinks {
         }
 
         private LaneOrder newOrder() {
-            return new LaneOrder(MAX_PARKED_BYTES, frame -> listener.onFrame(peer, frame));
+            return new LaneOrder(parcels, frame -> listener.onFrame(peer, frame));
         }
 
         private void dial(long nowNs) {
@@ -152,7 +152,7 @@ final class PeerLinks {
 
         private Link connect(Connection connection) {
             Address address = venue.route(site, venue.replicaAddress(shard, peer.site));
-            return loop.connect(address, maxFrameLength, connection);
+            return loop.connect(address, parcels.maxLength(), connection);
         }
 
         private void onDialled(Link link) {
@@ -202,9 +202,14 @@ final class PeerLinks {
                     return;
                 }
                 long nowNs = loop.nanoTime();
-                activeNs = lane == LaneOrder.LINK ? nowNs : activeNs;
                 try {
-                    order.onFrame(lane, frame, nowNs);
+                    if (order.onFrame(lane, frame, nowNs) && bundle == peer.lanes) {
+                        activeNs = nowNs;
+                        peer.parcelsTaken = order.parcelsTaken();
+                        if (lane != LaneOrder.LINK) {
+                            listener.onParcel(peer, nowNs);
+                        }
+                    }
                 } catch (MalformedDataException e) {
                     loop.log("drops the link to " + peer.site + ": " + e.getMessage());
                     replace(null, 0);

@@ -22,6 +22,7 @@ final class Shipper {
     private final JournalReader reader;
     private final Peer peer;
     private final Timeouts timeouts;
+    private final Parcels parcels;
     private final long bulkBytes;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final EntriesEncoder entries = new EntriesEncoder();
@@ -40,6 +41,7 @@ final class Shipper {
     Shipper(Standing self, Peer peer, Timeouts timeouts) {
         this.timeouts = timeouts;
         journal = self.journal;
+        parcels = self.parcels;
         boolean hasLanes = self.site == Site.WEST || peer.site == Site.WEST;
         bulkBytes = hasLanes ? Math.max(self.farBehindBytes / 16, 6L * journal.maxBatch()) : Long.MAX_VALUE;
         this.peer = peer;
@@ -59,13 +61,13 @@ final class Shipper {
      * more could be sent at once.
      */
     boolean ship(Link link, Stream kind, int forEpoch, long limit, boolean awaited, long nowNs) {
-        aim(kind, forEpoch, nowNs);
+        aim(link, kind, forEpoch, nowNs);
         if (!awaited || limit - cursor > bulkBytes) {
             bulkEnd = awaited ? limit : 0;
         }
         for (int i = 0; i < FRAMES_A_TURN; i++) {
             boolean bulk = cursor < bulkEnd;
-            if (link.backlog() > MAX_BACKLOG || !(bulk ? sendByLane(link, limit) : sendFrame(link, limit))) {
+            if (link.backlog() > MAX_BACKLOG || !(bulk ? sendByLane(link, limit) : sendByLink(link, limit))) {
                 return false;
             }
         }
@@ -77,14 +79,15 @@ final class Shipper {
         return stream != Stream.NONE && cursor >= journal.start() && cursor < Math.min(limit, peer.said.appendLimit());
     }
 
-    private void aim(Stream kind, int forEpoch, long nowNs) {
+    private void aim(Link link, Stream kind, int forEpoch, long nowNs) {
         // A new primary doesn't wait to be asked: a peer's final offset is always a right place to start.
         boolean asked = peer.said.wanted() == kind && (kind == Stream.FINAL || peer.said.epoch() == forEpoch);
         long known = asked ? peer.said.received() : peer.said.knownFinal();
         boolean same = kind == stream && forEpoch == epoch;
         // Its first request only confirms a stream that is already on its way.
         boolean rewound = asked && rewinds != 0 && rewinds != peer.said.rewinds();
-        if (!same || rewound || known != lastKnown || known >= cursor) {
+        boolean onItsWay = peer.said.parcelsTaken() < peer.lanes.parcelsSent();
+        if (!same || rewound || known != lastKnown || known >= cursor || onItsWay) {
             lastKnown = known;
             knownMovedNs = nowNs;
         } else if (nowNs - knownMovedNs > timeouts.patienceNs() && peer.heardWithin(nowNs, timeouts.takeoverNs())) {
@@ -95,6 +98,9 @@ final class Shipper {
             cursor = known;
             unproven = true;
         }
+        if (!same) {
+            peer.lanes.use(false, link, parcels); // So that no parcel passes the status that has just gone.
+        }
         rewinds = asked ? peer.said.rewinds() : 0;
         stream = kind;
         epoch = forEpoch;
@@ -102,20 +108,30 @@ final class Shipper {
 
     private boolean sendByLane(Link link, long limit) {
         Link lane = peer.lanes.nextFree();
-        if (lane == null || !sendFrame(lane, limit)) {
+        int batch = lane == null ? -1 : nextBatch(limit);
+        if (lane == null || batch < 0) {
             return false;
         }
-        peer.lanes.sendTicket(link);
+        peer.lanes.use(true, link, parcels);
+        peer.lanes.send(lane, parcels, fill(parcels.contents(), batch, limit));
         return true;
     }
 
-    private boolean sendFrame(Link link, long limit) {
+    private boolean sendByLink(Link link, long limit) {
         int batch = nextBatch(limit);
         if (batch < 0) {
             return false;
         }
+        peer.lanes.use(false, link, parcels);
+        int room = (int) Math.min(maxFrameLength(journal.maxBatch()), HEADER_LENGTH + limit - cursor);
+        link.commit(fill(link.claim(room), batch, limit));
+        return true;
+    }
+
+    /** Writes an Entries that starts with the batch at the cursor, and returns its length. */
+    private int fill(MutableDirectBuffer frame, int firstBatch, long limit) {
+        int batch = firstBatch;
         int maxLength = maxFrameLength(journal.maxBatch());
-        MutableDirectBuffer frame = link.claim((int) Math.min(maxLength, HEADER_LENGTH + limit - cursor));
         entries.wrapAndApplyHeader(frame, 0, header).stream(stream)
                 .epoch(epoch)
                 .rewinds(rewinds)
@@ -129,8 +145,7 @@ final class Shipper {
             batch = nextBatch(limit);
         } while (batch >= 0 && length + Batch.length(reader.buffer(), batch) <= maxLength);
         frame.putInt(HEADER_LENGTH - Integer.BYTES, length - HEADER_LENGTH);
-        link.commit(length);
-        return true;
+        return length;
     }
 
     private int nextBatch(long limit) {

@@ -16,6 +16,8 @@ final class Standing {
     /** A quarter of the journal's memory. Matching more than this takes longer than letting West lead. */
     final long farBehindBytes;
 
+    final Parcels parcels;
+
     Role role = Role.BACKUP;
     /** The epoch that it follows, asks for or leads. */
     int epoch;
@@ -47,6 +49,7 @@ final class Standing {
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;
+        parcels = new Parcels(Shipper.maxFrameLength(journal.maxBatch()));
         farBehindBytes = (journal.appendLimit() - journal.synced()) / 4;
     }
 

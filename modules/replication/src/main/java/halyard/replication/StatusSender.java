@@ -84,6 +84,7 @@ final class StatusSender {
                 .received(received)
                 .appendLimit(self.journal.appendLimit())
                 .matched(matched)
+                .parcelsTaken(peer.parcelsTaken)
                 .markPosition(marks.position())
                 .markDigest(marks.digest());
         link.claim(LENGTH).putBytes(0, whole, 0, LENGTH);
