@@ -92,6 +92,46 @@ class ThrottleTest {
         assertThat(rejects(loud)).isZero();
     }
 
+    @Test
+    void whileAcksAreHalfASecondLateOnlyQuietSessionsAndCancelsPass() {
+        venue.shard.replicas.forEach(replica -> replica.stalled = true);
+        sendOrders(loud, 1, 100);
+        venue.run(450);
+        sendOrders(loud, 1, 100);
+        venue.run(100);
+        assertThat(loud.answers).isEmpty();
+
+        sendOrders(loud, 1, 10);
+        sendOrders(quiet, 1, 10);
+        loud.submit(cancel("cancel", sell("id-1", 1, 100)));
+        venue.run(10);
+        venue.shard.replicas.forEach(replica -> replica.stalled = false);
+        venue.run(100);
+        sendOrders(loud, 1, 100);
+        venue.run(20);
+
+        assertThat(loud.answers).hasSize(311);
+        assertThat(rejects(loud)).isEqualTo(10);
+        assertThat(quiet.answers).hasSize(10);
+        assertThat(rejects(quiet)).isZero();
+    }
+
+    @Test
+    void oneLateAttemptAmongPromptOnesShedsNothing() {
+        primary.swallowing = true;
+        sendOrders(quiet, 1, 1);
+        venue.run(10);
+        primary.swallowing = false;
+
+        for (int i = 0; i < 10; i++) {
+            sendOrders(loud, 1, 100);
+            venue.run(100);
+        }
+
+        assertThat(loud.answers).hasSize(1000);
+        assertThat(rejects(loud)).isZero();
+    }
+
     private void limitTo(int perSecond) {
         primary.announceFairRate(perSecond);
         venue.run(5);

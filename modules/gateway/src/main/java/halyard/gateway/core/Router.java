@@ -14,6 +14,9 @@ import org.agrona.collections.LongArrayQueue;
 final class Router {
     // Clients are promised an explicit answer within two seconds.
     private static final long ANSWER_LIMIT_NS = 1_500_000_000;
+    /** Longer than a primary keeps an order waiting, and soon enough to save the rest from the answer limit. */
+    private static final long BEHIND_NS = 500_000_000;
+
     private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
     private static final int QUIET_PENDING = 32;
     // Eighths of the table that each kind of attempt must leave free.
@@ -40,6 +43,10 @@ final class Router {
 
     private final RepeatedGroup copy = new RepeatedGroup();
     private int newestEpoch;
+    /** The stream has shown an attempt that came this late, or older ones were only then sent. */
+    private long currentAsOfNs;
+    /** Acks are so late, on their way or in this gateway's sockets, that loud sessions must not add to them. */
+    private boolean behind;
 
     Router(Context context, int shard, Replicas replicas, ShardRules rules, Int2ObjectHashMap<Session> sessions) {
         this.rules = rules;
@@ -61,6 +68,7 @@ final class Router {
         boolean admitted = assured
                 ? !table.isFull()
                 : withinRate
+                        && (!behind || isQuiet(session))
                         && table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE)
                         && throttle.passes(session, action);
         if (!(admitted || (resubmission && table.admits(session, LOOKUPS_LEAVE)))
@@ -173,6 +181,7 @@ final class Router {
         ReplicaLink primary = replicas.primary();
         if (primary != null && primary.epoch > newestEpoch) {
             newestEpoch = primary.epoch;
+            currentAsOfNs = context.clock().busyNs();
             resendDoubtfulCancels(primary);
         }
         while (!held.isEmpty()) {
@@ -199,6 +208,10 @@ final class Router {
             }
         }
         releaseHeld();
+        Attempt oldest = table.oldest();
+        behind = oldest != null
+                && oldest.epoch == newestEpoch
+                && context.clock().busyNs() - Math.max(oldest.arrivedNs, currentAsOfNs) > BEHIND_NS;
     }
 
     /**
@@ -227,6 +240,7 @@ final class Router {
             if (!attempt.isFor(event.action)) {
                 continue;
             }
+            currentAsOfNs = Math.max(currentAsOfNs, attempt.arrivedNs);
             if (!attempt.owner().isOpen()) {
                 table.remove(attempt);
             } else if (reportIsAnswer) {
@@ -297,11 +311,15 @@ final class Router {
         return link.requests.backlog() < share * context.settings().replicaBacklogBytes();
     }
 
+    private boolean isQuiet(Session session) {
+        return session.pendingAttempts[shard] <= QUIET_PENDING;
+    }
+
     private int linkShare(Attempt attempt) {
         return switch (attempt.action.kind) {
             case REDUCE -> REDUCE_SHARE;
             case CANCEL -> FAVOURED_SHARE;
-            case NEW, REPLACE -> attempt.owner().pendingAttempts[shard] <= QUIET_PENDING ? FAVOURED_SHARE : LOUD_SHARE;
+            case NEW, REPLACE -> isQuiet(attempt.owner()) ? FAVOURED_SHARE : LOUD_SHARE;
         };
     }
 }
