@@ -12,8 +12,10 @@ import java.util.List;
 final class Steady implements Scenario.Script {
     private static final int CYCLE_SECONDS = 30;
     private static final Duration PAUSE = Duration.ofMillis(80);
-    /** A site's history with room for merges, and then the record and the check's temporary files. */
-    private static final int DISK_BYTES_PER_ACTION = Site.COUNT * 90 + 150;
+    /** Each site's history, with room for merges. */
+    private static final int HISTORY_BYTES_PER_ACTION = Site.COUNT * 90;
+    /** The record, and the check's temporary files. */
+    private static final int CHECK_BYTES_PER_ACTION = 150;
 
     private final Trial trial;
     private final ScenarioSize size;
@@ -40,7 +42,7 @@ final class Steady implements Scenario.Script {
                 (double) size.seconds() / cycles,
                 size.rate(),
                 overload.lasting(1).rate(),
-                (double) trial.spareDiskBytes() / DISK_BYTES_PER_ACTION / cycles);
+                actionsThatFit() / cycles);
         Phase[] phases = Collections.nCopies(cycles, cycle.phases()).stream()
                 .flatMap(List::stream)
                 .toArray(Phase[]::new);
@@ -68,6 +70,13 @@ final class Steady implements Scenario.Script {
         card.show("longest ack gap, ms", report.longestAckGapMs());
         card.show("actions accepted", (double) report.acked());
         card.show("rejected, %", report.window(0, Long.MAX_VALUE).rejectedPercent());
+    }
+
+    private double actionsThatFit() {
+        double spare = (double) trial.spareDiskBytes();
+        return Math.max(
+                spare / (HISTORY_BYTES_PER_ACTION + CHECK_BYTES_PER_ACTION),
+                (spare - (double) trial.checkedActions() * CHECK_BYTES_PER_ACTION) / HISTORY_BYTES_PER_ACTION);
     }
 
     /** One pause in the middle of each phase. With four phases and three sites, every engine is paused in each kind. */

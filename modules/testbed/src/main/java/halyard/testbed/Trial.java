@@ -160,6 +160,11 @@ final class Trial {
         return freeBytes() - diskReserve;
     }
 
+    /** About the most that one load records. */
+    long checkedActions() {
+        return economy.checkedActions();
+    }
+
     boolean diskRanLow() {
         return diskRanLow;
     }

@@ -103,7 +103,7 @@ class ScenarioPartsTest {
     @Test
     void aSteadyCycleIsAsBusyAsTheDiskAllows() {
         SteadyCycle roomy = SteadyCycle.fitting(30, 400_000, 2_400_000, 1e9);
-        SteadyCycle tight = SteadyCycle.fitting(30, 400_000, 2_400_000, 3_440_000);
+        SteadyCycle tight = SteadyCycle.fitting(30, 400_000, 2_400_000, 4_640_000);
 
         assertThat(roomy.spike().seconds()).isEqualTo(13.5);
         assertThat(tight.phases()).map(Phase::seconds).containsExactly(13.0, 3.0, 1.0, 13.0);
