@@ -21,6 +21,7 @@ final class Matcher {
     private final Rules rules;
     private final OrderTable orders;
     private final OrderIndex index;
+    private final SweepPrefetcher sweeps;
     private final Fill fill = new Fill();
 
     Matcher(RestingOrders resting, Rules rules) {
@@ -28,6 +29,7 @@ final class Matcher {
         this.resting = resting;
         this.orders = resting.table();
         this.index = resting.index();
+        this.sweeps = new SweepPrefetcher(resting);
     }
 
     void apply(Action action, Result result, FillListener fills) {
@@ -153,7 +155,11 @@ final class Matcher {
     private long trade(
             long book, long makers, long limit, int account, long quantity, Result result, FillListener fills) {
         long left = quantity;
+        int prefetchedFills = SweepPrefetcher.FIRST_FILLS;
         while (left > 0 && Ladder.hasLevelThrough(makers, limit)) {
+            if (result.fillCount == prefetchedFills) {
+                prefetchedFills += sweeps.prefetch(makers, limit, left, result.fillCount);
+            }
             int maker = resting.first(makers);
             long at = orders.at(maker);
             if (Order.account(at) == account) {
