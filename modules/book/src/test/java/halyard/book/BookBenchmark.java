@@ -101,25 +101,43 @@ public final class BookBenchmark {
     private void deep() {
         int count = 10 * MILLION;
         long before = usedMemory();
+        var reserve = new Thread(BookBenchmark::keepPagesReady);
+        reserve.setDaemon(true);
+        reserve.start();
         long longestNs = 0;
+        int slow = 0;
         for (int i = 0; i < count; i++) {
             int instrument = i % 4 == 0 ? 1 : random.nextInt(2, 2401);
             prepare(instrument, Side.SELL, TimeInForce.GTC, 1000 + (long) (20 * random.nextExponential()), 1);
             long startNs = System.nanoTime();
             books.apply(action, result, IGNORE_FILLS);
-            longestNs = Math.max(longestNs, System.nanoTime() - startNs);
+            long ns = System.nanoTime() - startNs;
+            // The first inserts wait for classes to be loaded.
+            longestNs = i < 1000 ? 0 : Math.max(longestNs, ns);
+            slow += ns > 100_000 ? 1 : 0;
         }
         System.out.printf(
-                "10 million resting: %d bytes an order, longest insert %.2f ms%n",
-                (usedMemory() - before) / count, longestNs / 1e6);
+                "10 million resting: %d bytes an order, longest insert %.2f ms, %d over 0.1 ms%n",
+                (usedMemory() - before) / count, longestNs / 1e6, slow);
 
         System.out.printf("view of all: %.1f ms%n", millis(() -> view(OrderFilter.ALL, order -> {})));
         var small = new OrderFilter(1, Integer.MAX_VALUE, new int[] {2});
         System.out.printf("view of one book of 3,000: %.1f ms%n", millis(() -> view(small, order -> {})));
         timeRestore(new OrderFilter(1, Integer.MAX_VALUE, new int[] {1}));
-        prepare(1, Side.BUY, TimeInForce.IOC, Action.MARKET_PRICE, 100_000);
-        double sweepMs = millis(() -> books.apply(action, result, IGNORE_FILLS));
-        System.out.printf("sweep of %d orders: %.1f ms%n", result.fillCount, sweepMs);
+        for (int run = 0; run < 5; run++) {
+            prepare(1, Side.BUY, TimeInForce.IOC, Action.MARKET_PRICE, 100_000);
+            double sweepMs = millis(() -> books.apply(action, result, IGNORE_FILLS));
+            System.out.printf("sweep of %d orders: %.1f ms%n", result.fillCount, sweepMs);
+        }
+    }
+
+    /** As an engine's main thread does. */
+    private static void keepPagesReady() {
+        try {
+            PageReserve.keepFilled();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void timeRestore(OrderFilter filter) {

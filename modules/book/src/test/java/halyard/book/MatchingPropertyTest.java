@@ -10,10 +10,12 @@ import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.Setting;
 import halyard.orders.Side;
+import halyard.orders.TimeInForce;
 import halyard.referencebook.ReferenceBooks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -35,14 +37,7 @@ class MatchingPropertyTest {
             // Prefetching must be harmless for any actions, even those whose orders and levels have gone.
             recent[i % recent.length] = action;
             books.prefetch(recent, Math.min(i + 1, recent.length));
-            var expected = new ArrayList<String>();
-            var result = new Result();
-            reference.apply(action, result, fill -> expected.add(Transcripts.of(fill)));
-            expected.add(Transcripts.of(result));
-
-            assertThat(Transcripts.apply(books, action)).as("%s", action).isEqualTo(expected);
-            assertThat(books.sequence(action.instrument)).isEqualTo(result.sequence);
-            assertThatLookupAgrees(books, action, result);
+            assertThatBooksAgree(books, reference, action);
         }
         long resting = 0;
         for (int instrument = 1; instrument <= RandomFlow.INSTRUMENTS; instrument++) {
@@ -50,6 +45,27 @@ class MatchingPropertyTest {
                     + reference.orders(instrument, Side.SELL).size();
         }
         assertThat(books.openOrderCount()).isEqualTo(resting);
+    }
+
+    /** The other flows seldom fill enough orders at once to reach {@link SweepPrefetcher}. */
+    @Property(tries = 30)
+    void aLargeSweepFillsAsInTheReferenceBook(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        int levels = 1 << random.nextInt(12);
+        var books = new Books(seed);
+        var reference = new ReferenceBooks();
+        var action = new Action();
+        action.instrument = 1;
+        for (int i = 1; i <= 9000; i++) {
+            boolean sweeps = i % 3000 == 0;
+            action.clientId.setText("o" + i);
+            action.account = sweeps || random.nextInt(5000) == 0 ? 1 : 2;
+            action.side = sweeps ? Side.BUY : Side.SELL;
+            action.timeInForce = sweeps ? TimeInForce.IOC : TimeInForce.GTC;
+            action.price = 1L + random.nextInt(sweeps ? 2 * levels : levels);
+            action.quantity = 1L + random.nextInt(sweeps ? 10_000 : 3);
+            assertThatBooksAgree(books, reference, action);
+        }
     }
 
     @Test
@@ -67,6 +83,17 @@ class MatchingPropertyTest {
             seen.add(result.change);
         }
         assertThat(seen).contains((Object[]) Outcome.values()).contains((Object[]) BookChange.values());
+    }
+
+    private static void assertThatBooksAgree(Books books, ReferenceBooks reference, Action action) {
+        var expected = new ArrayList<String>();
+        var result = new Result();
+        reference.apply(action, result, fill -> expected.add(Transcripts.of(fill)));
+        expected.add(Transcripts.of(result));
+
+        assertThat(Transcripts.apply(books, action)).as("%s", action).isEqualTo(expected);
+        assertThat(books.sequence(action.instrument)).isEqualTo(result.sequence);
+        assertThatLookupAgrees(books, action, result);
     }
 
     private static void assertThatLookupAgrees(Books books, Action action, Result result) {
