@@ -17,7 +17,11 @@ public record CheckSettings(Duration answerLimit, boolean wholeHistory, int thre
     /** For a small record of all that a simulated venue was sent. */
     public static final CheckSettings SIMULATION = new CheckSettings(ANSWER_LIMIT, true, 1, Long.MAX_VALUE);
 
-    private static final long HEAP_PER_THREAD = 512L << 20;
+    private static final long HEAP_PER_THREAD = 128L << 20;
+    /** More add memory and no speed, since the busiest instrument is one thread's work. */
+    private static final int MAX_THREADS = 12;
+
+    private static final long MAX_MEMORY_BYTES = 256L << 20;
 
     public CheckSettings {
         if (answerLimit.isNegative() || answerLimit.isZero() || threads < 1 || memoryBytes < 0) {
@@ -28,8 +32,10 @@ public record CheckSettings(Duration answerLimit, boolean wholeHistory, int thre
     /** For a real run, sized to this process's cores and heap. */
     public static CheckSettings standard() {
         Runtime runtime = Runtime.getRuntime();
-        long threads = Math.min(runtime.availableProcessors(), runtime.maxMemory() / HEAP_PER_THREAD);
-        return new CheckSettings(ANSWER_LIMIT, false, (int) Math.max(1, threads), runtime.maxMemory() / 4);
+        long threads =
+                Math.min(Math.min(runtime.availableProcessors(), MAX_THREADS), runtime.maxMemory() / HEAP_PER_THREAD);
+        return new CheckSettings(
+                ANSWER_LIMIT, false, (int) Math.max(1, threads), Math.min(MAX_MEMORY_BYTES, runtime.maxMemory() / 8));
     }
 
     public CheckSettings withAnswerLimit(Duration limit) {

@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** What each pass of a check leaves for the later ones. */
 final class Evidence {
-    private static final long RECORD_BYTES_PER_PILE = 8 << 20;
-    private static final int MAX_GROUPS = 256;
+    private static final long RECORD_BYTES_PER_PILE = 2 << 20;
+    private static final int MAX_GROUPS = 1024;
 
     final CheckSettings settings;
     final Findings findings = new Findings();

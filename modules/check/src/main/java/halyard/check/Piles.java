@@ -2,22 +2,26 @@ package halyard.check;
 
 import halyard.orders.ByteWriter;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Facts dealt onto numbered piles by many threads, so that each pile is small enough for one thread to hold. */
+/**
+ * Facts dealt onto numbered piles by many threads, so that each pile is small enough for one thread to hold. One thread's
+ * facts stay in their order within a pile.
+ */
 final class Piles {
     private static final int CHUNK_LENGTH = 16 * 1024;
+    private static final int FACTS_IN_HAND = 32 * 1024;
 
     private final Scratch scratch;
-    private final NavigableMap<Long, List<Scratch.Chunk>> piles = new ConcurrentSkipListMap<>();
+    private final Map<Long, Pile> piles = new ConcurrentHashMap<>();
 
     Piles(Scratch scratch) {
         this.scratch = scratch;
@@ -25,52 +29,71 @@ final class Piles {
 
     /** The numbers of the piles, rising. */
     List<Long> numbers() {
-        return List.copyOf(piles.keySet());
+        return piles.keySet().stream().sorted().toList();
     }
 
     /** Removes a pile and returns its facts, one after another. */
     DirectBuffer take(long number) {
-        List<Scratch.Chunk> chunks = Objects.requireNonNull(piles.remove(number));
-        byte[] bytes = new byte
-                [Math.toIntExact(
-                        chunks.stream().mapToLong(chunk -> chunk.length).sum())];
-        int offset = 0;
-        for (Scratch.Chunk chunk : chunks) {
-            scratch.take(chunk, bytes, offset);
-            offset += chunk.length;
-        }
-        return new UnsafeBuffer(bytes);
+        return Objects.requireNonNull(piles.remove(number)).takeAll();
     }
 
     /** One thread's hand. */
     final class Dealer {
         private final Long2ObjectHashMap<Hand> hands = new Long2ObjectHashMap<>();
+        private int factCount;
 
-        /** Where to write one fact for a pile. */
+        /** Where to write one fact for a pile, before the next call. */
         Coder onto(long number) {
-            Hand hand = hands.computeIfAbsent(number, (long key) -> new Hand());
-            if (hand.out.offset() >= CHUNK_LENGTH) {
-                putDown(number, hand);
+            if (++factCount > FACTS_IN_HAND) {
+                finish();
             }
-            return hand.coder;
+            return hands.computeIfAbsent(number, (long key) -> new Hand()).coder;
         }
 
         void finish() {
-            hands.forEachLong(this::putDown);
+            hands.forEachLong((number, hand) ->
+                    piles.computeIfAbsent(number, key -> new Pile()).add(hand.buffer.byteArray(), hand.out.offset()));
             hands.clear();
-        }
-
-        private void putDown(long number, Hand hand) {
-            Scratch.Chunk chunk = scratch.keep(hand.buffer.byteArray(), hand.out.offset());
-            piles.computeIfAbsent(number, key -> Collections.synchronizedList(new ArrayList<>()))
-                    .add(chunk);
-            hand.out.wrap(hand.buffer, 0);
+            factCount = 0;
         }
     }
 
     private static final class Hand {
-        final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(1024);
+        final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(512);
         final ByteWriter out = new ByteWriter().wrap(buffer, 0);
         final Coder coder = new Coder.Writing(out);
+    }
+
+    /** All threads fill the same chunk, so the number of chunks doesn't grow with the number of dealers. */
+    private final class Pile {
+        private final List<Scratch.Chunk> chunks = new ArrayList<>();
+        private byte[] top = {};
+        private int topLength;
+
+        synchronized void add(byte[] bytes, int length) {
+            for (int from = 0; from < length; ) {
+                int count = Math.min(length - from, CHUNK_LENGTH - topLength);
+                if (topLength + count > top.length) {
+                    top = Arrays.copyOf(top, Math.min(CHUNK_LENGTH, 2 * (topLength + count)));
+                }
+                System.arraycopy(bytes, from, top, topLength, count);
+                from += count;
+                topLength += count;
+                if (topLength == CHUNK_LENGTH) {
+                    chunks.add(scratch.keep(top));
+                    topLength = 0;
+                }
+            }
+        }
+
+        synchronized DirectBuffer takeAll() {
+            int full = Math.multiplyExact(chunks.size(), CHUNK_LENGTH);
+            byte[] bytes = new byte[Math.addExact(full, topLength)];
+            for (int i = 0; i < chunks.size(); i++) {
+                scratch.take(chunks.get(i), bytes, i * CHUNK_LENGTH);
+            }
+            System.arraycopy(top, 0, bytes, full, topLength);
+            return new UnsafeBuffer(bytes);
+        }
     }
 }
