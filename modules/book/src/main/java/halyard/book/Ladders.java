@@ -6,10 +6,10 @@ import static halyard.book.Slab.NONE;
 import org.agrona.BitUtil;
 
 /**
- * The price levels of every {@link Ladder}, in arrays of 16 neighbouring prices under a radix tree.
+ * The price levels of every {@link Ladder}, as a radix tree over their ranks.
  *
- * <p>A higher fork has up to 16 children and exists only where ranks differ, so a tree is at most 13 forks deep however
- * prices are spread, and is never rebalanced. Shortcuts lead straight to the arrays of 256 neighbouring prices. Every
+ * <p>A fork has up to 16 children and exists only where ranks differ, so a tree is at most 13 forks deep however prices
+ * are spread, and is never rebalanced. Shortcuts lead straight to the lowest forks of 256 neighbouring prices. Every
  * level knows its open quantity. In a ladder of many levels the forks know theirs too, which in a small one would cost
  * more than it saves.
  */
@@ -39,13 +39,13 @@ final class Ladders {
 
     /** Finds or makes the level of a rank. */
     int levelAt(long ladder, long rank) {
-        int array = Ladder.shortcut(ladder, rank);
-        if (array == NONE || (Node.rank(at(array)) ^ rank) >>> DIGIT_BITS != 0) {
-            array = arrayFromRoot(ladder, rank);
-            Ladder.setShortcut(ladder, rank, array);
+        int fork = Ladder.shortcut(ladder, rank);
+        long at = at(fork);
+        if (fork == NONE || (Node.rank(at) ^ rank) >>> DIGIT_BITS != 0) {
+            return levelFromRoot(ladder, rank);
         }
-        boolean used = (Node.digits(at(array)) >>> Node.lastDigit(rank) & 1) != 0;
-        return used ? Node.levelInArray(array, rank) : addLevel(ladder, rank, array);
+        int level = Node.child(at, Node.lastDigit(rank));
+        return level != NONE ? level : addLevel(ladder, rank, fork);
     }
 
     /** Drops a level that has no quantity left. */
@@ -58,11 +58,17 @@ final class Ladders {
         if (Ladder.countLevels(ladder, -1) == MANY_LEVELS / 2) {
             Ladder.setForksKeepTotals(ladder, false);
         }
-        int array = Node.parent(at);
-        Node.dropChild(at(array), Node.lastDigit(Node.rank(at)));
-        if (Node.digits(at(array)) == 0) {
-            removeArray(ladder, array);
+        int parent = Node.parent(at);
+        if (parent == NONE) {
+            Ladder.setRoot(ladder, NONE);
+        } else {
+            long fork = at(parent);
+            Node.dropChild(fork, Node.digit(fork, Node.rank(at)));
+            if (Integer.bitCount(Node.digits(fork)) == 1) {
+                dissolve(ladder, parent);
+            }
         }
+        nodes.free(level, Node.LEVEL_WORDS);
     }
 
     /** Totals wrap around rather than overflow: see {@link #quantityThrough}. */
@@ -88,49 +94,27 @@ final class Ladders {
         return total;
     }
 
-    private int arrayFromRoot(long ladder, long rank) {
+    private int levelFromRoot(long ladder, long rank) {
         int fork = NONE;
         for (int node = Ladder.root(ladder); node != NONE; ) {
             long at = at(node);
             if (!Node.covers(at, rank)) {
-                return addArray(ladder, rank, forkAbove(ladder, node, rank));
+                return addLevel(ladder, rank, forkAbove(ladder, node, rank));
+            }
+            if (Node.span(at) == 0) {
+                return node;
             }
             if (Node.span(at) == DIGIT_BITS) {
-                return node;
+                Ladder.setShortcut(ladder, rank, node);
             }
             fork = node;
             node = Node.child(at, Node.digit(at, rank));
         }
-        return addArray(ladder, rank, fork);
-    }
-
-    private int addArray(long ladder, long rank, int fork) {
-        int array = nodes.allocate(Node.ARRAY_WORDS);
-        Node.initFork(at(array), rank, DIGIT_BITS);
-        attach(ladder, array, fork);
-        return array;
-    }
-
-    private void removeArray(long ladder, int array) {
-        long rank = Node.rank(at(array));
-        int parent = Node.parent(at(array));
-        if (parent == NONE) {
-            Ladder.setRoot(ladder, NONE);
-        } else {
-            long fork = at(parent);
-            Node.dropChild(fork, Node.digit(fork, rank));
-            if (Integer.bitCount(Node.digits(fork)) == 1) {
-                dissolve(ladder, parent);
-            }
-        }
-        if (Ladder.shortcut(ladder, rank) == array) {
-            Ladder.setShortcut(ladder, rank, NONE);
-        }
-        nodes.free(array, Node.ARRAY_WORDS);
+        return addLevel(ladder, rank, fork);
     }
 
     private int addLevel(long ladder, long rank, int fork) {
-        int level = Node.levelInArray(fork, rank);
+        int level = nodes.allocate(Node.LEVEL_WORDS);
         Node.initLevel(at(level), rank);
         attach(ladder, level, fork);
         if (!Ladder.hasLevelThrough(ladder, rank)) {
@@ -152,6 +136,9 @@ final class Ladders {
         Node.setQuantity(at(fork), Node.quantity(below));
         attach(ladder, fork, Node.parent(below));
         attach(ladder, node, fork);
+        if (span == DIGIT_BITS) {
+            Ladder.setShortcut(ladder, rank, fork);
+        }
         return fork;
     }
 
@@ -159,6 +146,9 @@ final class Ladders {
     private void dissolve(long ladder, int fork) {
         long at = at(fork);
         attach(ladder, Node.firstChild(at, Node.digits(at)), Node.parent(at));
+        if (Ladder.shortcut(ladder, Node.rank(at)) == fork) {
+            Ladder.setShortcut(ladder, Node.rank(at), NONE);
+        }
         nodes.free(fork, Node.FORK_WORDS);
     }
 

@@ -22,14 +22,8 @@ final class Node {
 
     static final int LEVEL_WORDS = BODY + 1;
     static final int FORK_WORDS = BitUtil.align(BODY + FAN_OUT / 2, LEVEL_WORDS);
-    /** A lowest fork, followed by the levels of all its prices. */
-    static final int ARRAY_WORDS = FORK_WORDS + FAN_OUT * LEVEL_WORDS;
 
     private Node() {}
-
-    static int levelInArray(int array, long rank) {
-        return array + FORK_WORDS + lastDigit(rank) * LEVEL_WORDS;
-    }
 
     static void initLevel(long at, long rank) {
         Memory.set(at, PREFIX, rank << SPAN_BITS);
