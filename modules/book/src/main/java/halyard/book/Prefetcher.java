@@ -4,13 +4,12 @@ import static halyard.book.Books.PREFETCH_GROUP;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.TimeInForce;
 
 /**
  * Loads the memory that a group of actions is about to need. Matching one action is a chain of cache misses, each
  * waiting for the last. Taking one link of every action's chain at a time lets the processor overlap them.
  *
- * <p>No branch within a round depends on what it loads, since a wrong guess would throw the later loads away. A chain
+ * <p>No branch depends on an action or on what is loaded, since a wrong guess would throw the later loads away. A chain
  * that has ended goes on through {@link Slab#NONE}, which reads as zeros.
  */
 final class Prefetcher {
@@ -19,28 +18,17 @@ final class Prefetcher {
     private final Ladders ladders;
     private final OrderIndex index;
 
-    // One of each for every action.
+    // In every array the new orders come first, and then the actions that name an order.
+    private final int[] places = new int[PREFETCH_GROUP];
     private final long[] books = new long[PREFETCH_GROUP];
     private final long[] buckets = new long[PREFETCH_GROUP];
-
-    // Orders that will be changed, with their hashes and any new prices.
-    private final int[] named = new int[PREFETCH_GROUP];
-    private final int[] hashes = new int[PREFETCH_GROUP];
-    private final long[] prices = new long[PREFETCH_GROUP];
-    private int namedCount;
-
-    // Searches for a level, with the node that each has reached.
-    private final long[] searched = new long[PREFETCH_GROUP];
+    private final long[] sides = new long[PREFETCH_GROUP];
     private final long[] ranks = new long[PREFETCH_GROUP];
+    private final int[] hashes = new int[PREFETCH_GROUP];
+    private final int[] named = new int[PREFETCH_GROUP];
     private final int[] nodes = new int[PREFETCH_GROUP];
-    private int searchCount;
 
-    // Ladders that will trade.
-    private final long[] makers = new long[PREFETCH_GROUP];
-    private int makerCount;
-
-    /** It keeps the compiler from dropping the loads. */
-    @SuppressWarnings("UnusedVariable")
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
 
     Prefetcher(RestingOrders resting) {
@@ -51,116 +39,85 @@ final class Prefetcher {
     }
 
     void prefetch(Action[] actions, int count) {
-        sort(actions, count);
-        loadBuckets(count);
-        loadNamedOrders();
-        loadNeighbours();
-        loadLevels();
-        loadMakers();
+        int news = sort(actions, count);
+        locate(actions, news, count);
+        loaded = loadHeads(news, count) + loadOrdersAndForks(news, count) + loadNeighbours(news, count);
     }
 
-    private void sort(Action[] actions, int count) {
-        int searches = 0;
-        int names = 0;
-        int takers = 0;
+    /** Returns how many are new orders. */
+    private int sort(Action[] actions, int count) {
+        int news = 0;
         for (int i = 0; i < count; i++) {
-            Action action = actions[i];
-            long book = resting.existingBook(action.instrument);
-            books[i] = book;
-            if (action.kind == ActionKind.NEW) {
-                buckets[count - 1 - (i - names)] =
-                        index.bucketAt(index.hash(action.account, action.instrument, action.clientId));
-                long ladder = Book.ladder(book, action.side);
-                if (action.timeInForce == TimeInForce.GTC || action.timeInForce == TimeInForce.POST) {
-                    searched[searches] = ladder;
-                    ranks[searches++] = Ladder.rankOf(ladder, action.price);
-                } else {
-                    makers[takers++] = Book.opposite(ladder);
-                }
-            } else {
-                hashes[names] = index.hash(action.account, action.instrument, action.refId);
-                buckets[names] = index.bucketAt(hashes[names]);
-                prices[names++] = action.price & same(action.kind.ordinal(), ActionKind.REPLACE.ordinal());
-            }
+            int isNew = same(actions[i].kind.ordinal(), ActionKind.NEW.ordinal());
+            places[pick(isNew, news, count - 1 - (i - news))] = i;
+            news -= isNew;
         }
-        searchCount = searches;
-        namedCount = names;
-        makerCount = takers;
+        return news;
     }
 
-    private void loadBuckets(int count) {
+    private void locate(Action[] actions, int news, int count) {
+        for (int i = 0; i < news; i++) {
+            Action action = actions[places[i]];
+            buckets[i] = index.bucketAt(index.hash(action.account, action.instrument, action.clientId));
+            books[i] = resting.existingBook(action.instrument);
+            sides[i] = Book.ladder(books[i], action.side);
+            ranks[i] = Ladder.rankOf(sides[i], action.price);
+        }
+        for (int i = news; i < count; i++) {
+            Action action = actions[places[i]];
+            hashes[i] = index.hash(action.account, action.instrument, action.refId);
+            buckets[i] = index.bucketAt(hashes[i]);
+            books[i] = resting.existingBook(action.instrument);
+        }
+    }
+
+    private long loadHeads(int news, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
             named[i] = OrderIndex.head(buckets[i]);
             sum += Book.sequence(books[i]);
         }
-        loaded += sum;
+        for (int i = 0; i < news; i++) {
+            nodes[i] = Ladder.shortcut(sides[i], ranks[i]);
+        }
+        return sum;
     }
 
-    /** An order is nearly always the first or the second in its bucket. */
-    private void loadNamedOrders() {
+    private long loadOrdersAndForks(int news, int count) {
         long sum = 0;
-        for (int i = 0; i < namedCount; i++) {
+        for (int i = news; i < count; i++) {
             long at = orders.at(named[i]);
+            // An order is nearly always the first or the second in its bucket.
             named[i] = pick(same(Order.hash(at), hashes[i]), named[i], Order.chain(at));
             sum += Order.stamp(at);
         }
-        loaded += sum;
+        for (int i = 0; i < news; i++) {
+            long fork = ladders.at(nodes[i]);
+            nodes[i] = Node.child(fork, Node.lastDigit(ranks[i]));
+            sum += Node.rank(fork);
+        }
+        return sum;
     }
 
-    private void loadNeighbours() {
+    /** Loads the levels, the orders on either side of a named one, and the order that a new one will follow. */
+    private long loadNeighbours(int news, int count) {
         long sum = 0;
-        int searches = searchCount;
-        for (int i = 0; i < namedCount; i++) {
+        for (int i = news; i < count; i++) {
             long at = orders.at(named[i]);
-            sum += touchNeighbours(at) + Order.stamp(at);
-            named[i] = Node.parent(resting.levelOf(at));
-            if (prices[i] != 0) {
-                searched[searches] = resting.ladderOf(at);
-                ranks[searches] = Ladder.rankOf(searched[searches], prices[i]);
-                searches++;
-            }
+            nodes[i] = Order.level(at);
+            sum += Order.stamp(at) + touch(Order.previous(at)) + touch(Order.next(at));
         }
-        searchCount = searches;
-        loaded += sum;
+        for (int i = 0; i < count; i++) {
+            named[i] = Node.tail(ladders.at(nodes[i]));
+        }
+        for (int i = 0; i < news; i++) {
+            sum += touch(named[i]);
+        }
+        return sum;
     }
 
-    private void loadLevels() {
-        for (int i = 0; i < searchCount; i++) {
-            int shortcut = Ladder.shortcut(searched[i], ranks[i]);
-            nodes[i] = pick(same(shortcut, Slab.NONE), Ladder.root(searched[i]), shortcut);
-        }
-        long sum = 0;
-        for (int i = 0; i < namedCount; i++) {
-            sum += Node.digits(ladders.at(named[i]));
-        }
-        for (int left = searchCount; left > 0; ) {
-            int going = 0;
-            for (int i = 0; i < left; i++) {
-                long node = ladders.at(nodes[i]);
-                long rank = ranks[i];
-                int isLevel = same(Node.span(node), 0);
-                sum += Order.next(orders.at(Node.tail(node) & isLevel));
-                nodes[going] = Node.child(node, Node.digit(node, rank) & ~isLevel);
-                ranks[going] = rank;
-                going += 1 + isLevel;
-            }
-            left = going;
-        }
-        loaded += sum;
-    }
-
-    private void loadMakers() {
-        long sum = 0;
-        for (int i = 0; i < makerCount; i++) {
-            long at = orders.at(resting.first(makers[i]));
-            sum += touchNeighbours(at) + Order.stamp(at) + OrderIndex.head(index.bucketAt(Order.hash(at)));
-        }
-        loaded += sum;
-    }
-
-    private int touchNeighbours(long at) {
-        return Order.next(orders.at(Order.previous(at))) + Order.next(orders.at(Order.next(at)));
+    private int touch(int order) {
+        return Order.next(orders.at(order));
     }
 
     /** All ones or zero. */
