@@ -42,6 +42,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <halyard.warnings>-Werror</halyard.warnings>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
 
@@ -191,7 +192,7 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <compilerArgs combine.children="append">
-                <arg>-Werror</arg>
+                <arg>${halyard.warnings}</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:EnumOrdinal:OFF -Xep:UnnecessaryLambda:OFF -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=halyard -XepOpt:NullAway:UnannotatedSubPackages=halyard.*.sbe</arg>
@@ -223,6 +224,17 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+
+    <!-- Later compilers warn about the option for direct I/O, in a way that can't be suppressed. -->
+    <profile>
+      <id>later-jdk</id>
+      <activation>
+        <jdk>[18,)</jdk>
+      </activation>
+      <properties>
+        <halyard.warnings>-Xlint:-options</halyard.warnings>
+      </properties>
     </profile>
 
     <!-- Generates codecs in each module that has a schema. -->
