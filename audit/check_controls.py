@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from .check_matching import Replay
 from .evidence import Evidence, Promise, Sequenced, Violations
 from .record import Entry
-from .wire import Invalid, Key, MassCancel, MassCancelled, Outcome, Reach, is_venues, key_of
+from .wire import Ack, CancelCause, Invalid, Key, MassCancel, MassCancelled, Outcome, Reach, is_venues, key_of
 
 
 def answered(evidence: Evidence) -> Iterator[tuple[MassCancel, Entry, MassCancelled]]:
@@ -20,6 +20,11 @@ def _covers(evidence: Evidence, cancel: MassCancel, start: int, key: Key) -> boo
     if cancel.reach == Reach.SESSION:
         return cancel.target in order.sessions
     return cancel.reach == Reach.FIRM or cancel.target == order.ack.account
+
+
+def _is_swept(ack: Ack) -> bool:
+    """Any cancel of the venue's own that the checks of cancel-on-disconnect don't judge."""
+    return is_venues(ack) and ack.cancel_cause != CancelCause.DISCONNECT
 
 
 def mass_cancels_repeat(evidence: Evidence) -> Violations:
@@ -39,17 +44,17 @@ def mass_cancels_repeat(evidence: Evidence) -> Violations:
 
 def _sweeps_of_shard(evidence: Evidence, shard: int, actions: list[Sequenced]) -> Violations:
     sweeps = {(*row[:3], cancel) for cancel, _, told in answered(evidence) for row in told.shards if row[-1] == shard}
-    unexplained = {key_of(action.ack): action for action in actions if is_venues(action.ack)}
+    unexplained = {key_of(action.ack): action for action in actions if _is_swept(action.ack)}
     replay, applied = Replay(evidence), 0
     for start, end, count, cancel in sorted(sweeps):
         taken = 0
         while applied < len(actions) and (ack := actions[applied].ack).position <= end:
             list(replay.apply(actions[applied]))  # What it finds is reported with the matching rules.
             applied += 1
-            order = ack.account, ack.instrument, ack.ref_id
-            if is_venues(ack) and ack.position > start and _covers(evidence, cancel, start, order):
+            covered = _covers(evidence, cancel, start, (ack.account, ack.instrument, ack.ref_id))
+            if ack.cancel_cause == CancelCause.MASS_CANCEL and ack.position > start and covered:
                 taken += 1
-                del unexplained[key_of(ack)]
+                unexplained.pop(key_of(ack), None)
         resting = (order.key for book in replay.books.values() for order in book.resting)
         left = [key for key in resting if _covers(evidence, cancel, start, key)]
         if left or taken != count:

@@ -73,6 +73,7 @@ class Replay:
             kind=sent.kind, ref_id=sent.ref_id, outcome=effect.outcome, fill_count=len(effect.trades),
             order_id=effect.order.order_id if effect.order else 0,
             open_quantity=effect.open, filled_quantity=effect.filled,
+            cancel_cause=ack.cancel_cause if is_venues(ack) else 0,
         )
         if ack != due:
             yield Promise.MATCHED, f"{action.seen} for {sent} should be {due}"

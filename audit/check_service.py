@@ -1,13 +1,16 @@
 """Checks how soon and how fairly clients were answered."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 
 from .evidence import Attempt, Evidence, Promise, Violations
-from .record import Flood, Trial, Trouble
+from .record import FixReport, Flood, Trial, Trouble
 from .wire import Ack, Cause, Close, Closing, Invalid, Kind, Reject, Subscribe, key_of
 
 LIMIT_S = 2.0
+EVERY_INTERFACE = ("binary", "http", "websocket", "fix")
+# Shares are judged apart, so that those of one group can't hide another's.
+_GROUPS = (("binary", "http"), ("websocket",), ("fix",))
 
 
 def _without(start: float, end: float, excuses: Iterable[tuple[str, float, float]]) -> float:
@@ -30,11 +33,12 @@ def waits(evidence: Evidence) -> Iterator[tuple[float, Attempt]]:
 
 
 def ack_gaps(evidence: Evidence) -> Iterator[tuple[float, int, float]]:
-    """The length, shard and start of each stretch in which no client got the ack of a new action."""
+    """The length, shard and start of each stretch in which no binary or HTTP session had a new action acked."""
     excuses = evidence.spans("stall") + evidence.spans("outage")
+    aside = {c.session for c in evidence.connections.values() if c.interface in ("websocket", "fix")}
     for _, start, end in evidence.spans("trading"):
         for shard, actions in evidence.shards.items():
-            times = sorted(action.seen.time for action in actions if start < action.seen.time < end)
+            times = sorted(a.seen.time for a in actions if start < a.seen.time < end and not a.sessions & aside)
             for earlier, later in pairwise([start, *times, end]):
                 yield _without(earlier, later, excuses), shard, earlier
 
@@ -55,6 +59,7 @@ def keeps_trading(evidence: Evidence) -> Violations:
 
 def refuses_rightly(evidence: Evidence) -> Violations:
     acked_at = {(entry.connection, key_of(ack)): entry.time for entry, ack in reversed(list(evidence.each(Ack)))}
+    acked_at |= {(e.connection, told.execution.key): e.time for e, told in reversed(list(evidence.each(FixReport)))}
     for attempt in evidence.every_attempt():
         answer = attempt.answer.message if attempt.answer else None
         if answer and isinstance(answer, Invalid) == evidence.is_valid(attempt.action):
@@ -64,22 +69,23 @@ def refuses_rightly(evidence: Evidence) -> Violations:
             yield Promise.ONCE, f"{attempt.sent} was shed without a lookup, by a gateway that had acked it"
 
 
-def shed_share(evidence: Evidence, kind: int) -> tuple[int, int]:
+def shed_share(evidence: Evidence, kind: int, among: Sequence[str] = EVERY_INTERFACE) -> tuple[int, int]:
     """How many first attempts of a kind were rejected for overload or want of a primary, and out of how many."""
     outages = evidence.spans("outage")
     answers = [
         first.answer.message
         for first, *_ in filter(None, evidence.attempts.values())
-        if first.action.kind == kind and first.answer
+        if first.action.kind == kind and first.answer and evidence.interface_of(first) in among
         and not any(start <= first.answer.time <= end for _, start, end in outages)
     ]
     return sum(isinstance(a, Reject) and a.cause in (Cause.OVERLOAD, Cause.NO_PRIMARY) for a in answers), len(answers)
 
 
 def cancels_come_first(evidence: Evidence) -> Violations:
-    (cancels, of_cancels), (orders, of_orders) = shed_share(evidence, Kind.CANCEL), shed_share(evidence, Kind.NEW)
-    if cancels >= 10 and cancels * of_orders >= orders * of_cancels:  # fewer could be chance
-        yield Promise.CANCELS, f"{cancels} of {of_cancels} cancels were shed, and {orders} of {of_orders} new orders"
+    for group in _GROUPS:
+        (cancels, of_cancels), (orders, of_orders) = (shed_share(evidence, k, group) for k in (Kind.CANCEL, Kind.NEW))
+        if cancels >= 10 and cancels * of_orders >= orders * of_cancels:  # fewer could be chance
+            yield Promise.CANCELS, f"{group}: {cancels} of {of_cancels} cancels shed, {orders} of {of_orders} orders"
 
 
 def _was_shed(attempt: Attempt) -> bool:
@@ -97,9 +103,10 @@ def flooded(evidence: Evidence, kind: int) -> list[Attempt]:
     ]
 
 
-def flood_shares(evidence: Evidence) -> tuple[int, int, int, int]:
+def flood_shares(evidence: Evidence, among: Sequence[str] = EVERY_INTERFACE) -> tuple[int, int, int, int]:
     """How many of the audit's new orders were shed in floods, out of how many, and the same for the floods' actions."""
-    orders, floods = flooded(evidence, Kind.NEW), [flood for _, flood in evidence.each(Flood)]
+    orders = [attempt for attempt in flooded(evidence, Kind.NEW) if evidence.interface_of(attempt) in among]
+    floods = [flood for _, flood in evidence.each(Flood)]
     return sum(map(_was_shed, orders)), len(orders), sum(f.shed for f in floods), sum(f.offered for f in floods)
 
 
@@ -108,9 +115,10 @@ def overload_spares_the_quiet(evidence: Evidence) -> Violations:
         if attempt.action.kind in (Kind.CANCEL, Kind.REDUCE):
             when = evidence.during(attempt.sent.time)
             yield Promise.CANCELS, f"{attempt.sent} ({when}) was shed, far within its session's allowance"
-    quiet, of_quiet, loud, of_loud = flood_shares(evidence)
-    if quiet >= 10 and quiet * of_loud >= loud * of_quiet:
-        yield Promise.FAIR, f"{quiet} of {of_quiet} quiet orders were shed, and {loud} of {of_loud} loud actions"
+    for group in _GROUPS:
+        quiet, of_quiet, loud, of_loud = flood_shares(evidence, group)
+        if quiet >= 10 and quiet * of_loud >= loud * of_quiet:
+            yield Promise.FAIR, f"{group}: {quiet} of {of_quiet} quiet orders shed, {loud} of {of_loud} loud actions"
 
 
 def judges_cursors(evidence: Evidence) -> Violations:

@@ -6,21 +6,14 @@ import random
 import struct
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
 
 from . import wire
-from .record import Connected, Disconnected, Record, Scope, Trouble
+from .dialect import Dialect, Gateway
+from .record import Connected, Disconnected, LoggedOn, Record, Scope, Trouble
 from .wire import Key, Submit, key_of
 
 Spawn = Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]
-
-
-class Gateway(NamedTuple):
-    name: str
-    site: str
-    host: str
-    port: int
-    http_port: int
 
 
 @dataclass
@@ -34,31 +27,40 @@ class Venue:
     chance: random.Random
     numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
     latest: dict[int, int] = field(default_factory=dict)  # the highest acked position of each shard
+    executed: dict[int, int] = field(default_factory=dict)  # the same, of what a drop copy shows
 
 
 class Client:
     """One that roams behaves as the page advises. The others stay in their site, to hear what it says when cut off."""
 
-    def __init__(self, venue: Venue, name: str, session: int, site: str, roams: bool) -> None:
+    def __init__(
+        self, venue: Venue, name: str, session: int, site: str, roams: bool, dialect: Dialect | None = None
+    ) -> None:
         self.venue, self.name, self.session, self.site, self.roams = venue, name, session, site, roams
         self.positions = dict.fromkeys(range(venue.scope.shards), 0)  # the cursor of the stream that it follows
         self.eras = dict.fromkeys(self.positions, 0)
         self.seen = dict.fromkeys(self.positions, 0)
         self.gateway = venue.gateways[0]  # of its latest connection
+        self.grace_ms = 0  # of cancel-on-disconnect
+        self.away = False  # It sends nothing, and doesn't reconnect.
+        self._dialect = dialect or Dialect()
+        self._may_send = False
         self._next_site = site
         self._connection = 0
         self._writer: asyncio.StreamWriter | None = None
 
     @property
     def connected(self) -> bool:
-        return self._writer is not None and not self._writer.is_closing()
+        return self._writer is not None and not self._writer.is_closing() and self._may_send and not self.away
 
     def behind(self) -> int:
         return sum(max(0, position - self.positions[shard]) for shard, position in self.venue.latest.items())
 
     def send(self, request: wire.Request) -> int:
         request = request._replace(request=next(self.venue.numbers))
-        self._write(request)
+        if self.connected:
+            self._note(request)
+            self._dialect.send(request)
         return request.request
 
     def move(self, site: str) -> None:
@@ -70,19 +72,21 @@ class Client:
         return ()
 
     def on_connected(self) -> None:
-        """Called once the logon has been sent."""
+        """Called once requests may follow the logon."""
 
     def on_message(self, message: object) -> None:
         """Called with each message from the gateway."""
 
     async def run(self) -> None:
         while True:
+            while self.away:
+                await asyncio.sleep(0.02)
             gateway = self.venue.chance.choice([g for g in self.venue.gateways if g.site == self._next_site])
             self._next_site = self.venue.chance.choice(wire.SITES) if self.roams else self.site
             try:
                 async with asyncio.timeout(1):
-                    reader, writer = await asyncio.open_connection(gateway.host, gateway.port)
-            except OSError:
+                    reader, writer = await self._dialect.connect(gateway)
+            except (OSError, EOFError):
                 await asyncio.sleep(0.05)
                 continue
             await self._converse(gateway, reader, writer)
@@ -96,48 +100,54 @@ class Client:
     def _note(self, message: object) -> None:
         self.venue.record.add(message, self.name, self._connection)
 
-    def _write(self, message: wire.Logon | wire.Request, *more_fields: str) -> None:
-        if self._writer and self.connected:
-            self._note(message)
-            self._writer.write(wire.encode(message, *more_fields))
-
     async def _converse(self, gateway: Gateway, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.gateway, self._writer, self._connection = gateway, writer, next(self.venue.numbers)
-        self._note(Connected(gateway.name, gateway.site))
-        self._write(wire.Logon(self.session, self.report_cursors()), self.venue.key)
-        self.on_connected()
+        self._dialect.write = lambda data: None if self.away or writer.is_closing() else writer.write(data)
+        self._note(Connected(gateway.name, gateway.site, self._dialect.interface))
+        self._log_on()
         pinger = asyncio.create_task(self._ping(writer))
         why = "closed"
         try:
-            await self._read(reader)
+            await self._read(reader, writer)
         except OSError as error:
             why = type(error).__name__
-        except (struct.error, UnicodeError) as error:
-            self._note(Trouble(f"{gateway.name} sent a malformed frame: {error}"))
+        except (struct.error, ValueError, KeyError, TypeError) as error:
+            self._note(Trouble(f"{gateway.name} sent {self.name} a malformed message: {error!r}"))
         finally:
             pinger.cancel()
             writer.transport.abort()
             self._note(Disconnected(why))
 
+    def _log_on(self) -> None:
+        logon = wire.Logon(self.session, self.report_cursors())
+        self._note(logon)
+        if self.grace_ms:
+            self._note(wire.CancelOnDisconnect(self.grace_ms))
+        self._dialect.log_on(logon, self.venue.key, self.grace_ms)
+        self._may_send = not self._dialect.awaits_logon
+        if self._may_send:
+            self.on_connected()
+
     async def _ping(self, writer: asyncio.StreamWriter) -> None:
         while not writer.is_closing():
-            writer.write(wire.PING)
+            if self._may_send:
+                self._dialect.ping()
             await asyncio.sleep(0.2)
 
-    async def _read(self, reader: asyncio.StreamReader) -> None:
+    async def _read(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         unread = bytearray()
-        while self.connected:
-            async with asyncio.timeout(0.3 if self.roams else 4):
+        while not writer.is_closing():
+            async with asyncio.timeout(self._dialect.silence_s if self.roams else 4):
                 chunk = await reader.read(1 << 16)
             if not chunk:
                 return
             unread += chunk
-            while len(unread) >= 4 and len(unread) >= (end := 4 + int.from_bytes(unread[:4], "little")):
-                message = wire.decode(bytes(unread[4:end]))
-                del unread[:end]
-                if message is not None:
-                    self._note(message)
-                    self.on_message(message)
+            for message in self._dialect.take(unread):
+                self._note(message)
+                if isinstance(message, LoggedOn):
+                    self._may_send = True
+                    self.on_connected()
+                self.on_message(message)
 
 
 @dataclass
@@ -151,11 +161,13 @@ class Pending:
 class Trader(Client):
     """Sends each action until it has an answer, and follows its session's reports from their start."""
 
-    def __init__(self, venue: Venue, name: str, session: int, site: str, roams: bool) -> None:
-        super().__init__(venue, name, session, site, roams)
+    def __init__(
+        self, venue: Venue, name: str, session: int, site: str, roams: bool, dialect: Dialect | None = None
+    ) -> None:
+        super().__init__(venue, name, session, site, roams, dialect)
         self.pending: dict[Key, Pending] = {}
         self.acked: list[Key] = []
-        self._report_numbers = dict.fromkeys(self.positions, 0)
+        self.report_numbers = dict.fromkeys(self.positions, 0)
         self._requests: dict[int, Key] = {}
 
     def submit(self, action: Submit, gives_up: bool = False) -> None:
@@ -176,7 +188,7 @@ class Trader(Client):
             self._requests[pending.request] = key_of(pending.action)
 
     def report_cursors(self) -> wire.Rows:
-        return tuple((s, at, self._report_numbers[s], self.eras[s], self.seen[s]) for s, at in self.positions.items())
+        return tuple((s, at, self.report_numbers[s], self.eras[s], self.seen[s]) for s, at in self.positions.items())
 
     def on_connected(self) -> None:
         self._requests.clear()
@@ -194,17 +206,22 @@ class Trader(Client):
             self._saw(shard, wire.era_of(message.epoch), message.position, message.repeat)
             if not message.repeat:
                 self._advance(shard, message.position - 1, message.report_number)
-            if isinstance(message, wire.Ack) and key_of(message) in self.pending:
-                del self.pending[key_of(message)]
-                self.acked.append(key_of(message))
+            if isinstance(message, wire.Ack):
+                self._settle(key_of(message))
+                if not wire.is_refused_amendment(message):
+                    self.venue.executed[shard] = max(self.venue.executed.get(shard, 0), message.position)
         elif isinstance(message, (wire.Reject, wire.Unknown, wire.Invalid)):
             key = self._requests.pop(message.request, None)
             if key in self.pending and self.pending[key].request == message.request:
                 self._on_refusal(self.pending[key], message)
 
+    def _settle(self, key: Key) -> None:
+        if self.pending.pop(key, None):
+            self.acked.append(key)
+
     def _advance(self, shard: int, position: int, number: int) -> None:
         self.positions[shard] = max(self.positions[shard], position)
-        self._report_numbers[shard] = max(self._report_numbers[shard], number)
+        self.report_numbers[shard] = max(self.report_numbers[shard], number)
 
     def _on_refusal(self, pending: Pending, answer: wire.Reject | wire.Unknown | wire.Invalid) -> None:
         pending.due = self.venue.record.now() + 0.1
@@ -219,8 +236,10 @@ class Trader(Client):
 class Subscriber(Client):
     """Follows the feed of the audit's instruments, from a snapshot or from the very start."""
 
-    def __init__(self, venue: Venue, name: str, site: str, roams: bool, snapshot: bool) -> None:
-        super().__init__(venue, name, 0, site, roams)
+    def __init__(
+        self, venue: Venue, name: str, site: str, roams: bool, snapshot: bool, dialect: Dialect | None = None
+    ) -> None:
+        super().__init__(venue, name, 0, site, roams, dialect)
         self._unstarted = set(self.positions) if snapshot else set()
 
     def behind(self) -> int:

@@ -10,9 +10,9 @@ import signal
 from pathlib import Path
 from typing import Any
 
-from .clients import Gateway
+from .decimals import LOT, TICK_CENTS, symbol_of
+from .dialect import Gateway
 from .record import Flood, Scope
-from .web import LOT, TICK_CENTS, symbol_of
 
 ROOT = Path(__file__).resolve().parent.parent
 _INSTRUMENTS = 2400
@@ -83,8 +83,8 @@ class Cluster:
         for node in (await self.status())["nodes"]:
             if node["kind"] == "gateway":
                 host, port = node["address"].split(":")
-                http_port = int(node["http"].rpartition(":")[2])
-                gateways.append(Gateway(node["name"], node["site"], host, int(port), http_port))
+                http_port, fix_port = (int(node[service].rpartition(":")[2]) for service in ("http", "fix"))
+                gateways.append(Gateway(node["name"], node["site"], host, int(port), http_port, fix_port))
         return scope, gateways
 
     async def require_running(self, *but: str) -> None:

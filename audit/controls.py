@@ -5,8 +5,8 @@ import contextlib
 
 from .clients import Client, Venue
 from .cluster import Cluster, ClusterError
+from .decimals import symbol_of
 from .record import Span, Trouble
-from .web import symbol_of
 from .wire import SITES, Invalid, MassCancel, MassCancelled, Reach, Reject, Unknown
 
 

@@ -72,7 +72,7 @@ class _Bearer(Client):
 class CursorTrials:
     def __init__(self, venue: Venue, cluster: Cluster) -> None:
         self._record, self._cluster = venue.record, cluster
-        self._venue = dataclasses.replace(venue, record=Record(), latest={})
+        self._venue = dataclasses.replace(venue, record=Record(), latest={}, executed={})
         self._instrument = next(i for i in venue.scope.instruments if venue.scope.shard_of(i) == _SHARD)
 
     async def run(self) -> None:

@@ -7,7 +7,7 @@ from enum import Enum
 from typing import TypeVar
 
 from .matcher import is_well_formed
-from .record import Connected, Entry, Scope, Span
+from .record import Connected, Entry, FixReport, Scope, Span
 from .wire import Ack, FeedUpdate, Invalid, Key, Logon, Reject, Submit, Unknown, key_of
 
 Message = TypeVar("Message")
@@ -28,6 +28,8 @@ class Promise(Enum):
     MATCHED = "Outcomes, fills and books follow the rules"
     SWEPT = "A mass cancel takes just the orders that it covers, once"
     HALTED = "A halt holds from its command to the next"
+    GUARDED = "Cancel-on-disconnect takes the orders of just those who left"
+    FIX = "FIX sessions and drop copies are told the same, with no gap"
     RECOVERED = "A restarted node catches up before it votes or answers"
     SOUND = "Nodes stay up and recover, and the run ends"
 
@@ -39,6 +41,7 @@ Violations = Iterator[tuple[Promise, str]]
 class Connection:
     gateway: str
     site: str
+    interface: str
     session: int = 0
     entries: list[Entry] = field(default_factory=list)
 
@@ -92,6 +95,9 @@ class Evidence:
     def every_attempt(self) -> list[Attempt]:
         return list(self._requests.values())
 
+    def interface_of(self, attempt: Attempt) -> str:
+        return self.connections[attempt.sent.connection].interface
+
     def is_valid(self, action: Submit) -> bool:
         return is_well_formed(action) and self.scope.first_account <= action.account <= self.scope.last_account
 
@@ -124,6 +130,12 @@ class Evidence:
             action = self.sequenced.setdefault(key_of(message), Sequenced(as_told(message), entry, public_at))
             if not message.repeat:
                 action.sessions.add(connection.session)
-            for attempt in self.attempts.get(key_of(message), ()):
-                if attempt.sent.connection == entry.connection and self.is_valid(attempt.action):
-                    attempt.answer = attempt.answer or entry
+            self._answer(key_of(message), entry)
+        elif isinstance(message, FixReport):
+            self._published.setdefault((message.execution.instrument, message.execution.sequence), entry.time)
+            self._answer(message.execution.key, entry)
+
+    def _answer(self, key: Key, entry: Entry) -> None:
+        for attempt in self.attempts.get(key, ()):
+            if attempt.sent.connection == entry.connection and self.is_valid(attempt.action):
+                attempt.answer = attempt.answer or entry

@@ -5,7 +5,9 @@ import time
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .wire import MESSAGES
+from .wire import MESSAGES, Key
+
+CANCEL_REJECT = "cancel reject"
 
 
 class Scope(NamedTuple):
@@ -23,10 +25,55 @@ class Scope(NamedTuple):
 class Connected(NamedTuple):
     gateway: str
     site: str
+    interface: str = "binary"
 
 
 class Disconnected(NamedTuple):
     why: str
+
+
+class LoggedOn(NamedTuple):
+    """A FIX Logon was answered."""
+
+
+class Logout(NamedTuple):
+    text: str
+
+
+class Execution(NamedTuple):
+    """What an ExecutionReport or an OrderCancelReject says wherever it is sent. Only an action's first has a kind."""
+
+    instrument: int
+    sequence: int
+    position: int
+    epoch: int
+    time_micros: int
+    account: int
+    first_id: str
+    exec_type: str
+    exec_id: str
+    order_id: str
+    leaves: int = 0
+    filled: int = 0
+    last_price: int = 0
+    last_quantity: int = 0
+    client_id: str = ""
+    kind: int = -1
+    outcome: int = -1
+    fill_count: int = 0
+    cancel_cause: int = 0
+
+    @property
+    def key(self) -> Key:
+        """Of the action that it answers, if any."""
+        return self.account, self.instrument, self.client_id
+
+
+class FixReport(NamedTuple):
+    execution: Execution
+    report_number: int
+    resent: bool
+    copy_of: int  # the session, in a drop copy
 
 
 class Span(NamedTuple):
@@ -41,6 +88,8 @@ class Span(NamedTuple):
     flood:   far more was offered than the venue can take
     closing: the subject, an instrument, may have been halted
     closed:  it certainly was
+    away:    the subject, a session, had no connection
+    silent:  it had one, and said nothing
     stall:   the audit itself did not run
     ending:  every ID was resubmitted, and every stream read to its end
     """
@@ -81,7 +130,8 @@ class Entry(NamedTuple):
         return f"{self.message}, of {self.client} on connection {self.connection} at {self.time:.3f} s"
 
 
-_TYPES = {kind.__name__: kind for kind in (*MESSAGES, Scope, Connected, Disconnected, Span, Trouble, Flood, Trial)}
+_OWN = (Scope, Connected, Disconnected, LoggedOn, Logout, FixReport, Span, Trouble, Flood, Trial)
+_TYPES = {kind.__name__: kind for kind in (*MESSAGES, *_OWN)}
 
 
 class Record:
@@ -106,6 +156,9 @@ def load(path: Path) -> list[Entry]:
     def frozen(value: Any) -> Any:
         return tuple(map(frozen, value)) if isinstance(value, list) else value
 
+    def message(name: str, fields: Any) -> object:
+        return FixReport(Execution(*fields[0]), *fields[1:]) if name == "FixReport" else _TYPES[name](*fields)
+
     with path.open() as lines:
         rows = map(json.loads, lines)
-        return [Entry(at, client, link, _TYPES[name](*frozen(fields))) for at, client, link, name, fields in rows]
+        return [Entry(at, client, link, message(name, frozen(fields))) for at, client, link, name, fields in rows]

@@ -2,18 +2,19 @@
 
 from collections import Counter
 
-from . import check_controls, check_history, check_matching, check_service, check_streams
+from . import check_controls, check_fix, check_history, check_leavers, check_matching, check_service, check_streams
 from .evidence import Evidence, Promise
-from .record import Entry, Trial
-from .wire import Ack, Cause, FeedUpdate, Fill, Invalid, Kind, MassCancelled, Outcome, Reject, Unknown, is_venues
+from .record import Entry, Logout, Trial
+from .wire import Ack, CancelCause, Cause, FeedUpdate, Fill, Invalid, Kind, MassCancelled, Outcome, Reject, Unknown
 
 Findings = dict[Promise, list[str]]
+_MODULES = (check_history, check_matching, check_streams, check_controls, check_leavers, check_fix, check_service)
 
 
 def judge(entries: list[Entry]) -> tuple[Evidence, Findings]:
     evidence = Evidence(entries)
     findings: Findings = {}
-    for checks in (check_history, check_matching, check_streams, check_controls, check_service):
+    for checks in _MODULES:
         for check in checks.CHECKS:
             for promise, text in check(evidence):
                 findings.setdefault(promise, []).append(text)
@@ -24,13 +25,15 @@ def _tally(names: Counter[str]) -> str:
     return ", ".join(f"{count:,} {name}" for name, count in names.most_common()) or "none"
 
 
-def _is_http_answer(entry: Entry) -> bool:
-    return entry.client.endswith("-http") and isinstance(entry.message, (Ack, Reject, Invalid, Unknown))
+def _answers_over(evidence: Evidence, interface: str) -> str:
+    answers = (a.answer for a in evidence.every_attempt() if a.answer and evidence.interface_of(a) == interface)
+    return _tally(Counter(type(answer.message).__name__ for answer in answers))
 
 
 def print_verdict(evidence: Evidence, findings: Findings) -> bool:
     kinds = Counter(type(entry.message) for entry in evidence.entries)
     acks = [action.ack for action in evidence.sequenced.values()]
+    causes = Counter(ack.cancel_cause for ack in acks)
     epochs = {(evidence.scope.shard_of(ack.instrument), ack.epoch) for ack in acks}
     gap, _, gap_start = max(check_service.ack_gaps(evidence), default=(0.0, 0, 0.0))
     wait = max((wait for wait, _ in check_service.waits(evidence)), default=0.0)
@@ -40,9 +43,13 @@ def print_verdict(evidence: Evidence, findings: Findings) -> bool:
         f"seen:     {kinds[Ack]:,} acks, {kinds[Fill]:,} fills, {kinds[FeedUpdate]:,} feed updates, "
         f"{len(list(check_matching.views(evidence))):,} queries and snapshots, {kinds[Unknown]:,} unknown, "
         f"{kinds[Invalid]:,} invalid\n"
-        f"http:     {_tally(Counter(type(e.message).__name__ for e in evidence.entries if _is_http_answer(e)))}\n"
-        f"controls: {kinds[MassCancelled]:,} answers to mass cancels, which took {sum(map(is_venues, acks)):,} orders; "
-        f"{len(evidence.spans('closed'))} halts\n"
+        f"http:     {_answers_over(evidence, 'http')}\n"
+        f"sockets:  {_answers_over(evidence, 'websocket')}\n"
+        f"fix:      {_answers_over(evidence, 'fix')}; {kinds[Logout]:,} logouts\n"
+        f"leavers:  lost {causes[CancelCause.DISCONNECT]:,} orders; "
+        f"{len(list(check_leavers.absences(evidence))):,} deadlines were judged\n"
+        f"controls: {kinds[MassCancelled]:,} answers to mass cancels, which took "
+        f"{causes[CancelCause.MASS_CANCEL]:,} orders; {len(evidence.spans('closed'))} halts\n"
         f"outcomes: {_tally(Counter(Outcome(ack.outcome).name for ack in acks))}\n"
         f"rejects:  {_tally(Counter(Cause(reject.cause).name for _, reject in evidence.each(Reject)))}\n"
         "shed:     {:,} of {:,} new orders, {:,} of {:,} cancels\n".format(

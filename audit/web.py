@@ -3,74 +3,76 @@
 import asyncio
 import json
 from collections.abc import Iterator
-from fractions import Fraction
 from typing import Any
 
 from . import wire
-from .clients import Gateway, Spawn, Trader, Venue
+from .clients import Spawn, Trader, Venue
+from .decimals import instrument_of, lots_in, price_text, quantity_text, symbol_of, ticks_in
+from .dialect import Gateway
 from .record import Connected, Disconnected, Trouble
-from .wire import SITES, Ack, Cause, Fill, Kind, Outcome, Side, Submit, Tif
+from .wire import SITES, Ack, CancelCause, Cause, Fill, Kind, Outcome, Side, Submit, Tif
 
-TICK_CENTS, LOT = 5, 10
-_SYMBOL = "AUDIT"
 _PATIENCE_S = 4
 _STATUSES = {"ack": (200,), "invalid": (400,), "reject": (429, 503), "unknown": (504,)}
 
 
-def symbol_of(instrument: int) -> str:
-    return f"{_SYMBOL}{instrument}"
+def fields_of(action: Submit) -> dict[str, object]:
+    body: dict[str, object] = {
+        "account": action.account, "instrument": symbol_of(action.instrument), "client_id": action.client_id,
+        "resubmission": action.resubmission,
+    }
+    if action.kind != Kind.CANCEL:
+        body["quantity"] = quantity_text(action.quantity)
+    if action.kind in (Kind.NEW, Kind.REPLACE):
+        body["price"] = price_text(action.price) if action.price else "market"
+    if action.kind != Kind.NEW:
+        return body | {"ref_id": action.ref_id}
+    return body | {"side": Side(action.side).name.lower(), "time_in_force": Tif(action.tif).name.lower()}
 
 
 def request_for(action: Submit, session: int) -> tuple[str, dict[str, object]]:
     """The path and the body."""
-    body: dict[str, object] = {
-        "account": action.account, "instrument": symbol_of(action.instrument), "client_id": action.client_id,
-        "resubmission": action.resubmission, "session": session,
-    }
-    if action.kind != Kind.CANCEL:
-        body["quantity"] = str(action.quantity * LOT)
-    if action.kind in (Kind.NEW, Kind.REPLACE):
-        body["price"] = "{}.{:02}".format(*divmod(action.price * TICK_CENTS, 100)) if action.price else "market"
-    if action.kind != Kind.NEW:
-        return f"/v1/orders/{Kind(action.kind).name.lower()}", body | {"ref_id": action.ref_id}
-    return "/v1/orders", body | {"side": Side(action.side).name.lower(), "time_in_force": Tif(action.tif).name.lower()}
+    path = "/v1/orders" if action.kind == Kind.NEW else f"/v1/orders/{Kind(action.kind).name.lower()}"
+    return path, fields_of(action) | {"session": session}
 
 
-def _steps(decimal: str, step: Fraction = Fraction(LOT)) -> int:
-    count = Fraction(decimal) / step
-    if count.denominator != 1:
-        raise ValueError(f"{decimal} is no multiple of {step}")
-    return count.numerator
+def refusal_in(told: Any, request: int) -> object:
+    if told["type"] == "invalid":
+        return wire.Invalid(request, told["reason"])
+    if told["type"] == "unknown":
+        return wire.Unknown(request)
+    site = SITES.index(told["try_site"]) if told["try_site"] else len(SITES)
+    return wire.Reject(request, told["retry_after_ms"], Cause[told["cause"].upper()], site)
+
+
+def ack_in(told: Any) -> Ack:
+    """As a repeat."""
+    return Ack(
+        int(told["position"]), 0, int(told["sequence"]), int(told["time_micros"]), int(told["order_id"]),
+        lots_in(told["open_quantity"]), lots_in(told["filled_quantity"]), told["epoch"], told["account"],
+        instrument_of(told["instrument"]), told["fill_count"], Kind[told["kind"].upper()],
+        Outcome[told["outcome"].upper()], True, CancelCause[told["cancel_cause"].upper()], told["client_id"] or "",
+        told["ref_id"] or "",
+    )
 
 
 def answers_in(status: int, told: Any, request: int) -> Iterator[object]:
     """An ack and its fills count as repeats, because they are outside the session's reports."""
     if status not in _STATUSES[told["type"]]:
         raise ValueError(f"status {status} doesn't go with this answer")
-    if told["type"] == "invalid":
-        yield wire.Invalid(request, told["reason"])
-    elif told["type"] == "unknown":
-        yield wire.Unknown(request)
-    elif told["type"] == "reject":
-        site = SITES.index(told["try_site"]) if told["try_site"] else len(SITES)
-        yield wire.Reject(request, told["retry_after_ms"], Cause[told["cause"].upper()], site)
-    else:
-        ack = Ack(
-            int(told["position"]), 0, int(told["sequence"]), int(told["time_micros"]), int(told["order_id"]),
-            _steps(told["open_quantity"]), _steps(told["filled_quantity"]), told["epoch"], told["account"],
-            int(told["instrument"].removeprefix(_SYMBOL)), told["fill_count"], Kind[told["kind"].upper()],
-            Outcome[told["outcome"].upper()], True, told["client_id"], told["ref_id"] or "",
+    if told["type"] != "ack":
+        yield refusal_in(told, request)
+        return
+    ack = ack_in(told)
+    if [fill["fill_index"] for fill in told["fills"]] != list(range(ack.fill_count)):
+        raise ValueError("its fills are not those that it counts")
+    yield ack
+    for fill in told["fills"]:
+        yield Fill(
+            ack.position, 0, ack.sequence, ack.time_micros, ack.order_id, ticks_in(fill["price"]),
+            lots_in(fill["quantity"]), lots_in(fill["open_quantity"]), ack.epoch, ack.account, ack.instrument,
+            fill["fill_index"], Side[fill["side"].upper()], False, True, ack.ref_id or ack.client_id,
         )
-        if [fill["fill_index"] for fill in told["fills"]] != list(range(ack.fill_count)):
-            raise ValueError("its fills are not those that it counts")
-        yield ack
-        for fill in told["fills"]:
-            yield Fill(
-                ack.position, 0, ack.sequence, ack.time_micros, ack.order_id,
-                _steps(fill["price"], Fraction(TICK_CENTS, 100)), _steps(fill["quantity"]),
-                _steps(fill["open_quantity"]), ack.epoch, ack.account, ack.instrument, fill["fill_index"],
-                Side[fill["side"].upper()], False, True, ack.ref_id or ack.client_id,
-            )
 
 
 class WebTrader(Trader):
@@ -94,7 +96,7 @@ class WebTrader(Trader):
         except OSError:
             return self.on_message(wire.Unknown(action.request))
         name, connection, why = f"{self.name}-http", next(self.venue.numbers), "closed"
-        for message in (Connected(gateway.name, gateway.site), wire.Logon(self.session, ()), action):
+        for message in (Connected(gateway.name, gateway.site, "http"), wire.Logon(self.session, ()), action):
             self.venue.record.add(message, name, connection)
         try:
             async with asyncio.timeout(_PATIENCE_S):

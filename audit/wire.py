@@ -14,6 +14,7 @@ Outcome = IntEnum(
     start=0,
 )
 Cause = IntEnum("Cause", "OVERLOAD NO_PRIMARY EPOCH_ENDED UNREACHABLE DISK_FULL", start=0)
+CancelCause = IntEnum("CancelCause", "NONE MASS_CANCEL DISCONNECT BLOCK", start=0)
 Reach = IntEnum("Reach", "ACCOUNT SESSION FIRM", start=0)  # the page's Scope
 Status = IntEnum("Status", "UNKNOWN OPEN FILLED CANCELLED REFUSED RESERVED", start=0)
 Change = IntEnum("Change", "ADD REMOVE RESIZE TRADE", start=0)
@@ -74,6 +75,10 @@ class MassCancel(NamedTuple):
     client_id: str
 
 
+class CancelOnDisconnect(NamedTuple):
+    grace_ms: int
+
+
 class LogonAccepted(NamedTuple):
     venue_id: int
     first_account: int
@@ -107,6 +112,7 @@ class Ack(NamedTuple):
     kind: int
     outcome: int
     repeat: bool
+    cancel_cause: int
     client_id: str
     ref_id: str
 
@@ -205,10 +211,11 @@ _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
     OpenOrdersRequest: (5, "qii", ()),
     Subscribe: (6, "q?", ("i", "HqHq")),
     MassCancel: (8, "qiiB", ("id",)),
+    CancelOnDisconnect: (9, "i", ()),
     LogonAccepted: (21, "qiiHB", ()),
     Close: (22, "B", ("text",)),
     Heartbeat: (23, "H", ("Hqqq?H",)),
-    Ack: (24, "qqqqqqqiiiiBB?", ("id", "id")),
+    Ack: (24, "qqqqqqqiiiiBB?B", ("id", "id")),
     Fill: (25, "qqqqqqqqiiiiB??", ("id",)),
     Reject: (26, "qiBB", ()),
     Invalid: (27, "q", ("text",)),
@@ -230,6 +237,10 @@ def is_venues(ack: Ack) -> bool:
     return not ack.client_id
 
 
+def is_refused_amendment(ack: Ack) -> bool:
+    return ack.kind != Kind.NEW and ack.outcome >= Outcome.RESERVED
+
+
 def key_of(action: Submit | Ack | StatusRequest) -> Key:
     if isinstance(action, Ack) and is_venues(action):
         return action.account, action.instrument, f"the venue's cancel of {action.ref_id}"
@@ -247,7 +258,7 @@ def _frame(message_id: int, block: bytes, tail: bytes) -> bytes:
 PING = _frame(2, b"", b"")
 
 
-def encode(message: Logon | Request, *more_fields: str) -> bytes:
+def encode(message: Logon | CancelOnDisconnect | Request, *more_fields: str) -> bytes:
     """A logon's key comes in `more_fields`, so that no record holds it."""
     message_id, block, parts = _LAYOUTS[type(message)]
     fields: tuple[Any, ...] = (*message, *more_fields)

@@ -7,9 +7,12 @@ from collections.abc import Callable
 
 from .clients import Client, Spawn, Subscriber, Trader, Venue
 from .controls import Canceller
+from .fix import DropCopy, Fix, FixTrader
+from .leavers import Leaver
 from .record import Span, Trouble
 from .web import WebTrader
-from .wire import SITES, Key, Kind, OpenOrdersRequest, StatusRequest, Submit, Tif, key_of
+from .websocket import WebSocket
+from .wire import SITES, Key, Kind, OpenOrdersRequest, Side, StatusRequest, Submit, Tif, key_of
 
 _TICK_S = 0.02
 _WINDOW = 150
@@ -31,19 +34,46 @@ class Workload:
         ]
         self._traders.append(WebTrader(venue, "north-web-trader", 7, "north", False, spawn))
         self._traders.append(WebTrader(venue, "web-roamer", 8, "south", True, spawn))
-        self._canceller = Canceller(venue, [trader.session for trader in self._traders])
         self._readers: list[Client] = [Subscriber(venue, f"{site}-feed", site, False, False) for site in SITES]
         self._readers.append(Subscriber(venue, "roaming-feed", "north", True, True))
-        self._tasks = [spawn(client.run()) for client in (*self._traders, *self._readers, self._canceller)]
+        self._movers = [[*self._traders, *self._readers], self._add_text_clients()]
+        self._leavers = [
+            Leaver(Trader(venue, "leaver", 13, "north", True), self._far_order),
+            Leaver(Trader(venue, "socket-leaver", 14, "south", True, WebSocket()), self._far_order),
+            Leaver(FixTrader(venue, "fix-leaver", 15, "west", True, Fix(keeps_numbers=False)), self._far_order),
+        ]
+        self._senders = [*self._traders, *(leaver.trader for leaver in self._leavers)]
+        self._readers += [sender.twin for sender in self._senders if isinstance(sender, FixTrader)]
+        self._canceller = Canceller(venue, [trader.session for trader in self._traders])
+        self._tasks = [spawn(client.run()) for client in (*self._senders, *self._readers, self._canceller)]
         self._tasks.append(spawn(self._tick()))
+        self._leaving = [spawn(leaver.come_and_go(lambda: self._trading)) for leaver in self._leavers]
         self._start = venue.record.now()
+
+    def _add_text_clients(self) -> list[Client]:
+        venue = self._venue
+        traders = [
+            Trader(venue, "south-socket-trader", 9, "south", False, WebSocket()),
+            Trader(venue, "socket-roamer", 10, "north", True, WebSocket()),
+            FixTrader(venue, "north-fix-trader", 11, "north", False, Fix(keeps_numbers=False)),
+            FixTrader(venue, "fix-roamer", 12, "south", True, Fix(keeps_numbers=True)),
+        ]
+        readers = [
+            Subscriber(venue, "socket-feed", "south", True, True, WebSocket()),
+            DropCopy(venue, "drop-copy", 16, "west"),
+        ]
+        self._traders += traders
+        self._readers += readers
+        return [*traders, *readers]
 
     async def finish(self) -> None:
         """Stops trading, resubmits every ID in every site, and reads each site's streams again from the start."""
         record = self._venue.record
         self._trading = False
         record.add(Span("trading", "", self._start))
-        await self._wait("actions have no final answer", lambda: sum(len(t.pending) for t in self._traders))
+        await asyncio.gather(*self._leaving)
+        await self._wait("actions have no final answer", lambda: sum(len(t.pending) for t in self._senders))
+        await asyncio.gather(*(leaver.leave() for leaver in self._leavers))
         await self._wait("mass cancel has no final answer", lambda: int(self._canceller.waiting is not None))
         start = record.now()
         await asyncio.gather(*map(self._resubmit_all, self._traders[:3]))
@@ -53,9 +83,20 @@ class Workload:
             self._read(Subscriber(self._venue, f"{site}-last-snapshot", site, False, True))
             self._read(Subscriber(self._venue, f"{site}-feed-replay", site, False, False))
             self._read(Trader(self._venue, f"{site}-report-replay", 1 + trader.session % 3, site, False))
-        for client in (*self._traders, *self._readers):
+        self._read(Trader(self._venue, "socket-report-replay", 9, "west", False, WebSocket()))
+        for client in (*self._readers, *self._senders, *self._readers):  # Twins first, and again after any late news.
             await self._wait(f"positions have not reached {client.name}", client.behind)
+        await self._replay_over_fix()
         record.add(Span("ending", "", start))
+
+    async def _replay_over_fix(self) -> None:
+        """Last, because its receipts move the session's marks. That session stays in North, so it isn't displaced."""
+        original = next(trader for trader in self._traders if isinstance(trader, FixTrader))
+        replay = FixTrader(self._venue, "fix-replay", original.session, "south", False, Fix(False, replays_all=True))
+        replay.twin = original.twin
+        self._read(replay)
+        await self._wait("reports were not replayed over FIX", replay.behind)
+        await asyncio.sleep(0.2)  # The cancel of a rest has no number to wait for.
 
     def stop(self) -> None:
         for task in self._tasks:
@@ -92,13 +133,14 @@ class Workload:
             if record.now() > due + 0.1:
                 record.add(Span("stall", "", due))
             self._canceller.work(self._trading)
-            for trader in self._traders:
+            for trader in self._senders:
                 trader.retry_due()
-                if self._trading and trader.connected:
+                if self._trading and trader.connected and not trader.grace_ms:
                     self._act(trader)
-            if self._trading and self._chance.random() < 0.03:
-                client = self._chance.choice([*self._traders, *self._readers])
-                client.move(client.site)
+            for group in self._movers:
+                if self._trading and self._chance.random() < 0.03:
+                    client = self._chance.choice(group)
+                    client.move(client.site)
             if self._trading and self._chance.random() < 0.01:
                 self._spawn(self._glance(self._chance.choice(SITES)))
 
@@ -137,6 +179,14 @@ class Workload:
         client_id = self._fresh_id(account, instrument)
         order = Submit(0, price, quantity, account, instrument, Kind.NEW, side, tif, False, client_id, "")
         self._orders.append(order)
+        return order
+
+    def _far_order(self, instrument: int) -> Submit:
+        """One that is likely to rest until the venue cancels it."""
+        account = self._chance.randint(self._venue.scope.first_account, self._venue.scope.last_account)
+        client_id = self._fresh_id(account, instrument)
+        order = Submit(0, _MID // 2, 1, account, instrument, Kind.NEW, Side.BUY, Tif.GTC, False, client_id, "")
+        self._actions[key_of(order)] = order
         return order
 
     def _amendment(self, order: Submit, kind: int) -> Submit:

@@ -8,8 +8,8 @@ from audit.wire import (
 
 SELL = Submit(1, 100, 10, 7, 1, Kind.NEW, Side.SELL, Tif.GTC, False, "s", "")
 BUY = Submit(2, 101, 4, 8, 1, Kind.NEW, Side.BUY, Tif.IOC, False, "b", "")
-SOLD = Ack(2, 1, 1, 50, 1, 10, 0, 1, 7, 1, 0, Kind.NEW, Outcome.RESTED, False, "s", "")
-BOUGHT = Ack(4, 1, 2, 60, 2, 0, 4, 2, 8, 1, 1, Kind.NEW, Outcome.TRADED, False, "b", "")
+SOLD = Ack(2, 1, 1, 50, 1, 10, 0, 1, 7, 1, 0, Kind.NEW, Outcome.RESTED, False, 0, "s", "")
+BOUGHT = Ack(4, 1, 2, 60, 2, 0, 4, 2, 8, 1, 1, Kind.NEW, Outcome.TRADED, False, 0, "b", "")
 TAKEN = Fill(4, 2, 2, 60, 2, 100, 4, 0, 2, 8, 1, 0, Side.BUY, False, False, "b")
 MADE = Fill(4, 2, 2, 60, 1, 100, 4, 6, 2, 7, 1, 0, Side.SELL, True, False, "s")
 ADDED = FeedUpdate(2, 1, 50, 1, 1, True, ((1, 100, 10, Change.ADD, Side.SELL),))

@@ -2,7 +2,7 @@
 
 from audit.evidence import Promise
 from audit.record import Span
-from audit.wire import Kind, MassCancel, MassCancelled, Outcome, Reach
+from audit.wire import CancelCause, Kind, MassCancel, MassCancelled, Outcome, Reach
 
 from .story import SOLD
 from .test_checks import StoryTest
@@ -17,7 +17,7 @@ class ControlsTest(StoryTest):
         if cancels:
             cancel = SOLD._replace(
                 position=6, report_number=3, sequence=3, epoch=2, kind=Kind.CANCEL, outcome=Outcome.CANCELLED,
-                open_quantity=0, filled_quantity=4, client_id="", ref_id="s",
+                open_quantity=0, filled_quantity=4, client_id="", ref_id="s", cancel_cause=CancelCause.MASS_CANCEL,
             )
             self.add(9.1, cancel, 1)
 

@@ -9,7 +9,7 @@ _FILL = {"fill_index": 0, "side": "buy", "price": "5.00", "quantity": "40", "ope
 _ACK = {
     "type": "ack", "instrument": "AUDIT1", "position": "4", "epoch": 2, "sequence": "2", "time_micros": "60",
     "account": 8, "client_id": "b", "ref_id": None, "kind": "new", "outcome": "traded", "order_id": "2",
-    "open_quantity": "0", "filled_quantity": "40", "fill_count": 1, "fills": [_FILL],
+    "open_quantity": "0", "filled_quantity": "40", "fill_count": 1, "fills": [_FILL], "cancel_cause": "none",
 }
 
 
