@@ -174,6 +174,7 @@ final class FixSession {
 
     private void tick() {
         long nowNs = core.awakeNs();
+        desk.requests.answerOverdue();
         if (desk.marks.hasWork()) {
             stir();
         }

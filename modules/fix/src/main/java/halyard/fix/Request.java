@@ -2,6 +2,7 @@ package halyard.fix;
 
 import halyard.fix.wire.MsgType;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
@@ -51,6 +52,10 @@ final class Request {
     /** Whether an ack answers it. */
     boolean isAction() {
         return type != MsgType.STATUS_REQUEST && type != MsgType.MASS_CANCEL;
+    }
+
+    boolean isCancel() {
+        return isAction() && action.kind == ActionKind.CANCEL;
     }
 
     /** The ID of its order's NewOrderSingle. */

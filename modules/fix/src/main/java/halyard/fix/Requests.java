@@ -9,8 +9,11 @@ import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class Requests {
     private static final int MAX_WAITING = 16_384;
     private static final int MAX_UNANSWERED = 131_072;
-    /** With the core's own 1.5 s, this keeps the promise of an answer within 2 s. */
     private static final long WAIT_LIMIT_NS = 400_000_000;
+
+    /** Long enough for a takeover, as in the core. */
+    private static final long CANCEL_WAIT_LIMIT_NS = 1_400_000_000;
+
+    /** The core's own 1.5 s start only when a wait here is over. */
+    private static final long ANSWER_LIMIT_NS = 1_600_000_000;
+
+    private static final long NOTABLE_WAIT_NS = 100_000_000;
+    private static final long LOOK_AGAIN_NS = 20_000_000;
 
     private final Seat seat;
     private final Session session;
@@ -31,12 +42,21 @@ final class Requests {
     private final Refusals refusals;
     private final Action probe = new Action();
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
-    /** Cancels that needed a lookup. The venue lets a cancel move either way, so they hold nothing else up. */
-    private final ArrayDeque<Request> aside = new ArrayDeque<>();
+    /** Each shard's cancels that can't go yet. The venue lets a cancel move either way, so they hold nothing else up. */
+    private final List<ArrayDeque<Request>> aside = new ArrayList<>();
+
+    /** Cancels whose lookup has failed. */
+    private final ArrayDeque<Request> toLookUpAgain = new ArrayDeque<>();
+
+    /** Sent on after a wait. */
+    private final List<Request> delayed = new ArrayList<>();
 
     private final Long2ObjectHashMap<Request> byNumber = new Long2ObjectHashMap<>();
     /** The newest with each ID, of those that an ack answers. */
     private final Map<Name, Request> byName = new HashMap<>();
+
+    private int waitingCount;
+    private long lookAgainNs;
 
     Requests(Seat seat, Session session, Orders orders, Marks marks, Refusals refusals) {
         this.seat = seat;
@@ -45,6 +65,9 @@ final class Requests {
         this.marks = marks;
         this.refusals = refusals;
         probe.kind = ActionKind.CANCEL;
+        for (int shard = 0; shard < seat.shardCount(); shard++) {
+            aside.add(new ArrayDeque<>());
+        }
     }
 
     boolean isEmpty() {
@@ -62,18 +85,22 @@ final class Requests {
     void add(Request request) {
         // Orders leave half of the room to cancels.
         int share = request.action.kind.isUrgent() || request.massCancel != null ? 1 : 2;
-        if (waiting.size() + aside.size() >= MAX_WAITING / share || byNumber.size() >= MAX_UNANSWERED / share) {
+        if (waitingCount >= MAX_WAITING / share || byNumber.size() >= MAX_UNANSWERED / share) {
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return;
         }
         request.arrivedNs = seat.core().awakeNs();
         byNumber.put(request.number, request);
         if (isFromBeforeLogon(request) && request.isAction()) {
-            lookUp(request, request.action.clientId);
+            lookUp(request);
         } else if (request.namedId != null) {
             resolve(request, request.namedId);
         }
-        (request.awaitsLookup && request.action.kind == ActionKind.CANCEL ? aside : waiting).add(request);
+        boolean stepsAside = request.isCancel()
+                && request.follows == null
+                && (request.awaitsLookup || !marks.of(request.action.instrument).isStarted());
+        (stepsAside ? aside.get(seat.shardOf(request.action.instrument)) : waiting).add(request);
+        waitingCount++;
         if (request.isAction()) {
             byName.merge(nameOf(request.action, request.action.clientId), request, (older, newer) -> {
                 newer.twin = older;
@@ -87,21 +114,44 @@ final class Requests {
 
     /** Sends on what need not wait any longer. Returns whether any still do. */
     boolean release() {
-        boolean cancelsWait = release(aside);
-        return release(waiting) || cancelsWait;
+        if (!toLookUpAgain.isEmpty() && seat.core().awakeNs() >= lookAgainNs) {
+            lookAgainNs = seat.core().awakeNs() + LOOK_AGAIN_NS;
+            for (int count = toLookUpAgain.size(); count > 0; count--) {
+                Request request = toLookUpAgain.remove();
+                if (seat.core().awakeNs() - request.arrivedNs < CANCEL_WAIT_LIMIT_NS) {
+                    lookUp(request);
+                }
+            }
+        }
+        for (int shard = 0; shard < aside.size(); shard++) {
+            release(aside.get(shard));
+        }
+        release(waiting);
+        return waitingCount > 0;
     }
 
-    private boolean release(ArrayDeque<Request> queue) {
+    /** Keeps the promise of an answer within 2 s for requests that spent part of that here. */
+    void answerOverdue() {
+        delayed.removeIf(request -> {
+            boolean overdue = seat.core().awakeNs() - request.arrivedNs > ANSWER_LIMIT_NS;
+            if (overdue && take(request.number) != null) {
+                refusals.inDoubt(request);
+            }
+            return !byNumber.containsKey(request.number);
+        });
+    }
+
+    private void release(ArrayDeque<Request> queue) {
         for (Request request = queue.peek(); request != null; request = queue.peek()) {
             if (request.massCancel == null && mustWait(request)) {
-                return true;
+                return;
             }
             queue.remove();
+            waitingCount--;
             if (byNumber.containsKey(request.number)) {
                 send(request);
             }
         }
-        return false;
     }
 
     /** Forgets a request that is being answered. Null if it has been already. */
@@ -132,10 +182,16 @@ final class Requests {
     /** When it need not, its order's first ID or its failure is known. */
     private boolean mustWait(Request request) {
         Progress shard = marks.of(request.action.instrument);
-        boolean hopeless = !shard.isStarted() && !seat.core().canReach(seat.shardOf(request.action.instrument));
+        int index = seat.shardOf(request.action.instrument);
+        boolean hopeless = !shard.isStarted() && !seat.core().canReach(index);
         boolean unresolved = request.awaitsLookup || (request.follows != null && request.follows.awaitsLookup);
         boolean ready = !unresolved && shard.takesRequests();
-        if (!ready && !hopeless && seat.core().awakeNs() - request.arrivedNs < WAIT_LIMIT_NS) {
+        long waitedNs = seat.core().awakeNs() - request.arrivedNs;
+        boolean held = request.isCancel()
+                && request.follows == null
+                && (unresolved || !shard.isStarted())
+                && waitedNs < CANCEL_WAIT_LIMIT_NS;
+        if (held || (!ready && !hopeless && waitedNs < WAIT_LIMIT_NS)) {
             return true;
         }
         if (request.follows != null) {
@@ -144,7 +200,9 @@ final class Requests {
             request.follows = null;
         }
         if (unresolved || !shard.isStarted()) {
-            request.failure = hopeless ? RejectCause.NO_PRIMARY : RejectCause.OVERLOAD;
+            // Only the primary can end either wait, and it answers lookups under overload too.
+            request.failure =
+                    Objects.requireNonNullElse(request.failure, seat.core().absenceCause(index));
         }
         return false;
     }
@@ -164,11 +222,13 @@ final class Requests {
         }
         request.follows = byName.get(name);
         if (request.follows == null) {
-            lookUp(request, namedId);
+            lookUp(request);
         }
     }
 
-    private void lookUp(Request request, ClientId id) {
+    private void lookUp(Request request) {
+        boolean seeksItself = isFromBeforeLogon(request) && request.isAction();
+        ClientId id = seeksItself ? request.action.clientId : Objects.requireNonNull(request.namedId);
         probe.account = request.action.account;
         probe.instrument = request.action.instrument;
         probe.clientId.set(id);
@@ -180,22 +240,27 @@ final class Requests {
                 if (event.action.hasRef() && request.namedId != null) {
                     request.action.refId.set(event.action.refId);
                 }
-                done();
+                end(null);
             }
 
             @Override
             public void onMissing() {
                 request.missing = true;
-                done();
+                end(null);
             }
 
             @Override
             public void onFailed(RejectCause cause) {
-                request.failure = cause;
-                done();
+                if (request.isCancel()) {
+                    request.failure = cause;
+                    toLookUpAgain.add(request);
+                } else {
+                    end(cause);
+                }
             }
 
-            private void done() {
+            private void end(@Nullable RejectCause failure) {
+                request.failure = failure;
                 request.awaitsLookup = false;
                 seat.stir().run();
             }
@@ -204,6 +269,9 @@ final class Requests {
 
     private void send(Request request) {
         Action action = request.action;
+        if (seat.core().awakeNs() - request.arrivedNs > NOTABLE_WAIT_NS) {
+            delayed.add(request);
+        }
         if (request.failure != null) {
             take(request.number);
             refusals.retry(request, request.failure, Refusals.RETRY_AFTER_MS, null);

@@ -79,4 +79,24 @@ class SiteLossTest {
             venue.trader(NORTH).logOut();
         }
     }
+
+    @Test
+    void aCancelWhoseLookupIsUnansweredIsHeldAndNothingIsBlamedOnLoad(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var owner = venue.trader(SOUTH);
+                var other = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            owner.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            other.ask(order("b", 1, symbol, "buy", "1", "5")).has("150=0");
+            var thaw = venue.freezeEngines();
+
+            other.send("35=F|11=c|41=a|1=1|55=" + symbol);
+            other.send("35=G|11=r|41=a|1=1|55=" + symbol + "|40=2|44=6|38=1");
+            Received first = other.next();
+            thaw.complete(true);
+
+            assertThat(first.has("35=j|379=r").get(20020)).isIn("NO_PRIMARY", "UNREACHABLE");
+            other.next().has("35=8|150=4|11=c");
+        }
+    }
 }

@@ -32,8 +32,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -137,6 +140,20 @@ final class TestVenue implements AutoCloseable {
             loop.start(started -> new ShardReplica(venue, site, index, started, disk, ReplicaSettings.of(TUNING)));
             engines.computeIfAbsent(site, absent -> new ArrayList<>()).add(loop);
         }
+    }
+
+    /** Stops every engine's threads until the result is completed. */
+    CompletableFuture<Boolean> freezeEngines() throws InterruptedException {
+        var thaw = new CompletableFuture<Boolean>();
+        var frozen = new CountDownLatch(SHARDS * engines.size());
+        engines.values().stream()
+                .flatMap(List::stream)
+                .forEach(loop -> loop.execute(() -> {
+                    frozen.countDown();
+                    thaw.completeOnTimeout(false, 20, TimeUnit.SECONDS).join();
+                }));
+        frozen.await();
+        return thaw;
     }
 
     void stopEngine(Site site) {

@@ -2,6 +2,7 @@ package halyard.gateway.core;
 
 import halyard.gateway.GatewaySettings;
 import halyard.orders.Action;
+import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
@@ -118,6 +119,11 @@ public final class GatewayCore implements Duty {
     /** Whether this gateway can send to the shard's primary. */
     public boolean canReach(int shard) {
         return shards[shard].replicas.primary() != null;
+    }
+
+    /** Why a shard's primary is not answering, as far as this gateway can tell. */
+    public RejectCause absenceCause(int shard) {
+        return shards[shard].replicas.absenceCause();
     }
 
     /** Of the history that this gateway's positions in a shard belong to. */
