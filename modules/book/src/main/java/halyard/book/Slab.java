@@ -95,7 +95,8 @@ final class Slab {
             throw new OutOfMemoryError("a table of the books has reached 16 GiB");
         }
         if (page == pages.length) {
-            pages = Arrays.copyOf(pages, Math.max(FIRST_PAGE_COUNT, page * 2));
+            // The second table of origins fills a page, so that it too comes from the reserve.
+            pages = Arrays.copyOf(pages, page == 0 ? FIRST_PAGE_COUNT : Math.max(PAGE_WORDS, page * 2));
             origins = PageReserve.take(pages.length * Long.BYTES)
                     .put(origins.duplicate().clear());
             originsAt = BufferUtil.address(origins.clear());
