@@ -16,12 +16,13 @@ final class Admission {
     private static final int ACTIONS_A_TURN = 512;
     private static final long NS_FOR_ONE_MORE = 4_000;
     private static final int MOST_MORE = 4096;
-    private static final int URGENT_SHARE = 32;
+    private static final int URGENT_SHARE = 128;
     private static final int NORMAL_SHARE = 16;
 
     private static final int QUIET_WAITING = 32;
     private static final long MAX_ORDER_WAIT_NS = 400_000_000;
     private static final long SHEDDING_ORDER_WAIT_NS = 12_000_000;
+    private static final long SHEDDING_BACKLOG_NS = 3_000_000;
     private static final long MAX_AGE_NS = 1_000_000_000;
 
     private final ReplicaParts parts;
@@ -163,7 +164,7 @@ final class Admission {
         Action action = attempt.action;
         SessionQueue queue = sessions.use(action.session, nowNs);
         AttemptQueue into = action.kind == ActionKind.CANCEL ? queue.cancels : queue.others;
-        if (!hasRoomFor(into, urgent)) {
+        if (!hasRoomFor(into, urgent) || (!urgent && wouldBeLate(into))) {
             refuse(attempt, RejectCause.OVERLOAD);
             return;
         }
@@ -180,6 +181,11 @@ final class Admission {
         int eighth = maxWaiting / 8;
         int ofShard = (urgent ? 8 : 6) * eighth - (isQuiet(queue) ? 0 : eighth);
         return waiting < ofShard && queue.size() < (urgent ? 6 : 4) * eighth;
+    }
+
+    /** A reject at once is of more use than one after the wait, and spares the cancel that would follow the order. */
+    private boolean wouldBeLate(AttemptQueue queue) {
+        return fairRate.isShedding() && !isQuiet(queue) && fairRate.nsToServe(waiting) > SHEDDING_BACKLOG_NS;
     }
 
     private boolean hasRoomForOrders() {

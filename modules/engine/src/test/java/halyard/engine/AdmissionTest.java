@@ -118,6 +118,7 @@ class AdmissionTest {
     void resubmittedOrdersLeaveRoomForTheRepeatOfAReduce() {
         Action order = order(1, "order-1", Side.BUY, 1, 100);
         Action reduce = change(ActionKind.REDUCE, 2, "reduce");
+        shard.loops.forEach(loop -> loop.setWorkerLatency("sync", 100 * MS, 100 * MS));
         IntStream.range(0, 140_000).forEach(unused -> link.submit(order));
         link.submit(reduce);
         long again = link.submit(reduce);

@@ -38,7 +38,7 @@ final class TestShard {
     final FakeWorld world;
     final List<ShardReplica> replicas = new ArrayList<>();
 
-    private final List<FakeLoop> loops = new ArrayList<>();
+    final List<FakeLoop> loops = new ArrayList<>();
 
     TestShard(FakeWorld world, List<? extends Disk> disks, ReplicaSettings settings) {
         this.world = world;
