@@ -103,7 +103,7 @@ final class Sequencer {
         long batchEnd = journal.end() + out.offset() + Action.MAX_ENCODED_LENGTH + Batch.HEADER_LENGTH;
         return batchEnd <= journal.appendLimit()
                 && batchEnd - matcher.offset() <= maxInFlightBytes - (urgent ? 0 : maxInFlightBytes / 8)
-                && journal.knownFinal() - matcher.offset() <= maxInFlightBytes / (urgent ? 16 : 32)
+                && journal.knownFinal() - matcher.offset() <= maxInFlightBytes / (urgent ? 64 : 128)
                 && inFlight.free() >= (urgent ? 2 : inFlight.capacity() / 8);
     }
 
