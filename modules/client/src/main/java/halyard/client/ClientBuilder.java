@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sets up a {@link HalyardClient}. It needs at least one gateway and a key, and a session in order to trade. */
 public final class ClientBuilder {
-    Consumer<Execution> onFill = fill -> {};
+    @Nullable
+    Consumer<Execution> onFill;
+
     Consumer<Cancellation> onCancel = cancellation -> {};
     Consumer<String> onNotice = line -> {};
     Duration connectTimeout = Duration.ofSeconds(10);

@@ -24,10 +24,14 @@ public record Execution(
         long timeMicros) {
 
     static Execution of(FillReport fill, Listing listing) {
+        return of(fill, listing.symbolOf(fill.instrument), fill.clientId.toString());
+    }
+
+    static Execution of(FillReport fill, String symbol, String clientId) {
         return new Execution(
                 fill.account,
-                listing.symbolOf(fill.instrument),
-                fill.clientId.toString(),
+                symbol,
+                clientId,
                 fill.orderId,
                 fill.side,
                 fill.quantity,

@@ -33,7 +33,7 @@ public final class HalyardClient implements AutoCloseable {
             new Failure(Failure.Kind.REJECTED, RejectCause.UNREACHABLE, "the client is closed");
 
     private final ClientSettings settings;
-    private final Consumer<Execution> onFill;
+    private final @Nullable Consumer<Execution> onFill;
     private final Consumer<Cancellation> onCancel;
     private final Consumer<String> onNotice;
     private final NettyLoop loop;
@@ -306,7 +306,9 @@ public final class HalyardClient implements AutoCloseable {
 
         @Override
         public void onFill(FillReport fill) {
-            onFill.accept(Execution.of(fill, listing()));
+            if (onFill != null) {
+                onFill.accept(Execution.of(fill, listing()));
+            }
         }
 
         @Override

@@ -27,13 +27,16 @@ public record Receipt(
         List<Execution> fills) {
 
     static Receipt of(Ack ack, Listing listing) {
+        String symbol = listing.symbolOf(ack.instrument);
+        // All the fills are of one order, and a sweep has very many.
+        String orderName = ack.fillCount == 0 ? "" : ack.fill(0).clientId.toString();
         List<Execution> fills = IntStream.range(0, ack.fillCount)
-                .mapToObj(i -> Execution.of(ack.fill(i), listing))
+                .mapToObj(i -> Execution.of(ack.fill(i), symbol, orderName))
                 .toList();
         return new Receipt(
                 ack.kind,
                 ack.account,
-                listing.symbolOf(ack.instrument),
+                symbol,
                 ack.clientId.toString(),
                 ack.outcome,
                 ack.orderId,
