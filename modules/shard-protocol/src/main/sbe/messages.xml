@@ -108,7 +108,7 @@
   </sbe:message>
   <sbe:message name="QueryRules" id="18" description="Answered by ShardRules with all of an operator's settings, or by QueryFailed.">
   </sbe:message>
-  <sbe:message name="Filter" id="19" description="From now until Unfollow, this link's Events are excerpts with only the groups of its topics. Answered by Filtered.">
+  <sbe:message name="Filter" id="19" description="From now until Unfollow, this link's Events and HistoryPages are excerpts with only the groups of its topics. Answered by Filtered.">
     <field name="version" id="1" type="int64" description="Echoed. It is 0 in all but the last message of a long change."/>
     <group name="added" id="2">
       <field name="topic" id="3" type="int32" description="See Topic."/>
@@ -189,7 +189,7 @@
     <field name="position" id="1" type="int64" description="Where they were true."/>
     <data name="settings" id="2" type="Bytes" description="Setting.encode"/>
   </sbe:message>
-  <sbe:message name="Filtered" id="34" description="All later Events obey that Filter.">
+  <sbe:message name="Filtered" id="34" description="All later Events and HistoryPages obey that Filter.">
     <field name="version" id="1" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

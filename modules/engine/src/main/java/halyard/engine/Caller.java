@@ -74,7 +74,7 @@ final class Caller implements LinkHandler {
         this.arrivals = arrivals;
         this.link = link;
         replies = new Replies(link);
-        events = new EventStream(parts.history(), parts.dealer(), link, replies);
+        events = new EventStream(parts.history(), link, replies);
         queries = new Queries(parts, replies);
         checkpoint = new CheckpointSender(parts, checkpoints, replies);
 
@@ -153,7 +153,7 @@ final class Caller implements LinkHandler {
             peer.onClosed(from);
         }
         closed = true;
-        events.stop();
+        replies.unfilter();
         queries.close();
         checkpoint.close();
     }
@@ -255,7 +255,7 @@ final class Caller implements LinkHandler {
             }
             case FilterDecoder.TEMPLATE_ID -> {
                 requireGateway();
-                events.filter(open(new FilterDecoder(), frame));
+                replies.filter(parts.dealer(), open(new FilterDecoder(), frame));
             }
             case PresenceDecoder.TEMPLATE_ID -> {
                 requireGateway();
@@ -266,7 +266,10 @@ final class Caller implements LinkHandler {
                 controls.onCommand(settingsIn(frame, length), replies);
             }
             case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
-            case UnfollowDecoder.TEMPLATE_ID -> events.stop();
+            case UnfollowDecoder.TEMPLATE_ID -> {
+                events.stop();
+                replies.unfilter();
+            }
             case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(open(new ReadHistoryDecoder(), frame));
             case QueryOrdersDecoder.TEMPLATE_ID -> queries.openView(open(new QueryOrdersDecoder(), frame));
             case NextPageDecoder.TEMPLATE_ID ->

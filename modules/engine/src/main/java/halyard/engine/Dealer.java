@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * that offset, and notes who wants each group. A link has a seat, which is one bit of a long.
  */
 final class Dealer {
-    static final int MAX_PIECE = 128 << 10;
+    /** A page of history. */
+    private static final int MAX_PIECE = 256 << 10;
 
     private static final long ALL_SEATS = -1;
     private static final long NO_PIECE = -1;
@@ -67,9 +68,9 @@ final class Dealer {
     }
 
     /** Takes up the piece at an offset. Returns its length, which is not positive unless it is in memory. */
-    int load(History history, long offset) {
+    int load(History history, long offset, int maxLength) {
         if (offset != pieceOffset) {
-            sort(offset, history.readRecent(offset, piece, 0, MAX_PIECE));
+            sort(offset, history.readRecent(offset, piece, 0, maxLength));
         }
         return pieceLength;
     }

@@ -15,6 +15,7 @@ import halyard.shardprotocol.sbe.CheckpointPartEncoder;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FairRateEncoder;
+import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
@@ -32,6 +33,7 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes what a replica sends on one link. */
@@ -48,6 +50,7 @@ final class Replies {
     private final EventsEncoder events = new EventsEncoder();
     private final ReplicaStatusEncoder status = new ReplicaStatusEncoder();
     private final EventReader parts = new EventReader();
+    private @Nullable Seat seat;
 
     Replies(Link link) {
         this.link = link;
@@ -81,43 +84,45 @@ final class Replies {
         }
     }
 
-    /** Sends blocks straight from the history's memory. Returns their length, or -1 if they are only on disk. */
+    /** From now on, events and pages of history hold only the groups of the link's topics. */
+    void filter(Dealer dealer, FilterDecoder change) {
+        Seat own = seat == null ? new Seat(dealer) : seat;
+        seat = own;
+        change.added().forEach(each -> own.add(each.topic()));
+        change.removed().forEach(each -> own.remove(each.topic()));
+        link.commit(new FilteredEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .version(change.version())
+                .limit());
+    }
+
+    void unfilter() {
+        if (seat != null) {
+            seat.leave();
+            seat = null;
+        }
+    }
+
+    /** Sends blocks straight from the history's memory. Returns their span, or -1 if they are only on disk. */
     int recentEvents(History history, long offset, int maxLength) {
-        MutableDirectBuffer frame = claim(maxLength);
-        int lengthAt = events.wrapAndApplyHeader(frame, 0, header)
-                .historyOffset(offset)
-                .limit();
-        int length = history.readRecent(offset, frame, lengthAt + Integer.BYTES, maxLength);
+        if (seat != null && !seat.wantsEverything()) {
+            int span = seat.dealer.load(history, offset, maxLength);
+            if (span > 0) {
+                commitExcerpts(
+                        seat, events.wrapAndApplyHeader(claim(span), 0, header).historyOffset(offset));
+            }
+            return span;
+        }
+        events.wrapAndApplyHeader(claim(maxLength), 0, header).historyOffset(offset);
+        int length = history.readRecent(offset, events.buffer(), events.limit() + Integer.BYTES, maxLength);
         if (length > 0) {
-            frame.putInt(lengthAt, length);
-            link.commit(lengthAt + Integer.BYTES + length);
+            commitData(events, length);
         }
         return length;
     }
 
-    /** Sends a seat's excerpts of the piece that its dealer has loaded. */
-    void excerpts(long offset, int pieceLength, Seat seat) {
-        MutableDirectBuffer frame = claim(pieceLength);
-        int lengthAt = events.wrapAndApplyHeader(frame, 0, header)
-                .historyOffset(offset)
-                .limit();
-        int length = seat.dealer.deal(seat.bit, frame, lengthAt + Integer.BYTES);
-        frame.putInt(lengthAt, length);
-        link.commit(lengthAt + Integer.BYTES + length);
-    }
-
-    void filtered(long version) {
-        link.commit(new FilteredEncoder()
-                .wrapAndApplyHeader(claim(0), 0, header)
-                .version(version)
-                .limit());
-    }
-
     void events(long offset, DirectBuffer blocks, int length) {
-        events.wrapAndApplyHeader(claim(length), 0, header)
-                .historyOffset(offset)
-                .putBlocks(blocks, 0, length);
-        link.commit(events.limit());
+        commitBlocks(events.wrapAndApplyHeader(claim(length), 0, header).historyOffset(offset), offset, blocks, length);
     }
 
     void status(Phase phase, ReplicaParts replica, String note) {
@@ -134,12 +139,11 @@ final class Replies {
     }
 
     void historyPage(long request, long offset, DirectBuffer blocks, int length) {
-        link.commit(new HistoryPageEncoder()
+        var page = new HistoryPageEncoder()
                 .wrapAndApplyHeader(claim(length), 0, header)
                 .request(request)
-                .historyOffset(offset)
-                .putBlocks(blocks, 0, length)
-                .limit());
+                .historyOffset(offset);
+        commitBlocks(page, offset, blocks, length);
     }
 
     void openOrder(long request, long position, OpenOrder order) {
@@ -217,6 +221,27 @@ final class Replies {
                 .reason(reason)
                 .limit());
         link.close();
+    }
+
+    /** Ends a message whose last field is blocks. */
+    private void commitBlocks(MessageEncoderFlyweight message, long offset, DirectBuffer blocks, int length) {
+        if (seat != null && !seat.wantsEverything()) {
+            seat.dealer.load(offset, blocks, length);
+            commitExcerpts(seat, message);
+        } else {
+            message.buffer().putBytes(message.limit() + Integer.BYTES, blocks, 0, length);
+            commitData(message, length);
+        }
+    }
+
+    private void commitExcerpts(Seat to, MessageEncoderFlyweight message) {
+        commitData(message, to.dealer.deal(to.bit, message.buffer(), message.limit() + Integer.BYTES));
+    }
+
+    /** Ends a message whose last field was written in place, behind its length. */
+    private void commitData(MessageEncoderFlyweight message, int length) {
+        message.buffer().putInt(message.limit(), length);
+        link.commit(message.limit() + Integer.BYTES + length);
     }
 
     private OrderStateEncoder orderState(long request, long position, OrderStatus state, long orderId, long filled) {

@@ -17,6 +17,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -40,7 +41,7 @@ final class FilterTest {
     }
 
     @Test
-    void aGatewayGetsLittleOfOthersTrading() {
+    void aGatewayGetsLittleOfOthersTradingLiveOrInACatchUp() {
         Core busy = start(Site.NORTH);
         Core quiet = start(Site.NORTH);
         Core whole = start(Site.NORTH);
@@ -52,6 +53,12 @@ final class FilterTest {
 
         assertThat(feed.heard).hasSize(2000);
         assertThat(quiet.bytes).isLessThan(whole.bytes / 10);
+
+        Session resumed = quiet.logOn(3, new Onlooker(), new Cursor(0, 0, 0));
+        world.runFor(100 * MS);
+
+        assertThat(resumed.reportPosition(0)).isGreaterThan(2000);
+        assertThat(quiet.bytes).isLessThan(whole.bytes / 5);
     }
 
     @Test
@@ -166,7 +173,7 @@ final class FilterTest {
         return core;
     }
 
-    /** A gateway without a client protocol, which counts the bytes of events that it is sent. */
+    /** A gateway without a client protocol, which counts the bytes of events and pages that it is sent. */
     private final class Core {
         final GatewayCore core;
         final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -198,7 +205,8 @@ final class FilterTest {
 
                 @Override
                 public void onFrame(Link link, DirectBuffer frame, int length) {
-                    bytes += header.wrap(frame, 0).templateId() == EventsDecoder.TEMPLATE_ID ? length : 0;
+                    int kind = header.wrap(frame, 0).templateId();
+                    bytes += kind == EventsDecoder.TEMPLATE_ID || kind == HistoryPageDecoder.TEMPLATE_ID ? length : 0;
                     handler.onFrame(link, frame, length);
                 }
 

@@ -8,7 +8,9 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * served as its client drains: from the recent history if that reaches back far enough, or else from a replica. Each
  * piece of history that is read serves every reader that can use it, so crowds merge as they go.
  *
- * <p>The live stream and the recent history may be excerpts, which serve only the readers that they cover. A replica's
- * pages are always whole.
+ * <p>Any of these blocks may be excerpts, which serve only the readers that they cover.
  */
 final class Streams {
     /** How often to look whether a client has drained. */
@@ -163,7 +164,7 @@ final class Streams {
                 return POLL_NS;
             }
             RecentHistory.Slice slice = recent.sliceAt(rearmost.place());
-            serve(rearmost.place(), slice.start, slice.blocks, 0, slice.length, false);
+            serve(rearmost.place(), slice.start, slice.blocks, 0, slice.length, Reader::isCovered);
             budget -= slice.length;
         } while (budget > 0);
         return 0;
@@ -250,7 +251,8 @@ final class Streams {
     }
 
     /** Reads blocks to the readers at {@code wanted}, and to any others whose places lie among them. */
-    private void serve(Place wanted, Place start, DirectBuffer buffer, int first, int limit, boolean whole) {
+    private void serve(
+            Place wanted, Place start, DirectBuffer buffer, int first, int limit, Predicate<Reader> covered) {
         // Only the live stream settles attempts, so no reader may hear of an action before it has.
         int end = first;
         long lastPosition = start.position();
@@ -264,7 +266,7 @@ final class Streams {
         for (Reader reader : behind) {
             Place place = reader.place();
             boolean near = place.position() <= lastPosition || place.equals(wanted);
-            if (near && (whole || reader.isCovered()) && place.isReachedFrom(start) && isReady(reader)) {
+            if (near && covered.test(reader) && place.isReachedFrom(start) && isReady(reader)) {
                 riders.add(reader);
                 catchUp.join(reader);
             }
@@ -305,11 +307,18 @@ final class Streams {
                     || (continues && from.group() == null)) {
                 throw new MalformedDataException("a page is not the one that was asked for");
             }
+            long version = Objects.requireNonNull(replica).filterVersion;
             finish();
             pageReads.remove(this);
             long position = EventBlock.position(buffer, first) - 1;
             var group = continues ? from.group() : null;
-            serve(from, new Place(position, historyOffset, group), buffer, first, end, true);
+            serve(
+                    from,
+                    new Place(position, historyOffset, group),
+                    buffer,
+                    first,
+                    end,
+                    reader -> reader.version <= version);
         }
 
         @Override
