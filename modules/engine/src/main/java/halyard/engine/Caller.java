@@ -116,6 +116,13 @@ final class Caller implements LinkHandler {
         return serving || (events.isCopy() && !parts.replication().isDiverged()) ? events.work(nowNs) : Long.MAX_VALUE;
     }
 
+    void publishAtOnce(long nowNs) {
+        if (!isFinished()) {
+            publish(nowNs, true);
+            link.flush();
+        }
+    }
+
     /** Does what is off the ack path. Returns whether more could be done at once. */
     boolean work(long nowNs, long ownPauseNs) {
         heardNs += ownPauseNs;
