@@ -312,7 +312,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             }
             if (hasWork && spinNs > 0 && isLively(nowNs)) {
                 spinUntilNs = nanoTime() + spinNs;
-            } else if (!hasWork && polls) {
+            } else if (!hasWork && spinNs > 0 && polls) {
                 Thread.yield(); // The scheduler may have put a worker behind this thread.
             }
         }
