@@ -64,14 +64,6 @@ final class FrameWriter {
         channel.flush();
     }
 
-    void handTo(SocketWriter thread, SocketWriter.Outlet outlet) {
-        claimedLength = NO_CLAIM;
-        queuedBytes = 0;
-        for (ByteBuf next = buffers.poll(); next != null; next = buffers.poll()) {
-            thread.write(outlet, next);
-        }
-    }
-
     int backlog(Channel channel) {
         long bytes = queuedBytes;
         ChannelOutboundBuffer stalled =

@@ -38,7 +38,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private @Nullable SocketChannel channel;
     private @Nullable LinkHandler handler;
     private Set<Role> roles = Set.of();
-    private SocketWriter.@Nullable Outlet outlet;
     private boolean awaitsFlush;
     private boolean backlogWasSeen;
 
@@ -101,16 +100,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     public void flush() {
         // Behind a stalled write, frames stay in our buffers, where later ones can pack in beside them.
         if (isOpen() && channel().isWritable()) {
-            if (outlet == null
-                    && channel() instanceof io.netty.channel.unix.UnixChannel unix
-                    && channel().pipeline().first() == this) {
-                outlet = new SocketWriter.Outlet(unix.fd());
-            }
-            if (outlet != null && (loop.pipelinesWrites() || outlet.pendingBytes.get() > 0)) {
-                writer.handTo(loop.socketWriter(), outlet);
-            } else {
-                writer.writeTo(channel());
-            }
+            writer.writeTo(channel());
         }
     }
 

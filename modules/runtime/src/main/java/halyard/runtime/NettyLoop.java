@@ -51,7 +51,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private volatile boolean running = true;
     private boolean closing;
-    private @Nullable SocketWriter socketWriter;
     private boolean muted;
     private boolean logsLongTurns;
     private long beatNs;
@@ -253,17 +252,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         if (!woken.get() && !woken.getAndSet(true)) {
             events.wakeup();
         }
-    }
-
-    boolean pipelinesWrites() {
-        return logsLongTurns && beatNs == 0 && name.startsWith("shard");
-    }
-
-    SocketWriter socketWriter() {
-        if (socketWriter == null) {
-            socketWriter = new SocketWriter(name);
-        }
-        return socketWriter;
     }
 
     boolean isRunning() {
