@@ -66,6 +66,7 @@ final class Inbox implements PeerLinks.Listener {
     @Override
     public void onParcel(Peer peer, long nowNs) {
         peer.heardNs = nowNs;
+        peer.parcelNs = nowNs;
         if (readers.backing.followed() == peer) {
             self.leaderHeardNs = nowNs;
         }

@@ -61,7 +61,7 @@ final class LaneOrder {
         movedNs += pauseNs;
     }
 
-    /** Returns false for a frame that only keeps a lane in use. */
+    /** Returns false for a parcel that has come before, or only keeps its lane in use. */
     boolean onFrame(int lane, DirectBuffer frame, long nowNs) {
         int template = frame.capacity() >= MessageHeaderDecoder.ENCODED_LENGTH
                 ? header.wrap(frame, 0).templateId()
@@ -85,11 +85,8 @@ final class LaneOrder {
 
     private boolean onParcel(int lane, DirectBuffer frame, long nowNs) {
         long sequence = Parcels.sequenceOf(frame);
-        if (sequence == 0) {
-            return false;
-        }
         if (sequence <= taken || parked.containsKey(sequence)) {
-            throw new MalformedDataException("it sent a parcel twice");
+            return false;
         }
         movedNs = parked.isEmpty() ? nowNs : movedNs;
         lastOnLink = lane == LINK ? sequence : lastOnLink;

@@ -1,6 +1,9 @@
 package halyard.replication;
 
 import halyard.runtime.Link;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +14,26 @@ import org.jspecify.annotations.Nullable;
 final class Lanes {
     static final int COUNT = 8;
 
+    private static final byte[] EMPTY = {};
+
+    private static final class Sent {
+        final long sequence;
+        final byte[] packed;
+        int lane;
+        long sentNs;
+
+        Sent(long sequence, byte[] packed) {
+            this.sequence = sequence;
+            this.packed = packed;
+        }
+    }
+
     private final @Nullable Link[] links = new Link[COUNT + 1];
+    /** Those that the peer has not yet taken, oldest first. The peer's room for batches bounds them. */
+    private final ArrayDeque<Sent> unconfirmed = new ArrayDeque<>();
+
+    private final BitSet stalled = new BitSet();
+    private long movedNs;
     private int current;
     private long sent;
     private boolean inUse;
@@ -38,36 +60,55 @@ final class Lanes {
         return false;
     }
 
-    /** The next lane whose socket has taken all so far, or null. */
-    @Nullable
-    Link nextFree() {
-        for (int tried = 0; tried < COUNT; tried++) {
-            current = current % COUNT + 1;
-            Link link = links[current];
-            if (link != null && link.isOpen() && link.backlog() == 0) {
-                return link;
-            }
-        }
-        return null;
+    /** Moves on to a lane whose socket has taken all so far, for the next {@link #send}. Returns whether there is one. */
+    boolean findFree() {
+        return findLane(0);
     }
 
     /** Says which way the next batches go. A change is marked on the link, behind all that it has carried. */
     void use(boolean lanes, Link link, Parcels parcels) {
         if (lanes != inUse) {
             inUse = lanes;
-            parcels.send(link, ++sent, 0);
+            parcels.send(link, ++sent, EMPTY);
         }
     }
 
-    void send(Link lane, Parcels parcels, int contentsLength) {
-        parcels.send(lane, ++sent, contentsLength);
+    void send(Parcels parcels, int contentsLength, long nowNs) {
+        unconfirmed.add(new Sent(++sent, parcels.pack(contentsLength)));
+        dispatch(unconfirmed.getLast(), parcels, nowNs);
+    }
+
+    /**
+     * A connection that has lost packets can stand still for a second while the others are idle. So when the peer has
+     * awaited one parcel for {@code patienceNs}, all in that lane go again by the others.
+     */
+    void watch(long taken, Parcels parcels, long patienceNs, long nowNs) {
+        while (!unconfirmed.isEmpty() && unconfirmed.element().sequence <= taken) {
+            unconfirmed.remove();
+            movedNs = nowNs;
+        }
+        Sent due = unconfirmed.peek();
+        if (due == null) {
+            stalled.clear();
+        } else if (due.sequence == taken + 1
+                && nowNs - movedNs > patienceNs
+                && nowNs - due.sentNs > 2 * patienceNs
+                && stalled.cardinality() < COUNT / 2) {
+            int lane = due.lane;
+            stalled.set(lane);
+            for (Sent each : unconfirmed) {
+                if (each.lane == lane && findLane(Integer.MAX_VALUE)) {
+                    dispatch(each, parcels, nowNs);
+                }
+            }
+        }
     }
 
     /** Firewalls forget idle connections, and a lane may be idle for months. */
     void keepInUse(Parcels parcels) {
         for (Link link : links) {
             if (link != null && link.backlog() == 0) {
-                parcels.send(link, 0, 0);
+                parcels.send(link, 0, EMPTY);
             }
         }
     }
@@ -78,5 +119,22 @@ final class Lanes {
                 link.close();
             }
         }
+    }
+
+    private boolean findLane(int maxBacklog) {
+        for (int tried = 0; tried < COUNT; tried++) {
+            current = current % COUNT + 1;
+            Link link = links[current];
+            if (link != null && link.isOpen() && link.backlog() <= maxBacklog && !stalled.get(current)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void dispatch(Sent parcel, Parcels parcels, long nowNs) {
+        parcel.lane = current;
+        parcel.sentNs = nowNs;
+        parcels.send(Objects.requireNonNull(links[current]), parcel.sequence, parcel.packed);
     }
 }

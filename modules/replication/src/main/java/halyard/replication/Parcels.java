@@ -8,6 +8,7 @@ import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.ParcelDecoder;
 import halyard.replication.sbe.ParcelEncoder;
 import halyard.runtime.Link;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -38,18 +39,20 @@ final class Parcels {
         return HEADER_LENGTH + packed.length;
     }
 
-    /** Where to write what {@link #send} packs. */
+    /** Where to write what {@link #pack} takes. */
     MutableDirectBuffer contents() {
         return contents;
     }
 
-    void send(Link on, long sequence, int contentsLength) {
-        int length = contentsLength == 0
-                ? 0
-                : (int) Zstd.compressByteArray(packed, 0, packed.length, plain, 0, contentsLength, LEVEL);
-        on.commit(parcel.wrapAndApplyHeader(on.claim(HEADER_LENGTH + length), 0, header)
+    byte[] pack(int contentsLength) {
+        long length = Zstd.compressByteArray(packed, 0, packed.length, plain, 0, contentsLength, LEVEL);
+        return Arrays.copyOf(packed, (int) length);
+    }
+
+    void send(Link on, long sequence, byte[] bytes) {
+        on.commit(parcel.wrapAndApplyHeader(on.claim(HEADER_LENGTH + bytes.length), 0, header)
                 .sequence(sequence)
-                .putZstd(packed, 0, length)
+                .putZstd(bytes, 0, bytes.length)
                 .limit());
     }
 

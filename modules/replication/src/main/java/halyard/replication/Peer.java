@@ -22,6 +22,7 @@ final class Peer {
     Lanes lanes = new Lanes();
 
     long parcelsTaken;
+    long parcelNs = -Timeouts.FOREVER_NS;
     boolean heard;
     long heardNs;
     /** The highest offset that it has called final, kept while it is away so that the journal waits for it. */

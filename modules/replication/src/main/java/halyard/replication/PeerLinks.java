@@ -108,6 +108,7 @@ final class PeerLinks {
         }
 
         void work(long nowNs) {
+            peer.lanes.watch(peer.said.parcelsTaken(), parcels, timeouts.takeoverNs(), nowNs);
             if (peer.link == null) {
                 dial(nowNs);
             } else if (Math.max(nowNs - activeNs, order.stalledNs(nowNs)) > timeouts.deadLinkNs()) {

@@ -102,6 +102,15 @@ public final class Replication {
         return backing.followed() != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
     }
 
+    /** Whether acks wait for this replica to sync a backlog. Matching it meanwhile would only slow that down. */
+    public boolean isBeingFilled(long nowNs) {
+        Peer primary = backing.followed();
+        return primary != null
+                && self.isFarBehind(primary)
+                && journal.synced() < primary.said.startRecordEnd()
+                && nowNs - primary.parcelNs < timeouts.takeoverNs();
+    }
+
     /** Whether it has recovered, and matched all that its journal held then. Until then its answers would be stale. */
     public boolean hasCaughtUp() {
         return caughtUp;

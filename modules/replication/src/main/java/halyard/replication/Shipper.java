@@ -67,7 +67,7 @@ final class Shipper {
         }
         for (int i = 0; i < FRAMES_A_TURN; i++) {
             boolean bulk = cursor < bulkEnd;
-            if (link.backlog() > MAX_BACKLOG || !(bulk ? sendByLane(link, limit) : sendByLink(link, limit))) {
+            if (link.backlog() > MAX_BACKLOG || !(bulk ? sendByLane(link, limit, nowNs) : sendByLink(link, limit))) {
                 return false;
             }
         }
@@ -106,14 +106,13 @@ final class Shipper {
         epoch = forEpoch;
     }
 
-    private boolean sendByLane(Link link, long limit) {
-        Link lane = peer.lanes.nextFree();
-        int batch = lane == null ? -1 : nextBatch(limit);
-        if (lane == null || batch < 0) {
+    private boolean sendByLane(Link link, long limit, long nowNs) {
+        int batch = peer.lanes.findFree() ? nextBatch(limit) : -1;
+        if (batch < 0) {
             return false;
         }
         peer.lanes.use(true, link, parcels);
-        peer.lanes.send(lane, parcels, fill(parcels.contents(), batch, limit));
+        peer.lanes.send(parcels, fill(parcels.contents(), batch, limit), nowNs);
         return true;
     }
 
@@ -131,7 +130,6 @@ final class Shipper {
     /** Writes an Entries that starts with the batch at the cursor, and returns its length. */
     private int fill(MutableDirectBuffer frame, int firstBatch, long limit) {
         int batch = firstBatch;
-        int maxLength = maxFrameLength(journal.maxBatch());
         entries.wrapAndApplyHeader(frame, 0, header).stream(stream)
                 .epoch(epoch)
                 .rewinds(rewinds)
@@ -143,7 +141,7 @@ final class Shipper {
             length += batchLength;
             cursor += batchLength;
             batch = nextBatch(limit);
-        } while (batch >= 0 && length + Batch.length(reader.buffer(), batch) <= maxLength);
+        } while (batch >= 0 && length + Batch.length(reader.buffer(), batch) <= frame.capacity());
         frame.putInt(HEADER_LENGTH - Integer.BYTES, length - HEADER_LENGTH);
         return length;
     }

@@ -49,8 +49,10 @@ final class Standing {
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;
-        parcels = new Parcels(Shipper.maxFrameLength(journal.maxBatch()));
         farBehindBytes = (journal.appendLimit() - journal.synced()) / 4;
+        // Large parcels let the disk read the next stretch while the last is being packed.
+        parcels = new Parcels(
+                Math.max(Shipper.maxFrameLength(journal.maxBatch()), (int) Long.highestOneBit(farBehindBytes) / 16));
     }
 
     int promised() {

@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,14 +86,30 @@ final class LaneOrderTest {
     }
 
     @Test
-    void aDamagedOrRepeatedParcelIsMalformed() {
+    void theOtherLanesCarryWhatAStalledOneHoldsAndEachParcelIsReadOnce() {
+        IntStream.range(0, 20).forEach(number -> send(number, true));
+        IntStream.rangeClosed(0, Lanes.COUNT).filter(lane -> lane != 3).forEach(this::deliver);
+        lanes.watch(order.parcelsTaken(), parcels, 100, 150);
+        lanes.watch(order.parcelsTaken(), parcels, 100, 250);
+        IntStream.rangeClosed(0, Lanes.COUNT).filter(lane -> lane != 3).forEach(this::deliver);
+        assertThat(read).containsExactly(0, 1);
+
+        lanes.watch(order.parcelsTaken(), parcels, 100, 251);
+        IntStream.rangeClosed(0, Lanes.COUNT).filter(lane -> lane != 3).forEach(this::deliver);
+        assertThat(read).hasSize(20);
+
+        deliver(3);
+        assertThat(read).isEqualTo(IntStream.range(0, 20).boxed().toList());
+    }
+
+    @Test
+    void aDamagedParcelIsMalformed() {
         send(0, true);
         deliver(LaneOrder.LINK);
         UnsafeBuffer parcel = wires.get(1).frames.remove();
         DirectBuffer cutShort = new UnsafeBuffer(parcel, 0, parcel.capacity() - 1);
 
         assertThatThrownBy(() -> order.onFrame(1, cutShort, 0)).isInstanceOf(MalformedDataException.class);
-        assertThatThrownBy(() -> order.onFrame(1, parcel, 0)).hasMessageContaining("twice");
         assertThat(read).isEmpty();
     }
 
@@ -104,7 +119,8 @@ final class LaneOrderTest {
         new EntriesEncoder().wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder());
         frame.putInt(FRAME_LENGTH - Integer.BYTES, number);
         if (byLane) {
-            lanes.send(Objects.requireNonNull(lanes.nextFree()), parcels, FRAME_LENGTH);
+            assertThat(lanes.findFree()).isTrue();
+            lanes.send(parcels, FRAME_LENGTH, 0);
         } else {
             link.commit(FRAME_LENGTH);
         }
