@@ -1,4 +1,4 @@
-# Overload: three collapses, and two policies
+# Overload
 
 The first three runs below were on a 32-vCPU Xeon that other builds were also using (load average 25 to 55). That made overload
 easy to reach, and makes the rates a lower bound. Each is one run.
@@ -104,8 +104,71 @@ after `OVERLOAD` (commit `7d635e8`). With that and a cheaper queue, 9 million ro
 But with 140 ms to West, a takeover's backlog then took seconds, and p99 with two sites was 1.0 to 1.9 s in place of 144 ms. It was taken
 back. Ignoring the flood rule for 500 ms after a takeover changed nothing.
 
+### Where the tails came from
+
+A trace of the controller's steps, and a build whose constants could be changed while it ran. Each figure is one flood of 3 s at
+2.3 million a second on one shard, without its first 200 ms.
+
+| change | accepted a second | p99 of the accepted, ms | of cancels | of rejects |
+| --- | ---: | ---: | ---: | ---: |
+| none | 893,000 | 16.5 | 12.8 | 17.8 |
+| Orders never expire early. | 790,000 | 28.3 | 8.1 | 1.2 |
+| The primary rejects a loud session's order on arrival once the backlog is 3 ms. | 761,000 | 14.7 | 11.0 | 4.5 |
+| **That, and 32 KB in place of 128 may be final but unmatched.** | 836,000 | 13.6 | 8.6 | 3.9 |
+
+The second row also had 16 KB for the matcher and a target of 1 ms. Throughput differed as much between runs of one build as between these rows.
+
+- The median reject took 0.2 ms. But just over 1% were orders that had expired after 12 ms in the primary's queue, and those were the p99.
+- What is final but unmatched is a second queue, of up to 10 ms, and cancels can't pass it.
+- The load generator's lag was 1 ms at p99, so it was not the cause.
+- A flood makes turns long: 4, 5, 8, 11 and 17 ms in one trace. Four steps then took 29 ms, and left a backlog that took 170 ms to
+  clear. The rule now counts time.
+
+## A gateway that is full
+
+A gateway's 1.5 s start when it reads an attempt. On separate machines, saturated gateways left attempts in their sockets for longer than that.
+One machine shows it when North's gateways are stopped for 30 ms in every 34 under 600,000 actions a second, for 7 s without retries. One run each:
+
+| client | late answers | unresolved | rejected | North's p99 |
+| --- | ---: | ---: | ---: | ---: |
+| sends everything | 729,904 | 482,016 | 0 | 5.2 s |
+| **with `SendWindow`** | 0 | 0 | 548,503 | 1.9 s |
+
+Only the sender can bound that wait, since even rejecting is too much for a gateway that is slow enough.
+
+| option | why not |
+| --- | --- |
+| A fixed allowance, such as 1,024 unread attempts. | Tried: it halved the late answers. With 24 sessions, that is still seconds at a slow gateway. |
+| Small socket buffers. | They bound bytes, not time, and move the queue into the client. They would also cap a far client. |
+| A window for each shard, by its oldest unanswered attempt. | A takeover would look like a full gateway, and its backlog would then leave a round trip at a time. |
+| A window that always applies. | West's clients could only grow threefold in a round trip, and a spike is tenfold. |
+
+So the window applies only while 32 attempts are overdue, and a prompt reject confirms as well as an ack. At first one overdue attempt was enough,
+and a single order on a stalled shard held the next burst back.
+
+No window is safe against a gateway that slows down a hundredfold at once. For that, the client leaves a gateway that owes an answer for 2 s.
+
+On separate machines that ended the late answers, but 237,525 rows ended in doubt: one gateway read its clients faster than the hot shard's
+events. A gateway whose acks are 500 ms late now sheds loud sessions' orders, and the same flood left none unresolved.
+
+## The reduce that was shed
+
+The audit once saw a resubmitted reduce get `OVERLOAD` as its shard came back. We didn't catch it again, so we read every path, and wrote a test for each of these.
+
+| path | now |
+| --- | --- |
+| A lookup made during the outage ran out of time after it. The cause was then taken from the present. This fits the record best. | It keeps the cause of its arrival. |
+| Held cancels filled the link, and a reduce can't be held. | Reduces have room beyond them. |
+| A session's own unanswered orders used up its share of the gateway's table. | Within its rate, a cancel needs only a free slot. |
+| A gateway holds up to 83,000 cancels of one session, and the primary queued 16,384. | No cancel lacks room until all new orders do. |
+| Cancels and reduces expired after 1 s in the queue, and cancels on their way. | They don't. |
+| Resubmitted orders filled the pool of repeats. | A quarter is kept. |
+
 ## What is still wrong
 
-- After such a flood the drain runs at 350,000 a second, with few rejects. Our guess: each late order finds its ID reserved by its cancel, on disk.
+- After a flood with retries, the hot shard drains at under half its capacity while nothing waits in its lanes. That fits our guess that each late
+  order waits for the disk, where its cancel reserved its ID. We haven't counted those reads.
 - A millisecond at ten times 2.3 million a second is 23,000 rows. Three of those a second hold 3% of all rows, so they set the tails.
-- The primary keeps a small queue object for every session that has ever had to wait.
+- Only the Java client has a window. Any other must bound its own unanswered attempts.
+- A gateway that is behind goes on serving its feeds.
+- A reduce that is held up for over 1 s on its way to the primary is still rejected, like the orders around it, because it could swap places with a later replace.
