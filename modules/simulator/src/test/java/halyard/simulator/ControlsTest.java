@@ -74,6 +74,23 @@ final class ControlsTest extends Scenario {
     }
 
     @Test
+    void aRepeatIsMarkedAlsoAtAGatewayWhoseStreamHasYetToShowTheFirst() {
+        rest(3);
+        trade(west, 1);
+        List<MassCancelResult> first = massCancel(north, ALL);
+        runUntil("the answer", SECOND, () -> !first.isEmpty());
+
+        List<MassCancelResult> again = massCancel(west, ALL);
+        runUntil("the answer", SECOND, () -> !again.isEmpty());
+        List<MassCancelResult> fresh = massCancel(west, MassCancel.ofAccount(ACCOUNT, INSTRUMENT, ClientId.of("new")));
+        runUntil("the answer", SECOND, () -> !fresh.isEmpty());
+
+        assertThat(first.get(0).repeat()).isFalse();
+        assertThat(again).containsExactly(new MassCancelResult(first.get(0).shards(), true));
+        assertThat(fresh.get(0).repeat()).isFalse();
+    }
+
+    @Test
     void tradingAndASmallMassCancelGoOnDuringALongOne() {
         rest(3000);
         Action other = bid();

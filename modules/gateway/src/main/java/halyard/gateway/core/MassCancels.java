@@ -8,6 +8,7 @@ import halyard.orders.RejectCause;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,22 @@ final class MassCancels {
         int epoch;
         long notBeforeNs;
 
+        /** Its sendings that may have been sequenced. */
+        int unrefuted;
+
+        /** Its outcome from the stream, while the primary is asked whose sending that was. */
+        MassCancelResult.@Nullable Shard ended;
+
+        long checkNumber;
+
         Part(MassCancelCall call) {
             this.call = call;
             call.cancel.toStandIn(call.session.key, standIn);
+        }
+
+        void count(int sendings) {
+            unrefuted += sendings;
+            call.unrefuted += sendings;
         }
 
         boolean isFor(Action ended) {
@@ -78,8 +92,11 @@ final class MassCancels {
 
     void onReject(long number) {
         Part part = sent.remove(number);
-        if (part != null) {
-            part.call.unrefuted -= part.epoch == Attempt.LOOKUP ? 0 : 1;
+        if (part != null && part.ended != null) {
+            parts.remove(part);
+            finish(part, part.ended, number == part.number);
+        } else if (part != null) {
+            part.count(part.epoch == Attempt.LOOKUP ? 0 : -1);
             part.link = null;
             part.notBeforeNs =
                     part.epoch == Attempt.LOOKUP ? 0 : context.clock().nowNs() + RETRY_NS;
@@ -91,7 +108,7 @@ final class MassCancels {
         Control.Swept swept = event.endedMassCancel();
         if (part != null && swept != null && part.isFor(event.action)) {
             parts.remove(part);
-            finish(part, swept, event, true);
+            finish(part, outcome(swept, event), number == part.number);
         }
     }
 
@@ -103,9 +120,14 @@ final class MassCancels {
         }
         for (Iterator<Part> each = parts.iterator(); each.hasNext(); ) {
             Part part = each.next();
-            if (part.isFor(event.action)) {
-                each.remove();
-                finish(part, swept, event, false);
+            if (part.ended == null && part.isFor(event.action)) {
+                part.ended = outcome(swept, event);
+                if (part.unrefuted == 1 && awaitsPrimary(part)) {
+                    checkOrigin(part);
+                } else {
+                    each.remove();
+                    finish(part, part.ended, part.unrefuted == 0);
+                }
             }
         }
     }
@@ -124,7 +146,12 @@ final class MassCancels {
     }
 
     private boolean endsNow(Part part) {
-        if (context.clock().busyNs() - part.call.arrivedNs <= ANSWER_LIMIT_NS) {
+        boolean late = context.clock().busyNs() - part.call.arrivedNs > ANSWER_LIMIT_NS;
+        if (part.ended != null && (late || !awaitsPrimary(part))) {
+            finish(part, part.ended, false);
+            return true;
+        }
+        if (!late) {
             return false;
         }
         RejectCause cause = replicas.primary() == null ? replicas.absenceCause() : RejectCause.OVERLOAD;
@@ -149,15 +176,43 @@ final class MassCancels {
         part.link = to;
         part.generation = to.generation;
         part.epoch = epoch;
-        part.call.unrefuted += primary != null ? 1 : 0;
+        part.count(primary != null ? 1 : 0);
         sent.put(part.number, part);
         to.requests.massCancel(part.number, epoch, context.loop().nanoTime(), part.call.session.key, part.call.cancel);
     }
 
-    private void finish(Part part, Control.Swept swept, EventReader event, boolean repeat) {
+    private boolean awaitsPrimary(Part part) {
+        ReplicaLink primary = replicas.primary();
+        return primary != null
+                && primary.equals(part.link)
+                && primary.generation == part.generation
+                && primary.epoch == part.epoch;
+    }
+
+    /**
+     * A stream that lags can show the end of someone's earlier sending. The primary answers repeats in order, and an
+     * original not at all. So if one more sending is answered first, the part's own was the original.
+     */
+    private void checkOrigin(Part part) {
+        part.checkNumber = ++lastNumber;
+        sent.put(part.checkNumber, part);
+        Objects.requireNonNull(part.link)
+                .requests
+                .massCancel(
+                        part.checkNumber,
+                        part.epoch,
+                        context.loop().nanoTime(),
+                        part.call.session.key,
+                        part.call.cancel);
+    }
+
+    private MassCancelResult.Shard outcome(Control.Swept swept, EventReader event) {
+        return new MassCancelResult.Shard(shard, swept.sweep(), event.position, event.epoch, swept.cancelled());
+    }
+
+    private void finish(Part part, MassCancelResult.Shard outcome, boolean repeat) {
         sent.remove(part.number);
-        part.call.onSwept(
-                new MassCancelResult.Shard(shard, swept.sweep(), event.position, event.epoch, swept.cancelled()),
-                repeat);
+        sent.remove(part.checkNumber);
+        part.call.onSwept(outcome, repeat);
     }
 }
