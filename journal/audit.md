@@ -1,0 +1,30 @@
+# The audit's text interfaces, and reading the libraries' docs
+
+## FIX has no acks
+
+An ExecutionReport says that an order is new before its fills, and an ack says how the action ended. Rebuilding acks from reports would
+have put a second guess about FIX between the venue and the checks. So a binary connection follows each FIX session, the usual checks
+judge that stream, and the FIX reports must equal what it makes due. The WebSocket maps one to one, and needed no new check.
+
+## Judging a grace period from outside
+
+A client can't know whether its gateway reached the primary, so its own connection proves nothing during a fault, and faults fill most
+of a run. A sequenced order does prove it. The check therefore uses only the venue's timestamps: a disconnect needs a stretch in one epoch
+with no order of that session, and an absence must end its orders within one epoch. It can't see a period that starts again late.
+
+## What they found
+
+| finding | cause | remedy |
+| --- | --- | --- |
+| FIX cancels were shed more often than orders (11 of 882 against 19 of 2,074), some as `OVERLOAD` in a cut. | A cancel of an ID that the gateway hasn't seen needs a lookup, and only the primary's miss counts. The lookup failed at once, or after 0.4 s. | It is tried again for 1.4 s. Sending the cancel without it could reserve an ID that a replace is about to use. |
+| FIX answers took up to 1.89 s on an idle venue. | The core's 1.5 s began after the adapter's wait. | The adapter has a deadline of its own. The longest is now 1.69 s. |
+| A mass cancel was answered twice without `repeat`. | West's stream showed the first one's end after the second was sent. | The gateway asks the primary once more, which costs the answer a round trip. Comparing clocks would have been wrong under skew, and a nonce in the journal a change of format. |
+
+Reading Netty's documents found three faults that loopback hides, since it has no TLS: a request behind a FIX Logon waited for later bytes,
+a gentle close sent no `close_notify`, and a dropped reader kept its unsent bytes for 3 s.
+
+## Not warming up HTTP and FIX
+
+A gateway's first HTTP answer takes 83 to 103 ms, and its first FIX logon and order 64 to 74 ms (four gateways each, on a shared 32-vCPU machine).
+Fifty actions over each interface in the warm-up made that 20 to 29 and 34 to 41 ms, and each gateway's start 2.5 s longer. A longer rehearsal
+would have made the shared core's call sites polymorphic for gateways that only ever serve the binary protocol. Neither was kept.
