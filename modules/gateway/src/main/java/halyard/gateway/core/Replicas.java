@@ -157,9 +157,6 @@ final class Replicas {
                 best = links[i];
             }
         }
-        if (primary != null && primary.isServing()) {
-            best = primary;
-        }
         if (!Objects.equals(best, source)) {
             shard.log(best == null ? "no replica to follow" : "following " + best.site);
             if (source != null) {
