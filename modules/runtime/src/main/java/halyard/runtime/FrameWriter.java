@@ -3,9 +3,6 @@ package halyard.runtime;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -61,30 +58,10 @@ final class FrameWriter {
         }
         claimedLength = NO_CLAIM;
         queuedBytes = 0;
-        if (buffers.size() == 1 && sendsAtOnce(channel, buffers.getFirst())) {
-            buffers.remove().release();
-            return;
-        }
         for (ByteBuf next = buffers.poll(); next != null; next = buffers.poll()) {
             channel.write(next, channel.voidPromise());
         }
         channel.flush();
-    }
-
-    /** The ring would send only in the next turn. Returns whether all has gone. */
-    private static boolean sendsAtOnce(Channel channel, ByteBuf bytes) {
-        if (!channel.isWritable()
-                || !(channel.pipeline().first() instanceof NettyLink)
-                || !(channel instanceof UnixChannel unix)) {
-            return false;
-        }
-        try {
-            bytes.skipBytes(
-                    ((Socket) unix.fd()).sendAddress(bytes.memoryAddress(), bytes.readerIndex(), bytes.writerIndex()));
-        } catch (IOException nettyWillMeetItToo) {
-            return false;
-        }
-        return !bytes.isReadable();
     }
 
     int backlog(Channel channel) {

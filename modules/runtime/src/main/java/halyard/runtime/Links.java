@@ -1,6 +1,5 @@
 package halyard.runtime;
 
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -10,8 +9,6 @@ final class Links {
     private final NettyLoop loop;
     private final ArrayDeque<NettyLink> unflushed = new ArrayDeque<>();
     private final ArrayDeque<NettyLink> ended = new ArrayDeque<>();
-    private final ArrayDeque<NettyLink> readers = new ArrayDeque<>();
-    private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>();
     private final UnsafeBuffer discardedView = new UnsafeBuffer();
     private byte[] discardedBytes = new byte[0];
 
@@ -21,17 +18,6 @@ final class Links {
 
     void flushLater(NettyLink link) {
         unflushed.add(link);
-    }
-
-    void readLater(NettyLink link, ByteBuf input) {
-        readers.add(link);
-        unread.add(input);
-    }
-
-    void readQueued() {
-        while (!readers.isEmpty()) {
-            readers.remove().take(unread.remove());
-        }
     }
 
     void announceLater(NettyLink link) {

@@ -6,7 +6,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -167,15 +166,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (channel instanceof IoUringSocketChannel) {
-            // Netty takes completions for as long as more keep coming, so work done here would put off the turn.
-            links.readLater(this, (ByteBuf) message);
-        } else {
-            take((ByteBuf) message);
-        }
-    }
-
-    void take(ByteBuf input) {
+        ByteBuf input = (ByteBuf) message;
         try {
             reader.read(input);
         } catch (Throwable failure) {
@@ -194,7 +185,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        links.readQueued();
         end();
     }
 

@@ -66,7 +66,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
      * @param onFailure hears, once and on the loop's thread, the exception that stopped the loop
      */
     public NettyLoop(String name, long spinNs, Consumer<Throwable> onFailure) {
-        this(name, spinNs, onFailure, Transport.forLoop(name));
+        this(name, spinNs, onFailure, Transport.best());
     }
 
     NettyLoop(String name, long spinNs, Consumer<Throwable> onFailure, Transport transport) {
@@ -329,7 +329,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     private long finishTurn(Duty duty) {
-        links.readQueued();
         for (int i = 0; i < workers.size(); i++) {
             workers.get(i).finishJobs();
         }

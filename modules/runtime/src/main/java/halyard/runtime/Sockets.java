@@ -11,7 +11,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.uring.IoUringChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
@@ -156,9 +155,6 @@ public final class Sockets {
 
     private void adopt(SocketChannel channel, Consumer<SocketChannel> setUp) {
         channel.config().setAllocator(allocator());
-        if (transport == Transport.IO_URING) {
-            channel.config().setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, Transport.BUFFER_GROUP);
-        }
         loop.guard(() -> {
             channel.config().setTcpNoDelay(true);
             setUp.accept(channel);
