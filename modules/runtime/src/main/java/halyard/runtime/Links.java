@@ -6,10 +6,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The links of one loop that need something from its turn. Idle links are in no list, so they cost nothing. */
 final class Links {
-    private static final int CLIENTS_PER_TURN = 32;
-
     private final NettyLoop loop;
-    private final ArrayDeque<NettyLink> clients = new ArrayDeque<>();
     private final ArrayDeque<NettyLink> unflushed = new ArrayDeque<>();
     private final ArrayDeque<NettyLink> ended = new ArrayDeque<>();
     private final UnsafeBuffer discardedView = new UnsafeBuffer();
@@ -20,7 +17,7 @@ final class Links {
     }
 
     void flushLater(NettyLink link) {
-        (link.isClient() ? clients : unflushed).add(link);
+        unflushed.add(link);
     }
 
     void announceLater(NettyLink link) {
@@ -41,16 +38,6 @@ final class Links {
         for (int count = ended.size(); count > 0 && loop.isRunning(); count--) {
             ended.remove().announceClosed();
         }
-    }
-
-    /** Keeps a turn short however many clients have something to hear. Returns whether more wait. */
-    boolean flushSomeClients() {
-        for (int i = 0; i < CLIENTS_PER_TURN && !clients.isEmpty() && loop.isRunning(); i++) {
-            if (clients.remove().finishTurn()) {
-                loop.wake();
-            }
-        }
-        return !clients.isEmpty();
     }
 
     void flush() {

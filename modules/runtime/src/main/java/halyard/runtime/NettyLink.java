@@ -38,7 +38,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private @Nullable SocketChannel channel;
     private @Nullable LinkHandler handler;
     private Set<Role> roles = Set.of();
-    private boolean isClient;
     private boolean awaitsFlush;
     private boolean backlogWasSeen;
 
@@ -59,15 +58,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
         // The channel can't be written to before it is registered, which is done when it becomes active.
         handler = new Accepting(acceptor);
         return this;
-    }
-
-    NettyLink ofClient() {
-        isClient = true;
-        return this;
-    }
-
-    boolean isClient() {
-        return isClient;
     }
 
     void setRoles(Set<Role> proven) {

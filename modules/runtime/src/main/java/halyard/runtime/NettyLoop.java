@@ -174,8 +174,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void listenForClients(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
         sockets.listenForClients(
-                address,
-                channel -> new NettyLink(this, links, maxFrameLength).ofClient().accept(channel, acceptor));
+                address, channel -> new NettyLink(this, links, maxFrameLength).accept(channel, acceptor));
     }
 
     @Override
@@ -338,7 +337,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         links.announceClosed();
         long deadlineNs = running ? duty.work(nanoTime()) : 0;
         links.flush();
-        return links.flushSomeClients() ? 0 : deadlineNs;
+        return deadlineNs;
     }
 
     private void runCommands() {
