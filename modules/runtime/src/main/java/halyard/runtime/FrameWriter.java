@@ -12,9 +12,6 @@ final class FrameWriter {
     /** The largest size that Netty's pool serves from the thread's own cache, without a lock. */
     static final int BUFFER_SIZE = 32 * 1024;
 
-    /** For a link that last sent little. Thousands of those in one turn would exhaust the cache of large buffers. */
-    private static final int SMALL_BUFFER_SIZE = 1024;
-
     /** What Netty adds to its count of pending bytes for each buffer. */
     private static final int NETTY_BYTES_PER_BUFFER = 96;
 
@@ -24,7 +21,6 @@ final class FrameWriter {
     private final UnsafeBuffer view = new UnsafeBuffer();
     private int claimedLength = NO_CLAIM;
     private long queuedBytes;
-    private int firstBufferSize = SMALL_BUFFER_SIZE;
 
     MutableDirectBuffer claim(int maxLength) {
         if (maxLength < 0) {
@@ -34,7 +30,7 @@ final class FrameWriter {
         ByteBuf last = buffers.peekLast();
         if (last == null || last.writableBytes() < needed) {
             // Twice the claim, so that large claims with small commits still leave each buffer half full.
-            int capacity = Math.max(last == null ? firstBufferSize : BUFFER_SIZE, Math.multiplyExact(2, needed));
+            int capacity = Math.max(BUFFER_SIZE, Math.multiplyExact(2, needed));
             last = Sockets.allocator().directBuffer(capacity, capacity);
             buffers.addLast(last);
         }
@@ -60,7 +56,6 @@ final class FrameWriter {
         if (queuedBytes == 0) {
             return;
         }
-        firstBufferSize = queuedBytes > SMALL_BUFFER_SIZE / 2 ? BUFFER_SIZE : SMALL_BUFFER_SIZE;
         claimedLength = NO_CLAIM;
         queuedBytes = 0;
         for (ByteBuf next = buffers.poll(); next != null; next = buffers.poll()) {
