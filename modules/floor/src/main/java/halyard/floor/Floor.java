@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
+import org.agrona.IoUtil;
 
 /**
  * Measures the least that an ack can cost on this machine: client, gateway, primary, relay, standby and back, with a
@@ -33,6 +34,8 @@ public final class Floor {
             }
             nodes.connect();
             return measure(layout, settings);
+        } finally {
+            IoUtil.delete(AeronLoop.folderOf(ProcessHandle.current().pid()).toFile(), true);
         }
     }
 
