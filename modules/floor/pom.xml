@@ -25,10 +25,5 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.aeron</groupId>
-      <artifactId>aeron-driver</artifactId>
-      <version>1.51.0</version>
-    </dependency>
   </dependencies>
 </project>

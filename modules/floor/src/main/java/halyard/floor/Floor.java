@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
-import org.agrona.IoUtil;
 
 /**
  * Measures the least that an ack can cost on this machine: client, gateway, primary, relay, standby and back, with a
@@ -34,8 +33,6 @@ public final class Floor {
             }
             nodes.connect();
             return measure(layout, settings);
-        } finally {
-            IoUtil.delete(AeronLoop.folderOf(ProcessHandle.current().pid()).toFile(), true);
         }
     }
 

@@ -3,7 +3,6 @@ package halyard.floor;
 import halyard.orders.Site;
 import halyard.relay.Relay;
 import halyard.relay.RelaySettings;
-import halyard.runtime.Address;
 import halyard.runtime.Disk;
 import halyard.runtime.FileDisk;
 import halyard.runtime.Loop;
@@ -70,18 +69,12 @@ final class FloorNode {
         }
     }
 
-    private void open(Kind kind, Site site) throws IOException {
-        if (kind == Kind.RELAY && !AeronLoop.MODE.isEmpty()) {
-            for (var route : layout.routes()) {
-                new Thread(new DatagramRelay(List.of(route)), "relay").start();
-            }
-            return;
-        }
+    private void open(Kind kind, Site site) {
         switch (kind) {
             case RELAY ->
                 new Relay(RelaySettings.between(Site.NORTH, Site.SOUTH, layout.control()), FloorNode::die)
                         .start(layout.routes());
-            case GATEWAY -> start("gateway", site, layout.gateway(site), loop -> new BareGateway(loop, layout, site));
+            case GATEWAY -> start("gateway", loop -> new BareGateway(loop, layout, site));
             case ENGINE -> {
                 Disk disk = new FileDisk(settings.folder());
                 for (int i = 0; i < settings.journals(); i++) {
@@ -89,8 +82,6 @@ final class FloorNode {
                     String name = "floor-" + ProcessHandle.current().pid() + "-" + number;
                     start(
                             "replica-" + number,
-                            site,
-                            layout.replica(number, site, site),
                             loop -> new BareReplica(
                                     loop, layout, number, site, new BareJournal(loop, disk, name, settings)));
                 }
@@ -98,17 +89,14 @@ final class FloorNode {
         }
     }
 
-    private void start(String name, Site site, Address own, Function<Loop, Stage> factory) {
+    private void start(String name, Function<Loop, Stage> factory) {
         NettyLoop loop = new NettyLoop(name, settings.spinNs(), FloorNode::die);
         loop.wakePromptly();
         loop.start(started -> {
-            AeronLoop aeron = AeronLoop.MODE.isEmpty()
-                    ? null
-                    : new AeronLoop(started, own, layout.gateway(site), settings.spinNs() > 0);
-            Stage stage = factory.apply(aeron == null ? started : aeron);
+            Stage stage = factory.apply(started);
             stage.open();
             stages.add(new Running(loop, stage));
-            return aeron == null ? stage : aeron.around(stage);
+            return stage;
         });
     }
 
