@@ -81,6 +81,7 @@ final class Checkpoints {
         Runnable rename = () -> {
             parts.disk().rename(name, CheckpointFile.NAME);
             parts.disk().syncFolder();
+            parts.events().keepCheckpoint(atHistoryOffset);
         };
         parts.history()
                 .sync(() -> worker.run(rename, () -> {
