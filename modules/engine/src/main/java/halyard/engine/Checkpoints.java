@@ -81,7 +81,6 @@ final class Checkpoints {
         Runnable rename = () -> {
             parts.disk().rename(name, CheckpointFile.NAME);
             parts.disk().syncFolder();
-            parts.events().keepCheckpoint(atHistoryOffset);
         };
         parts.history()
                 .sync(() -> worker.run(rename, () -> {

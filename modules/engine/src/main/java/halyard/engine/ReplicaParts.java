@@ -21,7 +21,6 @@ record ReplicaParts(
         ReplicaSettings settings,
         Journal journal,
         History history,
-        RegeneratedEvents events,
         Replication replication,
         ShardMatcher matcher,
         Dealer dealer) {
@@ -32,14 +31,13 @@ record ReplicaParts(
         MatchedState state = CheckpointFile.readLatest(disk, loop.random().nextLong(), loop);
         var identity = new ReplicaIdentity(venue.id(), venue.shardCount(), shard, site.ordinal());
         var journal = new Journal(loop, disk.folder("journal"), log, settings.journal(), identity, state.anchor());
-        var events = new RegeneratedEvents(disk, identity);
-        var history = new History(loop, events, settings.history(), venue.id(), state.historyOffset);
+        var history = new History(loop, disk.folder("history"), settings.history(), venue.id(), state.historyOffset);
         var replication = new Replication(venue, site, shard, loop, journal);
         var matcher = new ShardMatcher(state, journal, history, replication, settings.markEvery());
         loop.log("starts at position " + state.position + ", with " + (journal.end() - state.journalOffset)
                 + " bytes of journal after it");
         return new ReplicaParts(
-                venue, site, shard, loop, disk, settings, journal, history, events, replication, matcher, new Dealer());
+                venue, site, shard, loop, disk, settings, journal, history, replication, matcher, new Dealer());
     }
 
     Timeouts timeouts() {

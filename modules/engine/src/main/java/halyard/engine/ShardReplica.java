@@ -193,11 +193,18 @@ public final class ShardReplica implements Duty {
     private long keepHouse(long nowNs) {
         long deadline = Math.min(checkpoints.work(nowNs), catchup.work(nowNs));
         long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * statusIntervalNs);
+        long neededByPeers = replication.neededByPeersFrom();
         for (int i = 0; i < callers.size(); i++) {
             deadline = callers.get(i).work(nowNs, ownPauseNs) ? nowNs : deadline;
+            neededByPeers = Math.min(neededByPeers, callers.get(i).neededFrom());
         }
+        ReplicaSettings settings = parts.settings();
+        long replayFrom = checkpoints.journalOffset();
+        long keepFrom = Math.max(
+                replayFrom - settings.maxKeptBytes(),
+                Math.min(neededByPeers, replayFrom - settings.checkpointBytes() / 2));
         space.work(nowNs);
-        deadline = Math.min(deadline, parts.journal().work(nowNs, 0));
+        deadline = Math.min(deadline, parts.journal().work(nowNs, Math.max(0, keepFrom)));
         return Math.min(deadline, parts.history().work(nowNs));
     }
 

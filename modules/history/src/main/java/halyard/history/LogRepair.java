@@ -22,7 +22,7 @@ final class LogRepair {
     private byte @Nullable [] mending;
     private long scrubbed;
     private long scrubLimit;
-    private long scrubDueNs = Long.MAX_VALUE; // Nothing is stored to scrub.
+    private long scrubDueNs;
 
     LogRepair(Storage storage, Segments segments, Tail tail, LogWriter writer) {
         this.storage = storage;
