@@ -86,7 +86,7 @@ public final class History implements AutoCloseable {
     /** Call it every turn. Returns the time by which it wants another. */
     public long work(long nowNs) {
         log.work(nowNs);
-        log.tail.dropBefore(Math.min(index.indexedEnd(), end() - storage.settings.batchBytes()));
+        log.tail.dropBefore(Math.min(index.indexedEnd(), end() - storage.settings.keptTailBytes()));
         return Math.min(index.work(nowNs), nowNs + IDLE_TURN_NS);
     }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param segmentBytes the size at which a log file is full
  * @param chunkBytes the unit in which the log's tail is held, and in which files are written and synced
- * @param batchBytes how much log makes one sorted run, and the least of the tail that stays in memory
+ * @param batchBytes how much log makes one sorted run
  * @param pageBytes the unit in which a run is read and checked
  * @param slabBytes the unit in which the filter and the counter marks take memory; a power of two
  * @param filterBytes the most that the filter may take
@@ -66,7 +66,10 @@ public record HistorySettings(
         return new HistorySettings(16 * KB, 8 * KB, 2 * KB, 256, 256, 2 * KB, KB, 3, 256, IdHasher.BITS, scrubRestNs);
     }
 
-    /** The most index entries in a batch: just under half of a table's slots. */
+    /** A cancel of an order that ended further back than this waits for a disk read, and its session with it. */
+long keptTailBytes() { return 5L * batchBytes / 2; }
+
+/** The most index entries in a batch: just under half of a table's slots. */
     int batchEntries() {
         return batchBytes / 32 * 15 / 16;
     }
