@@ -13,8 +13,8 @@ import org.agrona.DirectBuffer;
 /** Runs final batches through the books and appends the events to the history. It runs alike on all three replicas. */
 final class ShardMatcher implements BatchMatcher.Sink {
     // Short turns let the gateways work on the start of a burst while its end is matched.
-private static final int BYTES_A_TURN = 2 << 10;
-private static final int SLICES_OF_A_BACKLOG = 8;
+    private static final int BYTES_A_TURN = 2 << 10;
+    private static final int SLICES_OF_A_BACKLOG = 8;
     private static final int MAX_BYTES_A_TURN = 128 << 10;
 
     private final Journal journal;
@@ -56,7 +56,8 @@ private static final int SLICES_OF_A_BACKLOG = 8;
 
     /** Returns whether more could be matched at once. */
     boolean work() {
-        long stopAt = offset() + Math.min(MAX_BYTES_A_TURN, BYTES_A_TURN + (journal.knownFinal() - offset()) / SLICES_OF_A_BACKLOG);
+        long stopAt = offset()
+                + Math.min(MAX_BYTES_A_TURN, BYTES_A_TURN + (journal.knownFinal() - offset()) / SLICES_OF_A_BACKLOG);
         while (offset() < journal.knownFinal() && hasWholeHistory() && !history.isBackedUp()) {
             if (offset() >= stopAt) {
                 return true;

@@ -67,9 +67,11 @@ public record HistorySettings(
     }
 
     /** A cancel of an order that ended further back than this waits for a disk read, and its session with it. */
-long keptTailBytes() { return 5L * batchBytes / 2; }
+    long keptTailBytes() {
+        return 5L * batchBytes / 2;
+    }
 
-/** The most index entries in a batch: just under half of a table's slots. */
+    /** The most index entries in a batch: just under half of a table's slots. */
     int batchEntries() {
         return batchBytes / 32 * 15 / 16;
     }
