@@ -83,7 +83,7 @@ public final class ShardReplica implements Duty {
         deadline = Math.min(deadline, replication.act(nowNs));
 
         long matchedBefore = matcher.offset();
-        boolean more = matcher.work();
+        boolean more = !replication.isBeingFilled(nowNs) && matcher.work();
         more |= repeats.work(matcher.offset());
         // Matching frees room, and may be all that a new primary was waiting for.
         more |= matcher.offset() != matchedBefore
