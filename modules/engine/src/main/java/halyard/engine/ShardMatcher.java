@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.events.EventBlock;
 import halyard.history.History;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
@@ -16,6 +17,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     private static final int BYTES_A_TURN = 2 << 10;
     private static final int SLICES_OF_A_BACKLOG = 8;
     private static final int MAX_BYTES_A_TURN = 128 << 10;
+    private static final int LONG_GROUP_BLOCKS = 4;
 
     private final Journal journal;
     private final JournalReader reader;
@@ -25,6 +27,8 @@ final class ShardMatcher implements BatchMatcher.Sink {
     private final EraGuard eraGuard;
     private final BatchMatcher batches = new BatchMatcher(this);
     private MatchedState state;
+    private Runnable duringLongGroup = () -> {};
+    private int blocksInGroup;
 
     ShardMatcher(MatchedState state, Journal journal, History history, Replication replication, int markEvery) {
         this.state = state;
@@ -34,6 +38,11 @@ final class ShardMatcher implements BatchMatcher.Sink {
         this.markEvery = markEvery;
         reader = journal.newReader();
         eraGuard = new EraGuard(history, replication);
+    }
+
+    /** Sets what to do now and then amid the events of an action with very many fills. It must not read the books. */
+    void duringLongGroup(Runnable task) {
+        duringLongGroup = task;
     }
 
     MatchedState state() {
@@ -88,6 +97,10 @@ final class ShardMatcher implements BatchMatcher.Sink {
     @Override
     public void onBlock(DirectBuffer block, int length, long historyOffset) {
         history.appendNoted(block, length, historyOffset);
+        blocksInGroup = EventBlock.continuesGroup(block, 0) ? blocksInGroup + 1 : 1;
+        if (blocksInGroup % LONG_GROUP_BLOCKS == 0) {
+            duringLongGroup.run();
+        }
     }
 
     private void match(DirectBuffer buffer, int batch) {

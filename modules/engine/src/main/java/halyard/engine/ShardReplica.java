@@ -56,6 +56,7 @@ public final class ShardReplica implements Duty {
         parts = ReplicaParts.open(venue, site, shard, loop, disk, log, settings);
         replication = parts.replication();
         matcher = parts.matcher();
+        matcher.duringLongGroup(this::publishAtOnce);
         Worker files = loop.worker("checkpoints");
         repeats = new Repeats(parts.history(), matcher, settings.maxWaiting());
         sequencer = new Sequencer(parts, repeats);
@@ -176,6 +177,13 @@ public final class ShardReplica implements Duty {
             }
         }
         return deadline;
+    }
+
+    /** Lets the gateways work on the first fills of a sweep while the rest are being written. */
+    private void publishAtOnce() {
+        for (int i = 0; i < callers.size() && parts.isServing(); i++) {
+            callers.get(i).publishAtOnce(lastTurnNs);
+        }
     }
 
     /** A note that lasts is logged too, because it may be all that tells an operator why a shard is halted. */
