@@ -21,8 +21,13 @@ bursts of writeback. The effect of that on the journals' sync times has not been
 
 **Three passes over piles.** The first follows each client's streams in order. The second joins by client ID, because an
 attempt and its ack may be in different sessions, and decides reservations. The third replays by instrument and sequence
-number. The piles don't grow with the run, and spill to a file. So no pass holds a table of all IDs: a full spike passes
-in a 2 GB heap, of which at most 606 MB was live after a full collection.
+number. The piles don't grow with the run, and spill to a file. So no pass holds a table of all IDs.
+
+**Little memory by default.** The checker used to fill a quarter of its heap before it spilled, ran a thread on every core, and let the
+collector grow: 31 GB and 64 s for 36 million actions. A smaller budget alone wouldn't have lasted. Each pile by ID left a scrap on every pile by
+sequence number, so the scraps grew with the square of the run. Now all threads fill the same 16 KB chunks, which are compressed, and 12
+threads hold piles a quarter of the size. With the young generation capped, the same record took 2.6 GB and 56 s. No rule changed. What still grows is
+one unfinished chunk for each pile and the list of chunks, a few bytes an action by our estimate. No record longer than this one has been checked so.
 
 **Rules that only read the book.** Attempts with one ID may differ, and an ack doesn't say which was sequenced. The
 reference rules return a ruling without changing the book, so each candidate can be tried with nothing to undo. The book

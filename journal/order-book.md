@@ -30,6 +30,25 @@ level each it is 142, and with ordinary depth 105.
 Totals wrap at 2^64, which is harmless while a book has too few orders (9.2 million) to reach 2^63. Past that a `fok`
 ignores them and walks the orders, counting down so that nothing overflows.
 
+### A tree, or arrays indexed by price
+
+The other classic structure gives each price a fixed slot. We built it as arrays of 16 neighbouring prices under the same upper tree, and
+also gave the tree *shortcuts*: each side remembers its lowest forks for 256 neighbouring prices. The first three rows are the median of 30
+alternating slices, in ns an action, on a slow day. The others are single runs of `BookBenchmark`, side by side, with the longer prefetch below.
+
+| book | tree alone | **tree with shortcuts** (`49c17ef`) | arrays (`70863b4`) |
+| --- | --- | --- | --- |
+| dense, 10,000 orders | 186 | 174 | 180 |
+| prices 1,009 apart, 10,000 orders | 113 | 119 | 130 |
+| the hot shard of a spike, with other work evicting it | 354 | 296 | 260 |
+| 2,400 dense books, million actions/s | 3.2 | 3.6 | 3.1 |
+| 2,400 sparse books, million actions/s | | 2.8 | 1.9 |
+| a million dense levels: insert, sweep, bytes an order | | 0.36 s, 0.11 s, 142 | 0.38 s, 0.12 s, 142 |
+| a million scattered levels: the same | | 0.76 s, 0.44 s, 168 | 0.94 s, 0.74 s, 747 |
+
+The arrays led on the spike in that run, and trailed by 6% in one with the longer prefetch. They lose wherever prices are sparse, and
+there any client could make an order cost five times the memory target. The tree stays.
+
 ## Pages, on the heap and off it
 
 Orders, levels and index buckets live in pages of 128 KiB, and the index grows by linear hashing, one bucket at a time.
@@ -47,7 +66,7 @@ copies each new page. While 10 million orders were added under G1 with a 10 ms p
 | heap | 11.7, 11.6 | 1.3, 1.4 |
 | **direct memory** | 14.9, 14.8 | 1.5, 1.7 |
 
-Access to direct pages is unchecked, so it is confined to `Slab`. Direct memory also misses out on
+Access to direct pages is unchecked, so it is confined to `Slab` and `Memory`. Direct memory also misses out on
 `-XX:+UseTransparentHugePages`: with that flag, heap pages led on 2,400 instruments (1.5, 1.9 against 0.9, 1.3). With
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1` as well, direct pages led again (1.3, 1.9 against 0.8,
 1.4). Both trials ran at a load average of 67 and need repeating.
@@ -61,11 +80,71 @@ Access to direct pages is unchecked, so it is confined to `Slab`. Direct memory 
 
 ## Where the target stands
 
-At a load average near 3, the first version ran at 11.2 and 1.9 million actions/s, and exchange-core's book minutes later
-at 4.9 and 1.26 (it had done 10 and 1.3 on a quiet machine). So one instrument was past twice the peer, and **2,400
-instruments were at about 1.5 times, short of the target.** Neither 20 nor 2.6 million/s has been seen. The profile
-there is cache misses that wait on each other: bucket, order, level. The untried next step is to touch the buckets and
-orders of a whole batch of actions before matching it.
+The rates are in [the manual](../docs/matching.md#benchmark). On 2,400 instruments the target is met when actions come in groups, as they do
+in an engine. **On one instrument the book is at 1.4 to 1.8 times the peer, short of twice.** Beside the peer's 69 ns an action, twice would be 34.
+
+| attempt, on one instrument | ns an action |
+| --- | --- |
+| before | 64 |
+| **shortcuts, a book's counters and both ladders' heads in one line of direct memory, and each record located once** | 48 |
+| **and the table of pages outside the heap, which spares three checks a read** | 45 to 48 |
+| and static tables, so that no object lies between the matcher and its memory (a trial that allows one set of books) | 42 |
+| and four buckets an order | 42 |
+| and no state hash at all | 39 |
+| the third line with the Parallel collector and uncommon traps, or with unlimited inlining | 47 to 52 |
+| the third line with that collector, on 1,500 orders, with the kinds of action in a fixed cycle | 38 |
+
+So even without the state hash, or with the cache and the branch predictor on its side, it misses. The profile by instruction is flat. Its one peak,
+a sixth of the time, is a cancel waiting for its bucket and then its order, since 10,000 orders just overflow the 1 MB second-level cache. A tenth is
+the benchmark reading its flow. The rest is spread thinly over several hundred instructions. A smaller record would help, but exact IDs, self-trade prevention,
+views and the state hash all need their fields.
+
+## Prefetching
+
+In an engine the misses matter more than the instructions. We replayed the hot shard of a spike in groups, read 30 random cache lines for each action to
+stand in for the thread's other work, and timed only the book. Medians of 60 alternating slices, in ns an action, on a busy machine:
+
+| prefetch | groups of 32 | groups of 8 | 2,400 books | one book |
+| --- | --- | --- | --- | --- |
+| before: buckets, orders, one neighbour and the root | 380 | 366 | 723 | 140 |
+| **the new layout; the second order of a bucket, both neighbours, and a new order's level and tail** | 217 | 262 | 362 | 106 |
+| and every search from the root, makers, and the levels of replaces (`49c17ef`) | 240 | 276 | 388 | 117 |
+
+We expected the last to win, since it leaves hardly a miss to the matcher. But its loops have lengths that can't be predicted, and Java has no prefetch
+instruction: each load must complete. Even the kept version costs a quarter of the rate when everything is in the cache already.
+
+## A sweep of 100,000 orders
+
+The profile of one, from the order to its receipt, had three stages that mostly waited for each other:
+
+| thread | ms | of which |
+| --- | --- | --- |
+| shard | 47 | book 16, encoding the fills twice 8, ID index 8, first touch of new memory 4 |
+| gateway of both parties | 45 | decoding 9, and most of the rest for 200,000 reports |
+| the two clients | 38 | making each fill's `Execution`, twice for the taker |
+
+In the book each maker is a miss that waits for the last. With makers scattered over 2.4 million orders, in ms:
+
+| attempt | one level | about 100 levels | about 12,000 |
+| --- | --- | --- | --- |
+| none | 22 to 25 | 25 | 27 |
+| load two makers ahead while filling one | 22 | 28 | 31 |
+| walk 32 ahead, then load their buckets together | 17 | 25 | 27 |
+| **walk the queues of 16 levels side by side** | 16 | 15 | 14 |
+
+One long queue whose orders lie far apart gains nothing: `BookBenchmark deep` took 33 ms against 35. End to end, this and a cheaper receipt in the client were
+lost in the noise (receipts in 110 to 169 ms against 144 to 219, and no change in the stall, on a day when everything took twice as long).
+
+What did show was letting the gateway start before the shard has finished. The shard now sends every fourth block of a long group at once. Switched on for every other sweep
+of one cluster, it took the median receipt from 156 to 130 ms, and the other instruments' stall from 101 to 83.
+
+The stall that is left follows from one ordered history for each shard: a later ack can't pass the sweep's fills, in the engine or in a gateway. Pausing the matcher in the
+middle of an action wouldn't change that, and would show queries and checkpoints books that are ahead of their position.
+
+## Growth
+
+While 10 million orders were added, 8,012 inserts made a table grow. Growing took 0.38 ms at most, and over 0.1 ms 34 times. Inserts that grew nothing were held up as often (51 times),
+and for up to 8 ms, so the longest insert says more about the machine than about the book.
 
 ## Views
 
