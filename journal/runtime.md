@@ -26,17 +26,20 @@ Echoing 64-byte frames between two loops, at load average 67, gave 5.6 million a
 idle links open. The server's thread allocated 24 bytes in those 2 s (the probe's own answer), and used 0.03% of a core
 once idle. The first loop of a JVM starts in 0.25 s, and later ones in 1 to 3 ms.
 
-### epoll or io_uring
+[io_uring and Aeron](transport.md) were both tried, and epoll stays.
 
-Netty's io_uring transport needed only a few lines (commit `b14fd17`). One spike of 20 s each, on a quiet 32-vCPU EPYC:
+### What a thread allocates
 
-| | p50 ms | p99 ms | p99.9 ms | cores, engines and gateways |
-| --- | --- | --- | --- | --- |
-| **epoll** | 3.02 | 4.4 | 6.3 | 11.6 |
-| io_uring | 2.83 | 6.5 | 11.9 | 8.9 |
+From each thread's own count, at 400,000/s, in KB a second. A range covers all such threads in three runs of 8 s on a new venue.
 
-The tail decides, so epoll stays. But io_uring is untuned here: it may read only one buffer from a link in a turn, which would
-explain slow bursts. It is the most promising way to the CPU target.
+| thread | plain | with TLS | with Netty's TLS handler |
+| --- | --- | --- | --- |
+| a shard's | 0 to 229 | 0 to 392 | 435 to 2,619 |
+| a gateway's | 11 to 99 | 57 to 205 | 3,152 to 7,620 |
+
+A flight recording, from 12 s into a plain load, showed what is left. Pools and queues grow to their high-water mark after a stall. Otherwise
+a shard's thread made 0 to 17 KB a second, and a gateway's 11 to 17, nearly all of it one object for each slice of its recent history. Nothing is
+allocated for an action.
 
 ## Sleeping is dear here
 

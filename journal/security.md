@@ -48,9 +48,14 @@ sends all their hellos at once.
 
 ## Garbage
 
-A flight recording of a gateway showed Netty's TLS making a promise and a result for each record written, and a result for each
-one read. The garbage follows records, not actions: five times the rate made 1.3 to 2.5 times as much. Avoiding it would mean
-driving BoringSSL with our own record pump, which is not worth 9 MB a second under ZGC.
+Netty's TLS makes a promise and a result for each record written, and a result for each one read: 3 to 8 MB a second in a gateway.
+No `SSLEngine` can avoid the result, since it is the call's return value.
+
+So `runtime/NativeTls` leaves the handshake and the close to Netty, and passes the records between to BoringSSL through Netty's own
+bindings. That removed [97% of a gateway's garbage](runtime.md#what-a-thread-allocates). The price is one private field of Netty's, read
+by reflection. If a version lacks it, Netty's handler serves as before, and `EncryptedRecordsTest` fails.
+
+The first version swallowed the `close_notify` of a half close. `SecureClosingTest` caught that.
 
 ## What review and tests found
 

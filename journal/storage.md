@@ -3,8 +3,8 @@
 ## The problem
 
 Four things need the disk: making an input safe, resuming a stream from far back, giving a resubmitted ID its first outcome for
-ever, and restarting quickly. Only the first is on the ack path. These choices were made by reasoning, before any code. The
-losing options were not built, so they have no numbers.
+ever, and restarting quickly. Only the first is on the ack path. These choices were made by reasoning, before any code. Of the
+losing options, only [making events again](events.md) was later built and measured.
 
 ## Store events, or make them again?
 
