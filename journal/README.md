@@ -8,6 +8,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [replication](replication.md) | Offsets, one status message, recovery and the operator's override. |
 | [takeover](takeover.md) | Losing a site in one round trip to West. |
 | [storage](storage.md) | The journal and checkpoints. |
+| [commit-log](commit-log.md) | One write for all of a node's journals. |
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
 | [order-book](order-book.md) | The books' structures. |
 | [gateway](gateway.md) | Slow readers, and attempts in doubt. |

@@ -77,8 +77,8 @@ Two shards (commit `7c264ff`) halve that number, but put 67% of the flow on one 
 | | 2 | 4.9, 4.2, 4.0, 4.2 | 34, 27, 14, 19 | 4.8 to 6.0 |
 
 We nearly chose two from the first machine alone. On a Zen 3 machine like the second, the hot shard's thread needed 2 to 2.7 µs an
-action, a sync took 0.6 to 1.5 ms, and the hot shard's tail was up to twice a cold one's. There the cost of an action decides. One
-journal for all of a node's shards would have the benefits of both, and has not been built.
+action, a sync took 0.6 to 1.5 ms, and the hot shard's tail was up to twice a cold one's. There the cost of an action decides. The
+[commit log](commit-log.md) now gives four shards the disk's share of that gain.
 
 ## New memory is slow
 
@@ -113,22 +113,75 @@ Of a primary's 940 ns, matching with its prefetch is about 200, encoding and ind
 is decoding, queueing and system calls. One design would avoid most of the lookups: sequence blindly, and let the matcher find
 repeats. We didn't build it, because a disk read would then block matching on all three replicas.
 
+## Cancels that went to disk
+
+A profile of one shard under a closed loop had two thirds of the actions on the queued path. One in 200 was a cancel of an order that had filled
+over 32 MB of history before. Its lookup went to disk, and everything behind it in that session waited. The memory cap already allowed three
+times that tail, so it now keeps 80 MB. In 9 million actions, two runs a side, side by side on a slow and busy host:
+
+| tail | disk lookups | the primary's thread, ns an action |
+| --- | ---: | ---: |
+| 32 MB | 47,285; 46,715 | 3,562; 3,516 |
+| **80 MB** | 2,263; 2,273 | 3,009; 3,062 |
+
+This only moves the edge. A flow whose cancels come later than ours will still find it.
+
+## Small changes, timed in slices
+
+The host's speed changed by a factor of two within an hour, which drowns a change of 5%. So one build held all the variants, and every process
+switched between them by the clock, each 100 or 300 ms. One action in 16 was timed at each stage. Three spikes of 40 to 44 s on the slow host; each
+variant is compared with the others of its run, in µs:
+
+| run | variant | p50 | p90 | p99 | the median in bursts |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 1 | as it was | 3,445 | 4,423 | 7,572 | 4,927 |
+| | turns at least 60 µs apart | 3,489 | 4,550 | 7,804 | 4,995 |
+| | 4,096 actions a turn before any is queued, for 512 | 3,471 | 4,666 | 7,792 | 4,937 |
+| | the commit log's writer spins when idle | 3,440 | 4,448 | 9,058 | 5,443 |
+| | the links to West don't poll | 3,453 | 4,398 | 6,728 | 4,933 |
+| | **the matcher takes 2 KB a turn, for 8** | 3,421 | 4,326 | 7,314 | 4,650 |
+| 2 | as it was | 3,454 | 4,571 | 7,133 | 4,946 |
+| | the links to West don't poll | 3,422 | 4,506 | 7,823 | 5,278 |
+| | that, and **2 KB a turn**; the rest build on this | 3,382 | 4,275 | 7,501 | 4,671 |
+| | ship a batch after 2.5 KB, without waiting for the turn's end | 3,465 | 4,890 | 10,103 | 4,803 |
+| | a pipeline: a second thread makes a shard's socket writes (commit `6907839`) | 3,948 | 5,669 | 11,441 | 5,343 |
+| | the same in the gateways too | 4,715 | 7,392 | 12,958 | 6,614 |
+| 3 | as above | 3,139 | 3,864 | 6,158 | 4,092 |
+| | **the relay doesn't yield while it polls** | 3,100 | 3,682 | 5,713 | 4,118 |
+| | that, and loops spin for 80 µs | 2,947 | 3,674 | 7,273 | 3,819 |
+| | the relay sleeps | 3,152 | 3,849 | 6,024 | 4,145 |
+
+A p99 here rests on about 1,000 samples in a few dozen episodes, and the links to West show how little it proves: best in one run, and worse in
+the next. We kept only what also moved the p90.
+
+System calls are 40% of a shard's thread and two thirds of a gateway's, so we expected the pipeline to win. But a loop that pays for its writes
+batches by itself. Freed of them, it takes more turns and makes more packets for everyone, and each passes one more wake-up. Run-to-completion stays.
+
+Reno in place of BBR on loopback changed no thread's load in one run, and was dropped.
+
 ## What is left
 
-Each batch carries its stamp, so every stage can be timed from it. One spike of 20 s on the quiet machine; the hot shard, led by North, in ms:
+One action in 16 of a spike on the quiet machine, from North's and South's clients, with the commit log. The links' 2 ms are taken out. In µs:
 
-| since the stamp | p50 | p99 |
-| --- | --- | --- |
-| South has the batch | 1.08 | 1.57 |
-| South has synced it | 1.57 | 2.31 |
-| North begins to match it | 2.71 | 3.63 |
-| North has matched it | 2.72 | 3.65 |
-| *the whole time in a North gateway, all shards* | 2.88 | 4.58 |
-| *the whole time at a North client* | 3.04 | 5.41 |
+| stage | mean | p99 | mean of the slowest 2% |
+| --- | ---: | ---: | ---: |
+| the generator sends it | 17 | 78 | 41 |
+| the gateway has read it | 56 | 211 | 131 |
+| the primary has read it | 85 | 276 | 220 |
+| it is in a batch | 4 | | 62 |
+| the standby has the batch | 73 | 185 | 101 |
+| the standby has synced it | 319 | 734 | 585 |
+| the client's site begins to match it | 80 | 382 | 232 |
+| the gateway has the event | 79 | | 235 |
+| the client has the ack | 62 | 191 | 143 |
+| *all, with the links* | 2,775 | 3,664 | 3,751 |
 
-The links are 2 ms of that. A write takes 0.24 ms, and a batch waits as long again for the one before it. Matching no longer shows. No stage
-owns the tail: each of about eight wake-ups adds 0.1 to 0.5 ms at its own p99, and the generator's lag 0.3. To reach 1.2 times the floor
-would take fewer wake-ups or cores to spin on, and fewer journals on the disk.
+We guessed that bursts decide the p99, since they hold 3% of the rows. They are a third of the tail. The sync is still the largest stage: a
+write takes 150 µs, and a batch first waits for the one before. The rest is seven hops of 60 to 85 µs, each a loopback write and a wake-up.
+
+On a slow host the hot shard's thread comes first. A burst gives it 2,000 actions at over 2 µs each, and its profile is flat: no method has more
+than a tenth. That also bounds the highest rate and a replay. Only a second thread for the ID lookups or the matcher would halve it, and both now read
+the books and the index without a lock.
 
 ## Thousands of sessions
 
