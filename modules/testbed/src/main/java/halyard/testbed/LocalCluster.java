@@ -112,9 +112,22 @@ public final class LocalCluster {
 
     /** Starts whatever isn't running, without waiting for it to serve. */
     List<Node> startMissing(Duration patience) {
+        return startMissing(patience, List.of());
+    }
+
+    /** Like {@link #up}, but for a site or a node. It waits only until the others listen, since shards may halt. */
+    public List<Node> upWithout(String siteOrNode, Duration patience) {
+        List<Node> started = startMissing(patience, namesOf(siteOrNode));
+        new Readiness(this, processes, started).awaitListening(patience);
+        return started;
+    }
+
+    private List<Node> startMissing(Duration patience, List<String> leftOut) {
         List<Node> missing = new ArrayList<>();
         paths.locked(() -> {
-            nodes.stream().filter(node -> !isRunning(node)).forEach(missing::add);
+            nodes.stream()
+                    .filter(node -> !isRunning(node) && !leftOut.contains(node.name()))
+                    .forEach(missing::add);
             missing.forEach(node -> node.requireFreePorts("stop what holds it"));
             // Links come first, so that no node slips through a cut before its relay knows of it.
             List<Node> relays = missing.stream()

@@ -79,8 +79,7 @@ final class Readiness {
 
     private Optional<String> firstDeaf() {
         return started.stream()
-                .filter(node -> node.kind() != NodeKind.ENGINE
-                        && !Ports.accepts(node.addresses().get(0)))
+                .filter(node -> !Ports.accepts(node.addresses().get(0)))
                 .map(node -> node.name() + " is not listening; " + processes.lastWords(node.name()))
                 .findFirst();
     }
