@@ -122,7 +122,10 @@ The second row also had 16 KB for the matcher and a target of 1 ms. Throughput d
 - What is final but unmatched is a second queue, of up to 10 ms, and cancels can't pass it.
 - The load generator's lag was 1 ms at p99, so it was not the cause.
 - A flood makes turns long: 4, 5, 8, 11 and 17 ms in one trace. Four steps then took 29 ms, and left a backlog that took 170 ms to
-  clear. The rule now counts time.
+  clear. We tried a rule that counts 8 ms in place of four steps. One stall and one step then suffice, and on a slow host a ramp had 1.3% rejected at
+  226,000 a second. It was taken back.
+- One session's flood of cancels kept the sequencer in the reserve for cancels, where nobody's orders can go. A session with 256 cancels waiting now
+  uses that reserve only while no order waits.
 
 ## A gateway that is full
 

@@ -20,6 +20,7 @@ final class Admission {
     private static final int NORMAL_SHARE = 16;
 
     private static final int QUIET_WAITING = 32;
+    private static final int FLOOD_OF_CANCELS = 256;
     private static final long MAX_ORDER_WAIT_NS = 400_000_000;
     private static final long SHEDDING_ORDER_WAIT_NS = 12_000_000;
     private static final long SHEDDING_BACKLOG_NS = 3_000_000;
@@ -185,7 +186,8 @@ final class Admission {
 
     /** A reject at once is of more use than one after the wait, and spares the cancel that would follow the order. */
     private boolean wouldBeLate(AttemptQueue queue) {
-        return fairRate.isShedding() && !isQuiet(queue) && fairRate.nsToServe(waiting) > SHEDDING_BACKLOG_NS;
+        long ahead = Math.min(waiting, (long) queue.size() * (urgentLane.size() + normalLane.size()));
+        return fairRate.isShedding() && !isQuiet(queue) && fairRate.nsToServe(ahead) > SHEDDING_BACKLOG_NS;
     }
 
     private boolean hasRoomForOrders() {
@@ -222,7 +224,9 @@ final class Admission {
     }
 
     private boolean mayGo(SessionQueue queue, boolean urgent) {
-        return !queue.isEmpty() && !queue.awaitsDisk && (!urgent || queue.isUrgent()) && sequencer.hasRoom(urgent);
+        // A flood of cancels would keep the sequencer in its reserve, where nobody's orders can go.
+        boolean inReserve = urgent && (queue.cancels.size() < FLOOD_OF_CANCELS || normalLane.isEmpty());
+        return !queue.isEmpty() && !queue.awaitsDisk && (!urgent || queue.isUrgent()) && sequencer.hasRoom(inReserve);
     }
 
     private void schedule(SessionQueue queue) {

@@ -10,11 +10,7 @@ final class FairRate {
     static final int UNLIMITED = 0;
 
     /** A burst grows the backlog for a step or two, and a flood for longer. */
-    private static final int GROWING_STEPS = 4;
-    /** In time, because a flood makes turns and so steps longer. One step alone may be a stall, and never suffices. */
-    private static final long FLOOD_NS = 8_000_000;
-
-    private static final long MOST_FLOOD_A_STEP_NS = 6_000_000;
+    private static final int FLOOD_STEPS = 4;
 
     private static final long GROWING_WAIT_NS = 40_000_000;
     private static final long STANDING_WAIT_NS = 15_000_000;
@@ -37,7 +33,7 @@ final class FairRate {
     private long transitSumNs;
     private long lastTransitNs;
     private int growingSteps;
-    private long floodingNs;
+    private int floodingSteps;
     private long stepStartNs;
     private long lastCalmNs;
     private long lastLimitingNs;
@@ -51,7 +47,7 @@ final class FairRate {
     }
 
     /** How long that many attempts would take at the latest pace. */
-    long nsToServe(int attempts) {
+    long nsToServe(long attempts) {
         return (long) (attempts * 1e9 / Math.max(1, capacity));
     }
 
@@ -69,7 +65,7 @@ final class FairRate {
     void onIdle(long nowNs) {
         lastCalmNs = nowNs;
         growingSteps = 0;
-        floodingNs = 0;
+        floodingSteps = 0;
         lastTransitNs = 0;
         beginStep(nowNs);
     }
@@ -81,14 +77,14 @@ final class FairRate {
     void step(long nowNs, long longestWaitNs, int sessions) {
         double seconds = (nowNs - stepStartNs) / 1e9;
         lastCalmNs = longestWaitNs <= STANDING_WAIT_NS ? nowNs : lastCalmNs;
-        watchGrowth(nowNs - stepStartNs);
+        watchGrowth();
         if (longestWaitNs > TARGET_WAIT_NS || served / seconds > capacity) {
             capacity += (served / seconds - capacity) / 4;
         }
         if (isShedding()) {
             adjust(nowNs, arrived / seconds, longestWaitNs, sessions);
-        } else if (floodingNs >= FLOOD_NS
-                || (growingSteps >= GROWING_STEPS && longestWaitNs > GROWING_WAIT_NS)
+        } else if (floodingSteps >= FLOOD_STEPS
+                || (growingSteps >= FLOOD_STEPS && longestWaitNs > GROWING_WAIT_NS)
                 || nowNs - lastCalmNs > STANDING_NS) {
             rate = leastRate(sessions);
             lastLimitingNs = nowNs;
@@ -97,13 +93,12 @@ final class FairRate {
     }
 
     /** After a stall, too, much arrives at once. But each read then brings fresher attempts than the last. */
-    private void watchGrowth(long stepNs) {
+    private void watchGrowth() {
         long transitNs = transitSumNs / Math.max(1, arrived);
         boolean catchingUp = transitNs < lastTransitNs - STEP_NS;
         lastTransitNs = transitNs;
         growingSteps = arrived > served && !catchingUp ? growingSteps + 1 : 0;
-        boolean flooding = arrived > 2 * served && served > 0 && !catchingUp;
-        floodingNs = flooding ? floodingNs + Math.min(stepNs, MOST_FLOOD_A_STEP_NS) : 0;
+        floodingSteps = arrived > 2 * served && served > 0 && !catchingUp ? floodingSteps + 1 : 0;
     }
 
     private double leastRate(int sessions) {

@@ -55,19 +55,6 @@ class FairRateTest {
         assertThat(fair.perSecond()).isEqualTo(FairRate.UNLIMITED);
     }
 
-    @Test
-    void aFloodThatMakesTurnsLongIsShedAfterTwoOfThem() {
-        for (long turnNs : new long[] {20_000_000, 5_000_000}) {
-            assertThat(fair.isShedding()).isFalse();
-            IntStream.range(0, 9000).forEach(unused -> fair.onArrived(0));
-            IntStream.range(0, 2000).forEach(unused -> fair.onServed());
-            nowNs += turnNs;
-            fair.step(nowNs, nowNs, 1);
-        }
-
-        assertThat(fair.isShedding()).isTrue();
-    }
-
     private void run(int ms, int capacity, int... demands) {
         for (long endNs = nowNs + ms * 1_000_000L; nowNs < endNs; ) {
             nowNs += FairRate.STEP_NS;
