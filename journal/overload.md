@@ -125,7 +125,9 @@ The second row also had 16 KB for the matcher and a target of 1 ms. Throughput d
   clear. We tried a rule that counts 8 ms in place of four steps. One stall and one step then suffice, and on a slow host a ramp had 1.3% rejected at
   226,000 a second. It was taken back.
 - One session's flood of cancels kept the sequencer in the reserve for cancels, where nobody's orders can go. A session with 256 cancels waiting now
-  uses that reserve only while no order waits.
+  uses that reserve only while no order waits. With both changes, others' rejects in `fairness` fell from 3.2% to 0.08%, and their p99 from 65 to 17 ms.
+
+The table's gain did not show in `scenario surge`. By then the host ran at under half its earlier speed, for the build from before these changes too.
 
 ## A gateway that is full
 
@@ -156,7 +158,7 @@ events. A gateway whose acks are 500 ms late now sheds loud sessions' orders, an
 
 ## The reduce that was shed
 
-The audit once saw a resubmitted reduce get `OVERLOAD` as its shard came back. We didn't catch it again, so we read every path, and wrote a test for each of these.
+The audit once saw a resubmitted reduce get `OVERLOAD` as its shard came back. We didn't catch it again, so we read every path, and wrote tests for these.
 
 | path | now |
 | --- | --- |
@@ -172,6 +174,8 @@ The audit once saw a resubmitted reduce get `OVERLOAD` as its shard came back. W
 - After a flood with retries, the hot shard drains at under half its capacity while nothing waits in its lanes. That fits our guess that each late
   order waits for the disk, where its cancel reserved its ID. We haven't counted those reads.
 - A millisecond at ten times 2.3 million a second is 23,000 rows. Three of those a second hold 3% of all rows, so they set the tails.
+- On a slow host, three times the capacity still misses all three latency targets. A flood's first 100 ms are its worst.
+- No test on the fake runtime covers the rule for a flood of cancels, because matching takes no time there.
 - Only the Java client has a window. Any other must bound its own unanswered attempts.
 - A gateway that is behind goes on serving its feeds.
 - A reduce that is held up for over 1 s on its way to the primary is still rejected, like the orders around it, because it could swap places with a later replace.
