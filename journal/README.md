@@ -23,9 +23,12 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [defences](defences.md) | What each scenario shows when its defence is taken out. |
 | [latency](latency.md) | Where an ack's time goes. |
 | [runtime](runtime.md) | The loop, the disk, and the least that an ack can cost. |
+| [transport](transport.md) | Aeron and io_uring against epoll, acks from the primary, and a crowd of sessions. |
+| [events](events.md) | Storing events against making them again from the journal. |
 | [baseline](baseline.md) | The commit and figures that later versions are timed against. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [check](check.md) | Recording and checking what clients saw. |
+| [audit](audit.md) | Checking FIX and cancel-on-disconnect from outside, and what that found. |
 | [fuzzing](fuzzing.md) | The fuzz targets and their findings. |
 | [load-profiles](load-profiles.md) | Making generated flow as uneven as real flow. |
 | [load-generator](load-generator.md) | Keeping the generator out of the latency. |

@@ -197,7 +197,7 @@ that ran everything, three runs a side, timed alternately, in ms:
 
 One saturated thread batches by itself. The helpers made more system calls in all, and the generator, which pays the same, fell up to a second
 behind. Four helpers with no rest between turns were worse still. It should win where gateways have machines of their own, but so do more
-gateways, and it lost at the rated peak. It was taken out.
+gateways, and it lost at the rated peak. It was taken out. [Four more attempts](transport.md#a-crowd-of-sessions) followed.
 
 The last row's runs also touched each heap in full at the start, which had cured stalls on small machines. With the usual sessions it showed no
 gain (p99 30, 9.9, 8.7 against 25, 14, 9.6, following the host's noise), and the logs had no collection during a spike.

@@ -97,5 +97,14 @@ Near saturation a run can also collapse into rejects and retries. `halyard bench
 the small buffers, had a p99 of 8.2 s against a floor of 3.1 ms, and was stopped before its check ended. Two runs at 150,000/s on the earlier code
 overran their time limit. We didn't find what tips a run over. On the later code at 150,000/s the p99 was 91 ms, 26 times the floor's, and the check passed.
 
+It is not new, but it has become worse. With `--seconds 5` on a Zen 5 whose host was busy, one run each:
+
+| code | acked in the first 10 s | rejected | p99 |
+| --- | ---: | ---: | ---: |
+| `f1fd4d9`, before the client's send window | 3.7 million | 6% | 3.1 s |
+| `a6d6356` | 2.6 million | 21% | 17 s |
+
+The gateways' threads were full in both. One guess is that feeds which have fallen behind each decode the history for themselves.
+
 The next step is gateways on machines of their own, with separate ones for the feeds. Copying a whole block's
 updates at once, and not one by one, is untried and could save at most the 16%.
