@@ -104,7 +104,7 @@ It is not new, but it has become worse. With `--seconds 5` on a Zen 5 whose host
 | `f1fd4d9`, before the client's send window | 3.7 million | 6% | 3.1 s |
 | `a6d6356` | 2.6 million | 21% | 17 s |
 
-The gateways' threads were full in both. One guess is that feeds which have fallen behind each decode the history for themselves.
+The gateways' threads were full in both. A gateway that is behind still serves its feeds ahead of new orders; pausing them is untried.
 
 The next step is gateways on machines of their own, with separate ones for the feeds. Copying a whole block's
 updates at once, and not one by one, is untried and could save at most the 16%.

@@ -50,7 +50,8 @@ final class InFlightIds {
     /** Notes an action's own ID, and the one that it reserves if it does. Needs two free places. */
     void add(Action action, long batchOffset) {
         add(action, action.clientId, 0, batchOffset);
-        if (action.kind == ActionKind.CANCEL && action.reservation) {
+        // Any number of cancels may name one ID, and an entry for each would make one long chain.
+        if (action.kind == ActionKind.CANCEL && action.reservation && !isReserved(action, action.refId)) {
             add(action, action.refId, RESERVATION, batchOffset);
         }
     }

@@ -9,11 +9,29 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InFlightIdsTest {
     private record Key(int account, int instrument, ClientId id) {}
+
+    @Test
+    void cancelsThatNameOneIdShareItsEntry() {
+        var ids = new InFlightIds(256, 7);
+        var cancel = new Action();
+        cancel.kind = ActionKind.CANCEL;
+        cancel.refId.set(ClientId.of("unknown"));
+        cancel.reservation = true;
+
+        for (int i = 0; i < 100; i++) {
+            cancel.clientId.set(ClientId.of("cancel-" + i));
+            ids.add(cancel, i);
+        }
+
+        assertThat(ids.isReserved(cancel, cancel.refId)).isTrue();
+        assertThat(ids.free()).isEqualTo(256 - 101);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {2, 16, 200})
