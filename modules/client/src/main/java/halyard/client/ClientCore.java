@@ -85,6 +85,7 @@ public final class ClientCore implements Duty {
     public void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
         requireOpen();
         requireNo(cancel.problem());
+        submissions.releaseHeld();
         queries.massCancel(cancel, reply);
     }
 

@@ -95,7 +95,7 @@ final class Submissions {
         submission.reused |= reused;
         submission.lastCause = RejectCause.UNREACHABLE;
         ArrayDeque<Submission> held = action.kind == ActionKind.CANCEL ? heldCancels : heldOthers;
-        if (!held.isEmpty() || !window.hasRoom(action.kind.isUrgent(), nowNs)) {
+        if (!held.isEmpty() || !heldCancels.isEmpty() || !window.hasRoom(action.kind.isUrgent(), nowNs)) {
             submission.state = Submission.State.WAITING;
             submission.sentNs = nowNs;
             held.add(submission);
@@ -210,6 +210,14 @@ final class Submissions {
             giveUp(listening.remove());
         }
         return dueNs;
+    }
+
+    /** Sends what waits for the window, whether there is room or not, so that nothing sent next can pass it. */
+    void releaseHeld() {
+        long nowNs = loop.nanoTime();
+        while (!heldCancels.isEmpty() || !heldOthers.isEmpty()) {
+            start((heldCancels.isEmpty() ? heldOthers : heldCancels).remove(), nowNs);
+        }
     }
 
     /** Fails everything, after {@link #onDisconnected}. */

@@ -26,6 +26,7 @@ final class Scene implements ClientListener {
     final List<Disconnect.Cause> disconnects = new ArrayList<>();
     ClientCore client;
     String refusal;
+    Runnable onAnswer = () -> {};
 
     private final List<GatewayAddress> gateways = new ArrayList<>();
     private long lastTag;
@@ -91,6 +92,7 @@ final class Scene implements ClientListener {
             text.append(" @").append(ack.fill(i).price);
         }
         answers.add(text.toString());
+        onAnswer.run();
     }
 
     @Override

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.ScriptedGateway.Attempt;
 import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
 import halyard.orders.Site;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -92,6 +95,42 @@ class SlowGatewayTest {
     }
 
     @Test
+    void aMassCancelDoesNotPassHeldOrders() {
+        fillTheWindow();
+
+        scene.client.massCancel(MassCancel.ofAccount(1, 0, ClientId.of("all")), new Reply<>() {
+            @Override
+            public void onAnswer(MassCancelResult answer) {}
+
+            @Override
+            public void onFailure(Failure failure) {}
+        });
+        scene.run(1);
+
+        assertThat(scene.north.attempts).hasSize(count);
+    }
+
+    @Test
+    void anOrderDoesNotPassAHeldCancel() {
+        scene.start();
+        send(1, 200);
+        send(200, 0);
+        scene.submit(Scene.action(CANCEL, 1, 1, "held"));
+        assertThat(scene.client.heldBack()).isEqualTo(1);
+        unread.forEach(scene.north::ack);
+        unread.clear();
+        scene.onAnswer = () -> {
+            if (scene.answers.size() == 200) {
+                scene.submit(Scene.action(NEW, 1, 1, "later"));
+            }
+        };
+
+        scene.run(5);
+
+        assertThat(scene.north.attemptedIds()).endsWith("held", "later");
+    }
+
+    @Test
     void aBurstIsNotHeldHoweverFarTheVenueIs() {
         scene.start();
         acksEachMs = Integer.MAX_VALUE;
@@ -132,6 +171,14 @@ class SlowGatewayTest {
         assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
         assertThat(scene.south.last().resubmission()).isTrue();
         assertThat(scene.answers).containsExactly("1 1 acked");
+    }
+
+    private void fillTheWindow() {
+        scene.start();
+        send(1, 200);
+        send(200, 0);
+        send(1, 10);
+        assertThat(scene.north.attempts).hasSize(200);
     }
 
     private void send(int ms, int eachMs) {
