@@ -55,12 +55,13 @@ public final class Simulation {
     private Tally run() {
         shapeNetwork();
         for (Site site : Site.values()) {
-            boolean whole = !filters() || random.nextInt(4) == 0;
-            venue.newClient(site, Retries.ALL)
-                    .subscribe(
-                            whole
-                                    ? Subscription.WHOLE_VENUE
-                                    : new Subscription(List.of(1 + site.ordinal()), true, Cursors.NONE));
+            venue.newClient(site, Retries.ALL).subscribe(Subscription.WHOLE_VENUE);
+        }
+        if (filters()) {
+            for (Site site : Site.values()) {
+                venue.newClient(site, Retries.ALL)
+                        .subscribe(new Subscription(List.of(1 + site.ordinal()), true, Cursors.NONE));
+            }
         }
         venue.newClient(venue.anySite(), Retries.IN_DOUBT);
         if (random.nextInt(8) > 0) {
