@@ -72,6 +72,11 @@ public final class Journal {
         return settings.maxBatch();
     }
 
+    /** How much of its end is kept in memory. It is the same on all replicas. */
+    public long memory() {
+        return ring.capacity();
+    }
+
     /** The first offset that can be read. */
     public long start() {
         return start;

@@ -51,6 +51,20 @@ final class Lanes {
         return sent;
     }
 
+    boolean isAnyOpen() {
+        for (Link link : links) {
+            if (link != null && link.isOpen()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** How long the peer has taken nothing, though a parcel was on its way. */
+    long stalledNs(long nowNs) {
+        return unconfirmed.isEmpty() ? 0 : nowNs - Math.max(movedNs, unconfirmed.element().sentNs);
+    }
+
     boolean isBackedUp() {
         for (Link link : links) {
             if (link != null && link.backlog() > 0) {

@@ -111,7 +111,8 @@ final class PeerLinks {
             peer.lanes.watch(peer.said.parcelsTaken(), parcels, timeouts.takeoverNs(), nowNs);
             if (peer.link == null) {
                 dial(nowNs);
-            } else if (Math.max(nowNs - activeNs, order.stalledNs(nowNs)) > timeouts.deadLinkNs()) {
+            } else if (Math.max(nowNs - activeNs, order.stalledNs(nowNs)) > timeouts.deadLinkNs()
+                    || peer.lanes.stalledNs(nowNs) > 2 * timeouts.deadLinkNs()) {
                 replace(null, 0);
             } else if (nowNs >= nextLaneUseNs) {
                 nextLaneUseNs = nowNs + timeouts.settleNs();

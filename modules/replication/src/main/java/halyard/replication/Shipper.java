@@ -37,6 +37,7 @@ final class Shipper {
 
     private long lastKnown;
     private long knownMovedNs;
+    private long lanesMissedNs = Long.MAX_VALUE;
 
     Shipper(Standing self, Peer peer, Timeouts timeouts) {
         this.timeouts = timeouts;
@@ -54,6 +55,7 @@ final class Shipper {
 
     void stop() {
         stream = Stream.NONE;
+        lanesMissedNs = Long.MAX_VALUE;
     }
 
     /**
@@ -66,7 +68,7 @@ final class Shipper {
             bulkEnd = awaited ? limit : 0;
         }
         for (int i = 0; i < FRAMES_A_TURN; i++) {
-            boolean bulk = cursor < bulkEnd;
+            boolean bulk = cursor < bulkEnd && mayAwaitLanes(nowNs);
             if (link.backlog() > MAX_BACKLOG || !(bulk ? sendByLane(link, limit, nowNs) : sendByLink(link, limit))) {
                 return false;
             }
@@ -104,6 +106,12 @@ final class Shipper {
         rewinds = asked ? peer.said.rewinds() : 0;
         stream = kind;
         epoch = forEpoch;
+    }
+
+    /** Lanes open a round trip after their link. If none does, the link carries the backlog alone. */
+    private boolean mayAwaitLanes(long nowNs) {
+        lanesMissedNs = peer.lanes.isAnyOpen() ? Long.MAX_VALUE : Math.min(lanesMissedNs, nowNs);
+        return nowNs - timeouts.patienceNs() < lanesMissedNs;
     }
 
     private boolean sendByLane(Link link, long limit, long nowNs) {

@@ -4,6 +4,7 @@ import halyard.journal.Journal;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
+import halyard.runtime.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** This replica's place in the protocol. It lives in memory only; what must last is in the journal's state file. */
@@ -49,7 +50,7 @@ final class Standing {
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;
-        farBehindBytes = (journal.appendLimit() - journal.synced()) / 4;
+        farBehindBytes = (journal.memory() - Disk.BLOCK_SIZE) / 4;
         // Large parcels let the disk read the next stretch while the last is being packed.
         parcels = new Parcels(
                 Math.max(Shipper.maxFrameLength(journal.maxBatch()), (int) Long.highestOneBit(farBehindBytes) / 16));

@@ -143,6 +143,22 @@ final class LaneOrderTest {
         }
     }
 
+    @Test
+    void lanesThatCarryNothingCountAsStalled() {
+        var lanes = new Lanes();
+        var packer = new Parcels(64);
+        assertThat(lanes.isAnyOpen()).isFalse();
+        lanes.add(1, new Wire());
+        assertThat(lanes.findFree()).isTrue();
+
+        lanes.send(packer, 10, 1000);
+        lanes.watch(0, packer, 100, 5000);
+        assertThat(lanes.stalledNs(5000)).isEqualTo(4000);
+
+        lanes.watch(1, packer, 100, 6000);
+        assertThat(lanes.stalledNs(6000)).isZero();
+    }
+
     private static final class Wire implements Link {
         final ArrayDeque<UnsafeBuffer> frames = new ArrayDeque<>();
         private final byte[] claimed = new byte[2 * FRAME_LENGTH];
