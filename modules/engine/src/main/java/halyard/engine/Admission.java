@@ -139,6 +139,7 @@ final class Admission {
         expire(awaitingDisk, nowNs);
         long longestWaitNs = Math.max(expire(urgentLane, nowNs), expire(normalLane, nowNs));
         fairRate.step(nowNs, longestWaitNs, sessions.size());
+        sequencer.setShedding(fairRate.isShedding());
         fairRateChanges += wasShedding || fairRate.isShedding() ? 1 : 0;
     }
 

@@ -41,6 +41,7 @@ final class Sequencer {
     private int epoch;
     private long idsKnownUpTo;
     private boolean ready;
+    private boolean shedding;
 
     Sequencer(ReplicaParts parts, Repeats repeats) {
         this.repeats = repeats;
@@ -75,6 +76,11 @@ final class Sequencer {
         return ready && wantedEpoch == epoch && leadsStill();
     }
 
+    /** Cancels can't pass what waits for the matcher, so under overload less may. Otherwise a whole burst must fit. */
+    void setShedding(boolean shedding) {
+        this.shedding = shedding;
+    }
+
     /** Follows the replica's role. */
     void work() {
         if (epoch != 0 && !leadsStill()) {
@@ -103,7 +109,8 @@ final class Sequencer {
         long batchEnd = journal.end() + out.offset() + Action.MAX_ENCODED_LENGTH + Batch.HEADER_LENGTH;
         return batchEnd <= journal.appendLimit()
                 && batchEnd - matcher.offset() <= maxInFlightBytes - (urgent ? 0 : maxInFlightBytes / 8)
-                && journal.knownFinal() - matcher.offset() <= maxInFlightBytes / (urgent ? 64 : 128)
+                && journal.knownFinal() - matcher.offset()
+                        <= maxInFlightBytes / (shedding ? 128 : 32) * (urgent ? 2L : 1L)
                 && inFlight.free() >= (urgent ? 2 : inFlight.capacity() / 8);
     }
 
