@@ -78,6 +78,9 @@ public final class ShardReplica implements Duty {
         sequencer.seal();
         replication.decide(nowNs, matcher.offset());
         sequencer.work();
+        if (nowNs - lastTurnNs > statusIntervalNs) {
+            replication.act(nowNs); // After a pause, the peers must hear from it before it works off the backlog.
+        }
         long deadline = admission.work(nowNs);
         deadline = Math.min(deadline, controls.work(nowNs));
         sequencer.seal();
