@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewayFinder implements Connection.Owner {
     private static final long HEAD_START_NS = 50_000_000;
     private static final long REST_NS = 200_000_000;
+    private static final int SILENT_DIALS_IN_A_SITE = 2;
 
     private final Loop loop;
     private final ClientSettings settings;
@@ -121,14 +122,25 @@ final class GatewayFinder implements Connection.Owner {
 
     private long dial(long nowNs) {
         long dueNs = Long.MAX_VALUE;
+        if (nowNs >= nextDialNs) {
+            candidates.stream()
+                    .filter(candidate -> candidate.dial == null && nowNs >= candidate.restedNs)
+                    .min(Comparator.comparing(candidate -> seemsLost(candidate.gateway.site())))
+                    .ifPresent(candidate -> candidate.startDial(nowNs));
+        }
         for (Candidate candidate : candidates) {
-            if (candidate.dial == null && nowNs >= Math.max(nextDialNs, candidate.restedNs)) {
-                candidate.startDial(nowNs);
-            }
             Connection dial = candidate.dial;
             dueNs = Math.min(dueNs, dial == null ? Math.max(nextDialNs, candidate.restedNs) : dial.work(nowNs));
         }
         return dueNs;
+    }
+
+    /** Its other gateways then go last, or leaving a lost site would take longer the more it has. */
+    private boolean seemsLost(Site site) {
+        return candidates.stream()
+                        .filter(candidate -> candidate.dial != null && candidate.gateway.site() == site)
+                        .count()
+                >= SILENT_DIALS_IN_A_SITE;
     }
 
     private void abandonDials() {
