@@ -55,6 +55,9 @@ them, the gate and the long groups, and `FilterTest` catches both.
 | The path to West is shared, and drops packets when overrun. | One stream carried 38 MB/s, and 9 or 36 about 115. With nine for each shard, statuses stalled and a lagging standby took 4.1 s. | [Parcels](takeover.md) with their own order, compressed: 2.2 s. Resending a stalled lane's: 1.7 to 1.8 s. |
 | A client tried each gateway of a lost site, 50 ms apart. | With 20 in a site, every shard's ack gap was 1.4 s, and one 2.15 s, though all took over within 0.3 s. | After two silent dials, a site's other gateways go last: 0.5 s. |
 
+Still open: on these machines the present build sheds in the spike, where `a7e840c` did not. We suspect the shedding that starts by time, since a
+tunnel's stall counts as waiting, but the commits between were not tried one by one.
+
 The link relay still hides the path to West. It gives each connection its own window, with no shared limit, loss or slow start, and a
 link returns at once after a partition.
 
