@@ -18,7 +18,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [security](security.md) | Digests in the venue file, the loopback handshake, and shutting out a replaced machine. |
 | [monitoring](monitoring.md) | Metrics that cost the order path nothing, and a console that outlives a site. |
 | [inspection](inspection.md) | Reading a replica's folder from outside. |
-| [machines](machines.md) | What separate machines showed, and what bounds the largest venue. |
+| [machines](machines.md) | The event filter, what separate machines showed, and what bounds the largest venue. |
 | [overload](overload.md) | Holding a spike, and shedding past it. |
 | [defences](defences.md) | What each scenario shows when its defence is taken out. |
 | [latency](latency.md) | Where an ack's time goes. |

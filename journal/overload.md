@@ -127,6 +127,9 @@ The second row also had 16 KB for the matcher and a target of 1 ms. Throughput d
 - One session's flood of cancels kept the sequencer in the reserve for cancels, where nobody's orders can go. A session with 256 cancels waiting now
   uses that reserve only while no order waits. With both changes, others' rejects in `fairness` fell from 3.2% to 0.08%, and their p99 from 65 to 17 ms.
 
+The 32 KB first applied at all times. One millisecond's burst on the hot shard is 46 KB, and on a slower machine a plain spike then had 0.02 to 0.15%
+rejected. That build also had the 8 ms rule, so we don't know which did it. The 32 KB now applies only while shedding.
+
 The table's gain did not show in `scenario surge`. By then the host ran at under half its earlier speed, for the build from before these changes too.
 
 ## A gateway that is full
