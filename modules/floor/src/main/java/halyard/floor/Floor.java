@@ -16,6 +16,8 @@ import org.HdrHistogram.Histogram;
  * sync in both sites and nothing else. The clients run in this process and each other part in its own.
  */
 public final class Floor {
+    private static final int MAX_TRIES = 3;
+
     private Floor() {}
 
     /** Leaves no process and no file behind. The folder must exist. */
@@ -24,6 +26,19 @@ public final class Floor {
             throw new IllegalArgumentException(
                     settings.folder() + " is not a folder that the journals can be written in");
         }
+        for (int tries = 1; ; tries++) {
+            try {
+                return runOnFreePorts(settings);
+            } catch (IOException e) {
+                // Another socket can take a port between its choice and its use.
+                if (tries == MAX_TRIES) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static FloorReport runOnFreePorts(FloorSettings settings) throws IOException {
         Layout layout = Layout.onFreePorts(settings.journals());
         try (var nodes = new NodeProcesses()) {
             nodes.start(FloorNode.arguments(FloorNode.Kind.RELAY, Site.NORTH, layout, settings));
