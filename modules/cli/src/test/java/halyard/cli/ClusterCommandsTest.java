@@ -75,6 +75,8 @@ class ClusterCommandsTest {
                 Path.of(node(status(), "south-engine").get("data_dir").asText()).resolveSibling("west-engine");
         Files.move(inTheWay, inTheWay.resolveSibling("lost"));
         Files.writeString(inTheWay, "not a folder");
+        assertThat(Run.of("up", "--dir", folder, "--without", "west").succeeds())
+                .contains("Nodes started: 1. Shards serving: 0.");
         Run.of("up", "--dir", folder).failsWith("west-engine has exited");
         awaitStatus(status -> status.at("/shards/0/replicas/1/phase").asText().equals("recovering")
                 && status.at("/shards/0/primary").isNull());
