@@ -30,7 +30,7 @@ the journal itself says, and no further sync is needed.
 Poll, request, promise, confirmation and heartbeat are all one `Status`, which states where the sender stands, not what has just
 happened. It is sent when a field that peers act on changes, and every 20 ms. So a link that is reset loses nothing: the next status
 says it all again, and no step has retries of its own. The poll costs no trip, since a candidate reads its peers' silence from their
-last heartbeats. The only other messages are the hello and the batches.
+last heartbeats. The only other messages are the hello and the batches, which a backlog's [parcels](takeover.md#a-standby-far-behind) wrap.
 
 When only West can vote, the start record goes with the request; see [takeover](takeover.md).
 
@@ -105,4 +105,4 @@ One more was found by reading, and then shown in a scenario. A history can be ah
 already has. After an override that lost those entries, the replica would have served the old events in place of the new ones. Cutting the
 history back at every start would cure it, but can force a rebuild of the whole ID index. So the first block of a new era is compared
 (`EraGuard`), and a replica that differs stops. The operator must then resume once more. A replica that jumps to a peer's checkpoint
-from after the era's start skips the comparison; that case is untested.
+from after the era's start compares its last block with the peer's instead (`HistoryProof`).
