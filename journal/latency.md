@@ -113,6 +113,18 @@ Of a primary's 940 ns, matching with its prefetch is about 200, encoding and ind
 is decoding, queueing and system calls. One design would avoid most of the lookups: sequence blindly, and let the matcher find
 repeats. We didn't build it, because a disk read would then block matching on all three replicas.
 
+## Against the baseline
+
+`baseline` and `42861fc`, timed alternately on the noisy Zen 3 machine. Spikes of 30 s, North's clients, in ms:
+
+| | p50 | p99 | p99.9 | rejected | the floor's p99 |
+| --- | --- | --- | --- | --- | --- |
+| baseline | 13.9, 4.9, 4.3 | 418, 24, 17 | 1,564, 50, 56 | 1.8%, 0, 0 | 4.5, 4.1, 3.8 |
+| **now** | 4.2, 3.7, 3.9 | 11.5, 8.1, 8.0 | 28, 12, 13 | 0, 0, 0 | 3.8, 4.3, 4.3 |
+
+The host withheld far more CPU from the baseline's first run than from any other. In an earlier benchmark there, `f1fd4d9`, the last version
+without the commit log, had a p50 of 4.6 and 4.4 and a p99 of 10.4 and 9.3, and collapsed in a third run that the host disturbed.
+
 ## Cancels that went to disk
 
 A profile of one shard under a closed loop had two thirds of the actions on the queued path. One in 200 was a cancel of an order that had filled

@@ -125,6 +125,16 @@ CPU in it, against 14 to 35 in the other five. Its logs were not kept, so that c
 A new number was not enough for the last. A cursor of the first override passed if the second history still had an older era at its position.
 So a gateway also finds out, by bisection, whether its history has that era at all.
 
+## A pause in a flood
+
+`steady` had three takeovers in 240 pauses of 81 to 92 ms. All three followed a pause in the overload, at 2.4 million actions a second on a busy host. Their
+logs were not kept, so the cause is inferred: the turn after a pause reads full sockets, and then sequences up to 4,600 actions before it sends anything.
+A replica now tells its peers first.
+
+To show it in less than 30 minutes, we froze North's and South's engines in turn, 24 times for 100 ms, in such a flood. One run each, the second with some other
+fixes too: replicas asked for an epoch 39 times before, and 10 times after. Reading the sockets still comes first. A longer timeout would end it,
+and add as much to every real takeover.
+
 ## Still missed
 
 - **Rejects at a handover home.** One return of two shards at the peak rejected about 1,500 rows. The shard has no primary for 4 ms, and West's gateways
