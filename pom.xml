@@ -9,34 +9,34 @@
 
   <!-- A module depends only on those above it. -->
   <modules>
-    <module>modules/orders</module>
-    <module>modules/runtime</module>
-    <module>modules/fake-runtime</module>
-    <module>modules/venue</module>
-    <module>modules/reference-book</module>
-    <module>modules/book</module>
-    <module>modules/events</module>
-    <module>modules/history</module>
-    <module>modules/journal</module>
-    <module>modules/replication</module>
-    <module>modules/shard-protocol</module>
-    <module>modules/engine</module>
-    <module>modules/client-protocol</module>
-    <module>modules/gateway</module>
+    <module>modules/common/orders</module>
+    <module>modules/common/runtime</module>
+    <module>modules/lab/fake-runtime</module>
+    <module>modules/common/venue</module>
+    <module>modules/lab/reference-book</module>
+    <module>modules/engine/book</module>
+    <module>modules/common/events</module>
+    <module>modules/engine/history</module>
+    <module>modules/engine/journal</module>
+    <module>modules/engine/replication</module>
+    <module>modules/common/shard-protocol</module>
+    <module>modules/engine/replica</module>
+    <module>modules/common/client-protocol</module>
+    <module>modules/gateway/core</module>
     <module>modules/client</module>
-    <module>modules/flow</module>
-    <module>modules/check</module>
-    <module>modules/load</module>
-    <module>modules/relay</module>
-    <module>modules/floor</module>
-    <module>modules/adapter</module>
-    <module>modules/web</module>
-    <module>modules/fix</module>
-    <module>modules/monitor</module>
-    <module>modules/inspect</module>
-    <module>modules/testbed</module>
-    <module>modules/simulator</module>
-    <module>modules/fuzz</module>
+    <module>modules/lab/flow</module>
+    <module>modules/lab/check</module>
+    <module>modules/lab/load</module>
+    <module>modules/lab/relay</module>
+    <module>modules/lab/floor</module>
+    <module>modules/gateway/adapter</module>
+    <module>modules/gateway/web</module>
+    <module>modules/gateway/fix</module>
+    <module>modules/ops/monitor</module>
+    <module>modules/ops/inspect</module>
+    <module>modules/lab/testbed</module>
+    <module>modules/lab/simulator</module>
+    <module>modules/lab/fuzz</module>
     <module>modules/cli</module>
   </modules>
 

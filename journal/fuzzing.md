@@ -6,15 +6,15 @@ action that crashes a matcher would stop the shard for good.
 
 ## How
 
-The targets use Jazzer, and are in `modules/fuzz`. Jazzer instruments every class in its JVM, which would upset the tests
+The targets use Jazzer, and are in `modules/lab/fuzz`. Jazzer instruments every class in its JVM, which would upset the tests
 that count garbage, so they have a module of their own. The ordinary build replays the seeds and past findings. To fuzz
 one target for a minute:
 
 ```sh
-JAZZER_FUZZ=1 mvn -pl modules/fuzz -am -Dquick test -Dtest='DataFolderFuzzTest#history' -Dsurefire.failIfNoSpecifiedTests=false
+JAZZER_FUZZ=1 mvn -pl modules/lab/fuzz -am -Dquick test -Dtest='DataFolderFuzzTest#history' -Dsurefire.failIfNoSpecifiedTests=false
 ```
 
-A finding is saved under `modules/fuzz/src/test/resources`, where it becomes a test. Seeds are made by the real encoders,
+A finding is saved under `modules/lab/fuzz/src/test/resources`, where it becomes a test. Seeds are made by the real encoders,
 so they can't go stale.
 
 The port and folder targets run three real replicas and a gateway on the fake runtime. After each input, an honest
