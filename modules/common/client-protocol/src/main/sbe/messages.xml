@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="2" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -129,6 +129,7 @@
     <field name="side" id="7" type="SideCode"/>
     <field name="timeInForce" id="8" type="TimeInForceCode"/>
     <field name="resubmission" id="9" type="Bool" description="An earlier attempt with this ID may have been sequenced."/>
+    <field name="deadlineNs" id="12" type="int64" sinceVersion="3" description="By the gateway's clock, or 0 for none. A NEW or REPLACE is not sequenced after it."/>
     <data name="clientId" id="10" type="Id"/>
     <data name="refId" id="11" type="Id"/>
   </sbe:message>
@@ -183,6 +184,7 @@
     <field name="lastAccount" id="3" type="int32"/>
     <field name="shardCount" id="4" type="uint16" description="An instrument's shard is (instrument - 1) mod shardCount."/>
     <field name="site" id="5" type="SiteCode"/>
+    <field name="clockNs" id="6" type="int64" sinceVersion="3" description="The gateway's clock, which holds for this connection only."/>
   </sbe:message>
   <sbe:message name="Close" id="22" description="The last frame.">
     <field name="cause" id="1" type="CloseCode"/>
@@ -190,6 +192,7 @@
   </sbe:message>
   <sbe:message name="Heartbeat" id="23" description="Sent every 100 ms. It moves cursors on. A shard is left out until the gateway has heard from it, and has checked its cursor.">
     <field name="silenceMs" id="7" type="uint16" description="Since the gateway last read a frame from this connection."/>
+    <field name="clockNs" id="9" type="int64" sinceVersion="3" description="The gateway's clock, which holds for this connection only."/>
     <group name="shards" id="1">
       <field name="shard" id="2" type="uint16"/>
       <field name="reportPosition" id="3" type="int64" description="All of the session's reports up to here have been sent."/>

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="1" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="2" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -46,6 +46,7 @@
     <field name="sentNs" id="3" type="int64" description="The gateway's own clock, so that time spent in socket buffers shows."/>
     <field name="resubmission" id="4" type="Bool"/>
     <field name="graceMs" id="6" type="int32" sinceVersion="1" description="The session's grace period for cancel-on-disconnect, or 0. A new order puts it in force."/>
+    <field name="lifeNs" id="7" type="int64" sinceVersion="2" description="How long after sentNs a new order or a replace may still be sequenced, or 0 for no limit."/>
     <data name="action" id="5" type="Bytes" description="Action.write"/>
   </sbe:message>
   <sbe:message name="Follow" id="4" description="Starts the live Events on this link, in place of any earlier Follow.">

@@ -117,7 +117,8 @@ final class Connection implements LinkHandler {
                 .kind(KindCode.get((short) action.kind.ordinal()))
                 .side(SideCode.get((short) action.side.ordinal()))
                 .timeInForce(TimeInForceCode.get((short) action.timeInForce.ordinal()))
-                .resubmission(Wire.bool(resubmission));
+                .resubmission(Wire.bool(resubmission))
+                .deadlineNs(0);
         if (!action.hasRef()) {
             action.refId.clear();
         }

@@ -41,6 +41,8 @@ final class GatewayFrames {
     private static final Layout OPEN_ORDERS = Layout.withIdInEachEntry(
             "OpenOrders", OpenOrdersDecoder.BLOCK_LENGTH, OpenOrdersDecoder.OrdersDecoder.sbeBlockLength());
     private static final Layout ACCEPTED = fixed("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH);
+    private static final Layout ACCEPTED_WITHOUT_CLOCK =
+            fixed("LogonAccepted", LogonAcceptedDecoder.clockNsEncodingOffset());
     private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
     private static final Layout UNKNOWN = fixed("Unknown", UnknownDecoder.BLOCK_LENGTH);
     private static final Layout STATUS = fixed("OrderStatusReply", OrderStatusReplyDecoder.BLOCK_LENGTH);
@@ -51,8 +53,12 @@ final class GatewayFrames {
             "FeedHeartbeat",
             FeedHeartbeatDecoder.BLOCK_LENGTH,
             FeedHeartbeatDecoder.InstrumentsDecoder.sbeBlockLength());
-    private static final Layout HEARTBEAT = heartbeat(HeartbeatDecoder.ShardsDecoder.sbeBlockLength());
-    private static final Layout HEARTBEAT_WITHOUT_ERAS = heartbeat(HeartbeatDecoder.ShardsDecoder.eraEncodingOffset());
+    private static final Layout HEARTBEAT =
+            fixed("Heartbeat", HeartbeatDecoder.BLOCK_LENGTH, HeartbeatDecoder.ShardsDecoder.sbeBlockLength());
+    private static final Layout HEARTBEAT_WITHOUT_CLOCK =
+            heartbeatWithoutClock(HeartbeatDecoder.ShardsDecoder.sbeBlockLength());
+    private static final Layout HEARTBEAT_WITHOUT_ERAS =
+            heartbeatWithoutClock(HeartbeatDecoder.ShardsDecoder.eraEncodingOffset());
     private static final Layout SNAPSHOT = snapshot(SnapshotPartDecoder.BLOCK_LENGTH);
     private static final Layout SNAPSHOT_WITHOUT_ERA = snapshot(SnapshotPartDecoder.eraEncodingOffset());
 
@@ -73,19 +79,21 @@ final class GatewayFrames {
 
     private static @Nullable Layout layoutOf(MessageHeaderDecoder header) {
         boolean hasEras = header.version() >= SnapshotPartDecoder.eraSinceVersion();
+        boolean hasClock = header.version() >= HeartbeatDecoder.clockNsSinceVersion();
         return switch (header.templateId()) {
             case AckDecoder.TEMPLATE_ID ->
                 header.version() >= AckDecoder.cancelCauseSinceVersion() ? ACK : ACK_WITHOUT_CAUSE;
             case MassCancelledDecoder.TEMPLATE_ID -> MASS_CANCELLED;
             case FillReportDecoder.TEMPLATE_ID -> FILL;
             case FeedUpdateDecoder.TEMPLATE_ID -> UPDATE;
-            case HeartbeatDecoder.TEMPLATE_ID -> hasEras ? HEARTBEAT : HEARTBEAT_WITHOUT_ERAS;
+            case HeartbeatDecoder.TEMPLATE_ID ->
+                hasClock ? HEARTBEAT : hasEras ? HEARTBEAT_WITHOUT_CLOCK : HEARTBEAT_WITHOUT_ERAS;
             case SnapshotPartDecoder.TEMPLATE_ID -> hasEras ? SNAPSHOT : SNAPSHOT_WITHOUT_ERA;
             case CloseDecoder.TEMPLATE_ID -> CLOSE;
             case InvalidDecoder.TEMPLATE_ID -> INVALID;
             case ListingDecoder.TEMPLATE_ID -> LISTING;
             case OpenOrdersDecoder.TEMPLATE_ID -> OPEN_ORDERS;
-            case LogonAcceptedDecoder.TEMPLATE_ID -> ACCEPTED;
+            case LogonAcceptedDecoder.TEMPLATE_ID -> hasClock ? ACCEPTED : ACCEPTED_WITHOUT_CLOCK;
             case RejectDecoder.TEMPLATE_ID -> REJECT;
             case UnknownDecoder.TEMPLATE_ID -> UNKNOWN;
             case OrderStatusReplyDecoder.TEMPLATE_ID -> STATUS;
@@ -99,8 +107,8 @@ final class GatewayFrames {
         return new Layout("Ack", blockLength, List.of(), 2, ID_PREFIX);
     }
 
-    private static Layout heartbeat(int entryLength) {
-        return fixed("Heartbeat", HeartbeatDecoder.BLOCK_LENGTH, entryLength);
+    private static Layout heartbeatWithoutClock(int entryLength) {
+        return fixed("Heartbeat", HeartbeatDecoder.clockNsEncodingOffset(), entryLength);
     }
 
     private static Layout snapshot(int blockLength) {

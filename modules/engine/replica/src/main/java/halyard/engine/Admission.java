@@ -90,7 +90,8 @@ final class Admission {
             refuse(attempt, causeOfRefusal(epoch));
         } else if (!urgent && space.stopsNewOrders()) {
             refuse(attempt, RejectCause.DISK_FULL);
-        } else if (nowNs - attempt.arrivedNs > MAX_AGE_NS && action.kind != ActionKind.CANCEL) {
+        } else if (attempt.hasExpired(nowNs)
+                || (nowNs - attempt.arrivedNs > MAX_AGE_NS && action.kind != ActionKind.CANCEL)) {
             refuse(attempt, RejectCause.OVERLOAD);
         } else {
             fairRate.onArrived(nowNs - attempt.arrivedNs);
@@ -285,7 +286,8 @@ final class Admission {
         if (action.kind.isUrgent()) {
             return waitNs > MAX_AGE_NS && MassCancel.isStandIn(action);
         }
-        return waitNs > (fairRate.isShedding() && !isQuiet(attempts) ? SHEDDING_ORDER_WAIT_NS : MAX_ORDER_WAIT_NS);
+        return attempts.first().hasExpired(nowNs)
+                || waitNs > (fairRate.isShedding() && !isQuiet(attempts) ? SHEDDING_ORDER_WAIT_NS : MAX_ORDER_WAIT_NS);
     }
 
     private void refuseAll(RejectCause cause) {

@@ -16,6 +16,8 @@ final class Attempt {
     int graceMs;
     /** When it would have arrived if no buffer had held it up. */
     long arrivedNs;
+    /** How long after {@link #arrivedNs} it may still be sequenced, if it is a new order or a replace. */
+    long lifeNs;
 
     long queuedNs;
     /** For a repeat of an action in flight: that action's batch. */
@@ -25,6 +27,10 @@ final class Attempt {
 
     Attempt(Replies replies) {
         this.replies = replies;
+    }
+
+    boolean hasExpired(long nowNs) {
+        return !action.kind.isUrgent() && nowNs - arrivedNs > lifeNs;
     }
 
     void reject(RejectCause cause) {

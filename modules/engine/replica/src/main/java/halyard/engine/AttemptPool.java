@@ -25,6 +25,7 @@ final class AttemptPool {
         copy.number = original.number;
         copy.resubmission = original.resubmission;
         copy.arrivedNs = original.arrivedNs;
+        copy.lifeNs = original.lifeNs;
         return copy;
     }
 

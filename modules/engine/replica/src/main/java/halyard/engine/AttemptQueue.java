@@ -47,6 +47,7 @@ final class AttemptQueue {
         ByteWriter out = unpacker.out.wrap(packed, end);
         out.writeWord(attempt.number, Long.BYTES);
         out.writeWord(attempt.arrivedNs, Long.BYTES);
+        out.writeWord(attempt.lifeNs, Long.BYTES);
         out.writeWord(nowNs, Long.BYTES);
         out.writeByte(attempt.resubmission ? 1 : 0);
         out.writeVarLong(attempt.graceMs);
@@ -75,6 +76,7 @@ final class AttemptQueue {
             attempt.replies = sender;
             attempt.number = in.readWord(Long.BYTES);
             attempt.arrivedNs = in.readWord(Long.BYTES);
+            attempt.lifeNs = in.readWord(Long.BYTES);
             attempt.queuedNs = in.readWord(Long.BYTES);
             attempt.resubmission = in.readByte() != 0;
             attempt.graceMs = in.readVarInt();

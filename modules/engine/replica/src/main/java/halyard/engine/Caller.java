@@ -196,6 +196,7 @@ final class Caller implements LinkHandler {
         attempt.resubmission = submit.resubmissionRaw() != 0;
         attempt.epoch = submit.epoch();
         attempt.arrivedNs = transit.unhinderedArrival(submit.sentNs(), heardNs);
+        attempt.lifeNs = submit.lifeNs() == 0 ? Long.MAX_VALUE : submit.lifeNs();
         attempt.graceMs = header.version() < SubmitDecoder.graceMsSinceVersion() ? 0 : submit.graceMs();
         if (attempt.graceMs != 0) {
             requireGuardable(action.session, attempt.graceMs);

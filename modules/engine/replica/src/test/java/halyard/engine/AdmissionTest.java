@@ -143,6 +143,30 @@ class AdmissionTest {
     }
 
     @Test
+    void anOrderThatOutlivesItsDeadlineOnTheWayIsRejectedAndACancelIsNot() {
+        link.lifeNs = 100 * MS;
+        String prompt = send(1);
+        link.delayNs = 150 * MS;
+        send(1);
+        link.submit(change(ActionKind.CANCEL, 1, "cancel"));
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == 3);
+
+        assertThat(link.matched).containsExactly(prompt, "cancel");
+    }
+
+    @Test
+    void anOrderThatOutlivesItsDeadlineInTheQueueIsRejected() {
+        IntStream.range(0, 3000).forEach(unused -> send(1));
+        link.lifeNs = MS;
+        send(1);
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == ids);
+
+        assertThat(link.rejected).containsExactly(3000L);
+    }
+
+    @Test
     void aResubmissionThatIsTurnedAwayStillWaitsForItsFirstAttempt() {
         Action order = order(1, "twice", Side.BUY, 1, 100);
         link.submit(order);

@@ -61,6 +61,8 @@ final class ShardLink implements LinkHandler {
     boolean closed;
     /** How long each attempt from now on seems to have been held up on its way. */
     long delayNs;
+    /** How long after they are sent its orders may be sequenced, or 0. */
+    long lifeNs;
     /** The numbers of the attempts that were rejected, which count from 0 in the order sent. */
     final Set<Long> rejected = new HashSet<>();
     /** The IDs of the actions that have been matched since {@link #follow}, in order. */
@@ -138,6 +140,7 @@ final class ShardLink implements LinkHandler {
                 .sentNs(loop.nanoTime() - delayNs)
                 .resubmission(Bool.YES)
                 .graceMs(0)
+                .lifeNs(lifeNs)
                 .putAction(bytes, 0, writer.offset())
                 .limit());
         return attempts++;

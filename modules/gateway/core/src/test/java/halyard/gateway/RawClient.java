@@ -67,6 +67,11 @@ final class RawClient implements LinkHandler {
     /** What the last heartbeat said of shard 0. */
     Cursor reportCursor = new Cursor(0, -1, 0);
 
+    /** The gateway's, as last heard. */
+    long clockNs;
+    /** For the actions that follow. */
+    long deadlineNs;
+
     long feedPosition = -1;
     boolean reachable;
     boolean pinging = true;
@@ -134,6 +139,7 @@ final class RawClient implements LinkHandler {
                 .side(SideCode.valueOf(action.side.name()))
                 .timeInForce(TimeInForceCode.valueOf(action.timeInForce.name()))
                 .resubmission(again ? Bool.YES : Bool.NO)
+                .deadlineNs(deadlineNs)
                 .clientId(action.clientId.toString())
                 .refId(action.refId.toString())
                 .limit());
@@ -202,7 +208,12 @@ final class RawClient implements LinkHandler {
                         .wrapAndApplyHeader(frame, 0, in)
                         .instruments()
                         .forEach(instrument -> symbols.add(instrument.symbol()));
-            case LogonAcceptedDecoder.TEMPLATE_ID -> accepted = true;
+            case LogonAcceptedDecoder.TEMPLATE_ID -> {
+                accepted = true;
+                clockNs = new LogonAcceptedDecoder()
+                        .wrapAndApplyHeader(frame, 0, in)
+                        .clockNs();
+            }
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(new HeartbeatDecoder().wrapAndApplyHeader(frame, 0, in));
             case AckDecoder.TEMPLATE_ID -> {
                 var ack = new AckDecoder().wrapAndApplyHeader(frame, 0, in);
@@ -282,6 +293,7 @@ final class RawClient implements LinkHandler {
     }
 
     private void onHeartbeat(HeartbeatDecoder heartbeat) {
+        clockNs = heartbeat.clockNs();
         for (var shard : heartbeat.shards()) {
             if (shard.shard() == 0) {
                 reportCursor = new Cursor(0, shard.reportPosition(), shard.reportNumber());

@@ -286,7 +286,7 @@ final class Requests {
         } else if (request.type == MsgType.STATUS_REQUEST) {
             session.queryOrder(request.number, action.account, action.instrument, action.refId);
         } else {
-            session.submit(request.number, action, request.resubmission);
+            session.submit(request.number, action, request.resubmission, Long.MAX_VALUE);
         }
     }
 

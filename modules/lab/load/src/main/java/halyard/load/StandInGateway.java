@@ -118,7 +118,8 @@ final class StandInGateway implements Duty {
         void sendHeartbeat() {
             var out = new HeartbeatEncoder()
                     .wrapAndApplyHeader(link.claim(ROOM + 32 * positions.length), 0, header)
-                    .silenceMs(0);
+                    .silenceMs(0)
+                    .clockNs(0);
             var shards = out.shardsCount(positions.length);
             for (int shard = 0; shard < positions.length; shard++) {
                 shards.next()
@@ -139,6 +140,7 @@ final class StandInGateway implements Duty {
             link.commit(new LogonAcceptedEncoder()
                     .wrapAndApplyHeader(link.claim(ROOM), 0, header)
                     .venueId(venue.id())
+                    .clockNs(0)
                     .firstAccount(1)
                     .lastAccount(Integer.MAX_VALUE)
                     .shardCount(positions.length)

@@ -166,6 +166,7 @@ final class TradingShard implements LinkHandler {
                 .sentNs(caller.nanoTime())
                 .resubmission(Bool.NO)
                 .graceMs(0)
+                .lifeNs(0)
                 .putAction(bytes, 0, writer.offset())
                 .limit());
     }

@@ -32,7 +32,7 @@ public final class BinaryServer {
         this.core = core;
         this.settings = settings;
         shardCount = venue.shardCount();
-        sessions = new SessionWriter(venue, node.site(), core.instruments());
+        sessions = new SessionWriter(venue, node.site(), core.instruments(), loop);
         loop.listenForClients(node.address(), MAX_FRAME_LENGTH, this::accept);
     }
 

@@ -42,7 +42,8 @@ final class RequestReader {
     private static final Layout LOGON = logonLayout(LogonDecoder.CursorsDecoder.sbeBlockLength());
     private static final Layout LOGON_WITHOUT_ERAS = logonLayout(LogonDecoder.CursorsDecoder.eraEncodingOffset());
     private static final Layout PING = new Layout("Ping", PingDecoder.BLOCK_LENGTH, List.of(), 0, 0);
-    private static final Layout SUBMIT = new Layout("Submit", SubmitDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
+    private static final Layout SUBMIT = submitLayout(SubmitDecoder.BLOCK_LENGTH);
+    private static final Layout SUBMIT_WITHOUT_DEADLINE = submitLayout(SubmitDecoder.deadlineNsEncodingOffset());
     private static final Layout ORDER_STATUS =
             new Layout("OrderStatusRequest", OrderStatusRequestDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout OPEN_ORDERS =
@@ -74,7 +75,7 @@ final class RequestReader {
             return "the schema ID must be " + MessageHeaderDecoder.SCHEMA_ID + ", not " + header.schemaId();
         }
         Layout layout = switch (header.templateId()) {
-            case SubmitDecoder.TEMPLATE_ID -> SUBMIT;
+            case SubmitDecoder.TEMPLATE_ID -> hasDeadlines() ? SUBMIT : SUBMIT_WITHOUT_DEADLINE;
             case PingDecoder.TEMPLATE_ID -> PING;
             case LogonDecoder.TEMPLATE_ID -> hasEras() ? LOGON : LOGON_WITHOUT_ERAS;
             case OrderStatusRequestDecoder.TEMPLATE_ID -> ORDER_STATUS;
@@ -156,7 +157,9 @@ final class RequestReader {
         if (!isNew) {
             readId(refId, action.refId);
         }
-        session.submit(submit.request(), action, submit.resubmission() == Bool.YES);
+        long deadlineNs = hasDeadlines() ? submit.deadlineNs() : 0;
+        long expiresNs = deadlineNs == 0 ? Long.MAX_VALUE : Math.max(0, deadlineNs);
+        session.submit(submit.request(), action, submit.resubmission() == Bool.YES, expiresNs);
     }
 
     private void massCancel(Session session, Connection connection) {
@@ -207,6 +210,14 @@ final class RequestReader {
 
     private boolean hasEras() {
         return header.version() >= LogonDecoder.CursorsDecoder.eraSinceVersion();
+    }
+
+    private boolean hasDeadlines() {
+        return header.version() >= SubmitDecoder.deadlineNsSinceVersion();
+    }
+
+    private static Layout submitLayout(int blockLength) {
+        return new Layout("Submit", blockLength, List.of(), 2, ID_PREFIX);
     }
 
     private static Layout logonLayout(int cursorLength) {

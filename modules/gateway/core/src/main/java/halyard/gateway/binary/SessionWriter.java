@@ -11,6 +11,7 @@ import halyard.gateway.core.Instruments;
 import halyard.gateway.core.Session;
 import halyard.orders.Site;
 import halyard.runtime.Link;
+import halyard.runtime.Loop;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
@@ -26,13 +27,15 @@ final class SessionWriter {
 
     private final Venue venue;
     private final Site site;
+    private final Loop loop;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     private final List<DirectBuffer> listings = new ArrayList<>();
     private final Instruments instruments;
     private int listedVersion = -1;
 
-    SessionWriter(Venue venue, Site site, Instruments instruments) {
+    SessionWriter(Venue venue, Site site, Instruments instruments, Loop loop) {
+        this.loop = loop;
         this.venue = venue;
         this.site = site;
         this.instruments = instruments;
@@ -50,6 +53,7 @@ final class SessionWriter {
                 .lastAccount(firm.lastAccount())
                 .shardCount(venue.shardCount())
                 .site(Frames.site(site))
+                .clockNs(loop.nanoTime())
                 .limit());
     }
 
@@ -67,6 +71,7 @@ final class SessionWriter {
         var shards = heartbeat
                 .wrapAndApplyHeader(link.claim(room), 0, header)
                 .silenceMs((int) (silenceNs / 1_000_000))
+                .clockNs(loop.nanoTime())
                 .shardsCount(heard);
         for (int shard = 0; shard < venue.shardCount(); shard++) {
             if (session.reportPosition(shard) != Session.NO_POSITION) {

@@ -24,6 +24,8 @@ final class Attempt {
 
     /** On the loop's own clock, for the meters. */
     long receivedNs;
+    /** On the loop's own clock. A new order or a replace is not sequenced after it. */
+    long expiresNs;
 
     int epoch;
     /** The last earlier epoch that this cancel went to, while the stream may still show it there. Otherwise 0. */

@@ -78,7 +78,8 @@ final class ReplicaRequests {
                 .epoch(attempt.epoch)
                 .sentNs(sentNs)
                 .resubmission(attempt.resubmission ? Bool.YES : Bool.NO)
-                .graceMs(attempt.graceMs);
+                .graceMs(attempt.graceMs)
+                .lifeNs(attempt.expiresNs - sentNs);
         attempt.action.write(out.wrap(frame, submit.limit() + LENGTH_PREFIX));
         commitAttempt(frame, submit.limit(), attempt.action.session);
     }

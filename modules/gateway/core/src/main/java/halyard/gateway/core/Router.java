@@ -61,13 +61,15 @@ final class Router {
                 context.loop().random().nextLong());
     }
 
-    void submit(Session session, long request, Action action, boolean resubmission) {
+    void submit(Session session, long request, Action action, boolean resubmission, long expiresNs) {
+        long nowNs = context.loop().nanoTime();
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
         boolean assured = urgent && throttle.assures(session);
         boolean admitted = assured
                 ? !table.isFull()
                 : withinRate
+                        && (urgent || nowNs < expiresNs)
                         && (!behind || isQuiet(session))
                         && table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE)
                         && throttle.passes(session, action);
@@ -82,7 +84,8 @@ final class Router {
         attempt.graceMs = session.graceMs;
         attempt.doubtfulEpoch = 0;
         attempt.arrivedNs = context.clock().busyNs();
-        attempt.receivedNs = context.loop().nanoTime();
+        attempt.receivedNs = nowNs;
+        attempt.expiresNs = expiresNs;
         ReplicaLink primary = replicas.primary();
         ReplicaLink source = replicas.source();
         if (admitted && primary != null && hasRoom(primary, linkShare(attempt)) && (urgent || held.isEmpty())) {

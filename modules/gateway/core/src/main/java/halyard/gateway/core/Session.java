@@ -73,15 +73,19 @@ public final class Session {
         }
     }
 
-    /** Makes one attempt at an action, whose session is set here. */
-    public void submit(long request, Action action, boolean resubmission) {
+    /**
+     * Makes one attempt at an action, whose session is set here.
+     *
+     * @param expiresNs on the loop's clock; a new order or a replace that is not sequenced by then is rejected
+     */
+    public void submit(long request, Action action, boolean resubmission, long expiresNs) {
         String problem = isNamed() ? action.problem() : "session 0 can't send actions";
         if (problem != null) {
             client.onInvalid(request, problem);
         } else if (admitAccount(request, action.account) && admitInstrument(request, action.instrument)) {
             action.session = key;
             action.reservation = false;
-            core.shardOf(action.instrument).router.submit(this, request, action, resubmission);
+            core.shardOf(action.instrument).router.submit(this, request, action, resubmission, expiresNs);
         }
     }
 

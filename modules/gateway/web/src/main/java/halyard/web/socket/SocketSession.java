@@ -231,7 +231,7 @@ final class SocketSession implements Client {
     private void submit(ActionKind kind, long request, Fields fields) {
         Requests.Attempt attempt = Requests.attempt(kind, fields, core);
         fields.requireAllRead();
-        session.submit(request, attempt.action(), attempt.resubmission());
+        session.submit(request, attempt.action(), attempt.resubmission(), Long.MAX_VALUE);
     }
 
     private void subscribe(long request, Fields fields) {
