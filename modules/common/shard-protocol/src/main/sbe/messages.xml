@@ -118,6 +118,9 @@
       <field name="topic" id="5" type="int32"/>
     </group>
   </sbe:message>
+  <sbe:message name="QueryFresh" id="50" description="Answered by Fresh, or within a second by QueryFailed. Other queries are answered from whatever the replica has matched.">
+    <field name="request" id="1" type="int64"/>
+  </sbe:message>
 
   <!-- From a replica. -->
   <sbe:message name="Refusal" id="20">
@@ -159,6 +162,10 @@
     <field name="orderId" id="4" type="int64"/>
     <field name="filledQuantity" id="5" type="int64"/>
     <data name="openOrder" id="6" type="Bytes" description="OpenOrder.write, if the order is open"/>
+  </sbe:message>
+  <sbe:message name="Fresh" id="51">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64" description="Matched here. It covers all that was acked anywhere before the QueryFresh came."/>
   </sbe:message>
   <sbe:message name="ViewStart" id="27">
     <field name="request" id="1" type="int64"/>

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.replication.sbe" id="3" version="3" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.replication.sbe" id="3" version="4" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -72,6 +72,8 @@
     <field name="diskLow" id="33" type="Bool" sinceVersion="1" description="Its disk is nearly full."/>
     <field name="proposedAfterEpoch" id="34" type="int32" sinceVersion="2" description="In a proposal to this peer, the epoch of the last batch before the start record. Otherwise 0."/>
     <field name="parcelsTaken" id="35" type="int64" sinceVersion="3"/>
+    <field name="readRound" id="36" type="int64" sinceVersion="4" description="Raised for each query that must be fresh."/>
+    <field name="readRoundHeard" id="37" type="int64" sinceVersion="4" description="The receiver's."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

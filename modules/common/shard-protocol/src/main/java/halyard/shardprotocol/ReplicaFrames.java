@@ -5,6 +5,7 @@ import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FairRateDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
+import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
@@ -48,6 +49,7 @@ public final class ReplicaFrames {
             case OrderStateDecoder.TEMPLATE_ID -> holds(frame, header, OrderStateDecoder.BLOCK_LENGTH, BYTES);
             case ViewStartDecoder.TEMPLATE_ID -> holds(frame, header, ViewStartDecoder.BLOCK_LENGTH, BYTES);
             case ViewPageDecoder.TEMPLATE_ID -> holds(frame, header, ViewPageDecoder.BLOCK_LENGTH, BYTES);
+            case FreshDecoder.TEMPLATE_ID -> holds(frame, header, FreshDecoder.BLOCK_LENGTH, NO_DATA);
             case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);
             case CommandResultDecoder.TEMPLATE_ID -> holds(frame, header, CommandResultDecoder.BLOCK_LENGTH, TEXT);
             case CheckpointPartDecoder.TEMPLATE_ID -> holds(frame, header, CheckpointPartDecoder.BLOCK_LENGTH, BYTES);

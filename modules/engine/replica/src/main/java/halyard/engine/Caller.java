@@ -26,6 +26,7 @@ import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
+import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryRulesDecoder;
@@ -55,6 +56,7 @@ final class Caller implements LinkHandler {
     private final Replies replies;
     private final EventStream events;
     private final Queries queries;
+    private final FreshPositions fresh;
     private final CheckpointSender checkpoint;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final SubmitDecoder submit = new SubmitDecoder();
@@ -76,6 +78,7 @@ final class Caller implements LinkHandler {
         replies = new Replies(link);
         events = new EventStream(parts.history(), link, replies);
         queries = new Queries(parts, replies);
+        fresh = new FreshPositions(parts, replies);
         checkpoint = new CheckpointSender(parts, checkpoints, replies);
 
         heardNs = parts.loop().nanoTime();
@@ -130,6 +133,7 @@ final class Caller implements LinkHandler {
             link.close();
         }
         checkpoint.work();
+        fresh.work(nowNs);
         return queries.work(nowNs);
     }
 
@@ -273,6 +277,8 @@ final class Caller implements LinkHandler {
                 require(Role.OPERATOR);
                 controls.onCommand(settingsIn(frame, length), replies);
             }
+            case QueryFreshDecoder.TEMPLATE_ID ->
+                fresh.ask(open(new QueryFreshDecoder(), frame).request(), heardNs);
             case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
             case UnfollowDecoder.TEMPLATE_ID -> {
                 events.stop();

@@ -17,6 +17,7 @@ import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FairRateEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
+import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
@@ -177,6 +178,14 @@ final class Replies {
                 .request(request)
                 .last(last ? Bool.YES : Bool.NO)
                 .putOrders(orders, 0, orders.length)
+                .limit());
+    }
+
+    void fresh(long request, long position) {
+        link.commit(new FreshEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .request(request)
+                .position(position)
                 .limit());
     }
 

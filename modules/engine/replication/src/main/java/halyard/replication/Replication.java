@@ -35,6 +35,7 @@ public final class Replication {
     private final Leadership leadership;
     private final Outbox outbox;
     private final Chronicle chronicle;
+    private final ReadBarrier readBarrier;
     private final StateMarks marks = new StateMarks();
     private String divergence = "";
     private long lastTurnNs;
@@ -55,6 +56,7 @@ public final class Replication {
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
         outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
         chronicle = new Chronicle(self, peers, timeouts, loop);
+        readBarrier = new ReadBarrier(self, peers, timeouts);
         var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, this::diverge);
         links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, loop, readers));
         lastTurnNs = loop.nanoTime();
@@ -114,6 +116,10 @@ public final class Replication {
     /** Whether it has recovered, and matched all that its journal held then. Until then its answers would be stale. */
     public boolean hasCaughtUp() {
         return caughtUp;
+    }
+
+    public ReadBarrier readBarrier() {
+        return readBarrier;
     }
 
     public boolean isDiverged() {

@@ -32,6 +32,8 @@ final class Standing {
     long campaign;
     /** How far the matcher has come. */
     long matched;
+    /** See {@link ReadBarrier}. */
+    long readRound;
 
     /** While it leads only on trial: the peer whose copy of the start record will elect it. See {@link Campaign}. */
     @Nullable

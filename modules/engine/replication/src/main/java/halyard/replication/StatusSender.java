@@ -57,6 +57,8 @@ final class StatusSender {
                 .silenceNs(self.silenceNs(nowNs) >= timeouts.pollNs() ? 1 : 0)
                 .nonce(self.nonce)
                 .nonceHeard(peer.said.nonce())
+                .readRound(self.readRound)
+                .readRoundHeard(peer.said.readRound())
                 .knownFinal(finalToAnnounce)
                 .synced(leading || peer.leads(self.epoch) ? self.countedSync() : 0)
                 .startRecordEnd(self.startRecordEnd)

@@ -19,6 +19,7 @@ import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FairRateEncoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
+import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
@@ -27,6 +28,7 @@ import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
+import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
@@ -167,6 +169,10 @@ final class ScriptedReplica implements Duty {
                 case UnfollowDecoder.TEMPLATE_ID -> following = -1;
                 case SubmitDecoder.TEMPLATE_ID -> submit(new SubmitDecoder().wrapAndApplyHeader(frame, 0, in));
                 case ReadHistoryDecoder.TEMPLATE_ID -> read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in));
+                case QueryFreshDecoder.TEMPLATE_ID ->
+                    confirm(new QueryFreshDecoder()
+                            .wrapAndApplyHeader(frame, 0, in)
+                            .request());
                 case QueryOrderDecoder.TEMPLATE_ID -> find(new QueryOrderDecoder().wrapAndApplyHeader(frame, 0, in));
                 case QueryOrdersDecoder.TEMPLATE_ID -> view(new QueryOrdersDecoder().wrapAndApplyHeader(frame, 0, in));
                 case NextPageDecoder.TEMPLATE_ID -> {
@@ -251,6 +257,16 @@ final class ScriptedReplica implements Duty {
                     .historyOffset(first)
                     .putBlocks(shard.history, first, end - first)
                     .limit());
+        }
+
+        private void confirm(long request) {
+            if (!fails(request)) {
+                send(frame -> new FreshEncoder()
+                        .wrapAndApplyHeader(frame, 0, out)
+                        .request(request)
+                        .position(shard.position)
+                        .limit());
+            }
         }
 
         private void find(QueryOrderDecoder query) {

@@ -10,6 +10,7 @@ import halyard.venue.Firm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FaultsTest extends VenueTest {
@@ -41,6 +42,27 @@ class FaultsTest extends VenueTest {
                         + "}");
         TestVenue.await(() -> beside.post("/v1/orders", doubtful).status() == 200);
         assertHas(beside.get("/v1/orders?account=101").ok().at("/orders/0"), "{'filled_quantity':'3'}");
+    }
+
+    @Test
+    void aSiteThatIsCutOffAnswersNoQueryFromWhatItLastKnew() {
+        Caller beside = venue.caller(Site.NORTH, 3);
+        beside.place(301, "I4", "s", "sell", "5", "1");
+        List<String> queries = List.of(
+                "/v1/orders/status?account=301&instrument=I4&client_id=s",
+                "/v1/orders",
+                "/v1/depth?instrument=I4",
+                "/v1/trades?instrument=I4");
+        queries.forEach(query -> beside.get(query).ok());
+
+        venue.freeze(Site.SOUTH, Site.WEST);
+        List<Integer> statuses =
+                queries.stream().map(query -> beside.get(query).status()).toList();
+        venue.thaw();
+        venue.awaitPrimaries();
+
+        assertThat(statuses).isSubsetOf(429, 503).endsWith(503);
+        assertHas(beside.get("/v1/depth?instrument=I4").ok().at("/asks/0"), "{'quantity':'5'}");
     }
 
     @Test

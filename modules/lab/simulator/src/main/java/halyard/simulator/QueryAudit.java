@@ -16,7 +16,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Asks about orders, and at the end compares each answer with the book that the public feed gives for its position. */
+/**
+ * Asks about orders, and at the end compares each answer with the book that the public feed gives for its position. That
+ * position must cover every ack that any client had when the question was asked.
+ */
 final class QueryAudit {
     private record Change(long position, FeedEventKind kind, long orderId, long quantity) {}
 
@@ -30,12 +33,15 @@ final class QueryAudit {
     }
 
     void askStatus(SimulatedClient client, Action order) {
+        long acked = venue.ackedThrough(order.instrument);
         client.core()
-                .orderStatus(order.account, order.instrument, order.clientId, later(state -> compare(order, state)));
+                .orderStatus(
+                        order.account, order.instrument, order.clientId, later(state -> compare(order, state, acked)));
     }
 
     void askOpenOrders(SimulatedClient client, int instrument) {
-        client.core().openOrders(0, instrument, later(orders -> compare(instrument, orders)));
+        long acked = venue.ackedThrough(instrument);
+        client.core().openOrders(0, instrument, later(orders -> compare(instrument, orders, acked)));
     }
 
     /** Call it once trading has ended. It reads the whole feed again, from a cursor at its very start. */
@@ -56,7 +62,8 @@ final class QueryAudit {
         }
     }
 
-    private void compare(Action order, OrderState state) {
+    private void compare(Action order, OrderState state, long acked) {
+        requireFresh(state.position(), acked);
         SimulatedClient.Answer ack = venue.ackOf(order);
         boolean right;
         if (ack == null || ack.position() > state.position()) {
@@ -75,11 +82,12 @@ final class QueryAudit {
         venue.tally.add(Milestone.ORDER_STATUS, 1);
     }
 
-    /** An empty answer names no position, so it can't be compared. */
-    private void compare(int instrument, List<RestingOrder> orders) {
+    private void compare(int instrument, List<RestingOrder> orders, long acked) {
         if (orders.isEmpty()) {
+            requireEmptySince(instrument, acked);
             return;
         }
+        requireFresh(orders.get(0).position(), acked);
         var told = new TreeMap<Long, Long>();
         orders.forEach(order -> told.merge(order.orderId(), order.openQuantity(), Long::sum));
         Map<Long, Long> book = bookAt(instrument, orders.get(0).position());
@@ -87,6 +95,24 @@ final class QueryAudit {
             throw new SimulationFailure("the open orders were " + book + ", not " + orders);
         }
         venue.tally.add(Milestone.OPEN_ORDERS, 1);
+    }
+
+    private static void requireFresh(long position, long acked) {
+        if (position < acked) {
+            throw new SimulationFailure(
+                    "a query was answered as of position " + position + ", though " + acked + " was acked before it");
+        }
+    }
+
+    /** An empty answer names no position, so any that is fresh will do. */
+    private void requireEmptySince(int instrument, long acked) {
+        if (!bookAt(instrument, acked).isEmpty()
+                && changesByInstrument.getOrDefault(instrument, List.of()).stream()
+                        .noneMatch(change -> change.position > acked
+                                && bookAt(instrument, change.position).isEmpty())) {
+            throw new SimulationFailure("instrument " + instrument + " has had open orders ever since position " + acked
+                    + ", but a later query found none");
+        }
     }
 
     /** Open quantities by order ID. */

@@ -14,6 +14,7 @@ import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fakeruntime.LogLine;
 import halyard.orders.Action;
+import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.shardprotocol.sbe.Phase;
@@ -54,6 +55,7 @@ final class SimulatedVenue {
 
     private final RecordWriter record = RecordWriter.inMemory();
     private final List<Consumer<LogLine>> logListeners = new ArrayList<>();
+    private final Map<Integer, Long> ackedThrough = new HashMap<>();
     private final Map<ScopedId, SimulatedClient.Answer> acks = new HashMap<>();
     private final List<Ledger> ledgers;
     private boolean lossAccepted;
@@ -133,6 +135,12 @@ final class SimulatedVenue {
     void onAcked(Ack ack, SimulatedClient.Answer answer) {
         acks.putIfAbsent(new ScopedId(ack.account, ack.instrument, ack.clientId.toString()), answer);
         tally.add(Milestone.REPEAT, ack.repeat ? 1 : 0);
+        ackedThrough.merge(Sharding.shardOf(ack.instrument, venue.shardCount()), ack.position, Math::max);
+    }
+
+    /** The furthest position that any client has had an ack for, in an instrument's shard. */
+    long ackedThrough(int instrument) {
+        return ackedThrough.getOrDefault(Sharding.shardOf(instrument, venue.shardCount()), 0L);
     }
 
     /** The first ack that any client got for an action's ID. */

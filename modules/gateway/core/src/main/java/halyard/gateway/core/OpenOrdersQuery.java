@@ -2,32 +2,61 @@ package halyard.gateway.core;
 
 import halyard.orders.ByteReader;
 import halyard.orders.RejectCause;
-import java.util.Iterator;
+import halyard.orders.Site;
+import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Answers a request for open orders, one shard after another. */
+/** Answers a request for open orders. It asks all shards for a fresh position at once, and then reads one after another. */
 final class OpenOrdersQuery {
     private final Session session;
     private final long request;
     private final View.Scope scope;
-    private final Iterator<Shard> shards;
+    private final ArrayDeque<ShardView> unread = new ArrayDeque<>();
+    private int unconfirmed;
+    private boolean failed;
 
     OpenOrdersQuery(Session session, long request, View.Scope scope, List<Shard> shards) {
         this.session = session;
         this.request = request;
         this.scope = scope;
-        this.shards = shards.iterator();
+        shards.forEach(shard -> unread.add(new ShardView(shard)));
+        unconfirmed = shards.size();
     }
 
     void start() {
-        shards.next().queries.start(new ShardView());
+        unread.forEach(view -> FreshQuery.start(session, view.shard, view));
     }
 
-    private final class ShardView extends View {
+    private void readNext() {
+        ShardView view = unread.remove();
+        view.shard.queries.start(view);
+    }
+
+    private final class ShardView extends View implements Freshness {
+        private final Shard shard;
         private long position;
 
-        ShardView() {
+        ShardView(Shard shard) {
             super(OpenOrdersQuery.this.scope);
+            this.shard = shard;
+        }
+
+        @Override
+        public void onConfirmed(long position) {
+            freshPosition = position;
+            if (--unconfirmed == 0) {
+                readNext();
+            }
+        }
+
+        @Override
+        public void onUnconfirmed(RejectCause cause, @Nullable Site trySite) {
+            if (!failed) {
+                failed = true;
+                session.pendingQueries--;
+                session.reject(request, cause, trySite);
+            }
         }
 
         @Override
@@ -55,10 +84,10 @@ final class OpenOrdersQuery {
             do {
                 part.readOrders(orders);
                 part.position = position;
-                session.client.onOpenOrders(request, part, last && !orders.hasMore() && !shards.hasNext());
+                session.client.onOpenOrders(request, part, last && !orders.hasMore() && unread.isEmpty());
             } while (orders.hasMore());
-            if (last && shards.hasNext()) {
-                start();
+            if (last && !unread.isEmpty()) {
+                readNext();
             } else if (last) {
                 session.pendingQueries--;
             }
@@ -67,8 +96,7 @@ final class OpenOrdersQuery {
         @Override
         void onFailed(RejectCause cause) {
             finish();
-            session.pendingQueries--;
-            session.reject(request, cause, null);
+            onUnconfirmed(cause, null);
         }
     }
 }

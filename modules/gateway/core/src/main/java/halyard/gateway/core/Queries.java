@@ -2,6 +2,7 @@ package halyard.gateway.core;
 
 import halyard.orders.ByteReader;
 import halyard.orders.RejectCause;
+import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
@@ -30,6 +31,7 @@ final class Queries {
     private final OrderStateDecoder orderState = new OrderStateDecoder();
     private final ViewStartDecoder viewStart = new ViewStartDecoder();
     private final ViewPageDecoder viewPage = new ViewPageDecoder();
+    private final FreshDecoder fresh = new FreshDecoder();
     private final QueryFailedDecoder failed = new QueryFailedDecoder();
     private long lastId;
     private int openViews;
@@ -72,6 +74,7 @@ final class Queries {
 
     void onAnswer(MessageHeaderDecoder header, DirectBuffer frame) {
         switch (header.templateId()) {
+            case FreshDecoder.TEMPLATE_ID -> onFresh(fresh.wrapAndApplyHeader(frame, 0, header));
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
             case OrderStateDecoder.TEMPLATE_ID -> onOrderState(orderState.wrapAndApplyHeader(frame, 0, header));
             case ViewStartDecoder.TEMPLATE_ID -> onViewStart(viewStart.wrapAndApplyHeader(frame, 0, header));
@@ -166,6 +169,24 @@ final class Queries {
         return query == null || query.isAbandoned() ? null : query;
     }
 
+    /** The gateway may have turned to another replica since the query's position was confirmed. */
+    private @Nullable Query waitingUnlessStale(long id, long position) {
+        Query query = waiting(id);
+        if (query != null && position < query.freshPosition) {
+            endView(query);
+            query.onFailed(RejectCause.UNREACHABLE);
+            return null;
+        }
+        return query;
+    }
+
+    private void onFresh(FreshDecoder answer) {
+        Query query = waiting(answer.request());
+        if (query != null) {
+            query.onFresh(answer.position());
+        }
+    }
+
     private void onHistoryPage(HistoryPageDecoder page) {
         Query query = waiting(page.request());
         int first = page.limit() + HistoryPageDecoder.blocksHeaderLength();
@@ -176,7 +197,7 @@ final class Queries {
     }
 
     private void onOrderState(OrderStateDecoder state) {
-        Query query = waiting(state.request());
+        Query query = waitingUnlessStale(state.request(), state.position());
         in.wrap(state.buffer(), state.limit() + OrderStateDecoder.openOrderHeaderLength(), state.openOrderLength());
         if (query != null) {
             check.requireOrders(state.buffer(), in.offset(), state.openOrderLength());
@@ -185,7 +206,7 @@ final class Queries {
     }
 
     private void onViewStart(ViewStartDecoder start) {
-        Query query = waiting(start.request());
+        Query query = waitingUnlessStale(start.request(), start.position());
         in.wrap(start.buffer(), start.limit() + ViewStartDecoder.sequencesHeaderLength(), start.sequencesLength());
         if (query != null) {
             check.requireSequences(start.buffer(), in.offset(), start.sequencesLength());

@@ -24,6 +24,8 @@ abstract class Query {
     long dueNs;
 
     long id;
+    /** An answer from before this position fails the query. See {@link FreshQuery}. */
+    long freshPosition;
 
     @Nullable
     Queries owner;
@@ -56,6 +58,8 @@ abstract class Query {
     boolean isAbandoned() {
         return false;
     }
+
+    void onFresh(long position) {}
 
     void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {}
 

@@ -14,6 +14,7 @@ import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.PresenceEncoder;
+import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
@@ -150,6 +151,13 @@ final class ReplicaRequests {
                 .request(request)
                 .position(position)
                 .historyOffset(historyOffset)
+                .limit());
+    }
+
+    void queryFresh(long request) {
+        commit(new QueryFreshEncoder()
+                .wrapAndApplyHeader(claim(ROOM), 0, header)
+                .request(request)
                 .limit());
     }
 

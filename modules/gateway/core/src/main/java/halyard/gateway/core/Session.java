@@ -132,7 +132,16 @@ public final class Session {
         } else if (admitAccount(request, account)
                 && admitInstrument(request, instrument)
                 && admitQuery(request, core.shardOf(instrument))) {
-            core.shardOf(instrument).queries.start(new StatusQuery(this, request, account, instrument, id.copy()));
+            new StatusQuery(this, core.shardOf(instrument), request, account, instrument, id.copy()).start();
+        }
+    }
+
+    /** For answers that are made from the feed. The listener may hear a failure during this call. */
+    public void queryFresh(int shard, Freshness listener) {
+        if (core.shards[shard].queries.size() >= settings.queries()) {
+            listener.onUnconfirmed(RejectCause.OVERLOAD, null);
+        } else {
+            FreshQuery.start(this, core.shards[shard], listener);
         }
     }
 

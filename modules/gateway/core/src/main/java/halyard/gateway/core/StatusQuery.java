@@ -5,24 +5,44 @@ import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
+import halyard.orders.Site;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
+import org.jspecify.annotations.Nullable;
 
-/** Asks what has become of one order. */
-final class StatusQuery extends Query {
+/** Asks what has become of one order, once a fresh position is known. */
+final class StatusQuery extends Query implements Freshness {
     private static final OrderStatus[] STATUSES = OrderStatus.values();
 
     private final Session session;
+    private final Shard shard;
     private final long request;
     private final int account;
     private final int instrument;
     private final ClientId clientId;
 
-    StatusQuery(Session session, long request, int account, int instrument, ClientId clientId) {
+    StatusQuery(Session session, Shard shard, long request, int account, int instrument, ClientId clientId) {
         this.session = session;
+        this.shard = shard;
         this.request = request;
         this.account = account;
         this.instrument = instrument;
         this.clientId = clientId;
+    }
+
+    void start() {
+        FreshQuery.start(session, shard, this);
+    }
+
+    @Override
+    public void onConfirmed(long position) {
+        freshPosition = position;
+        shard.queries.start(this);
+    }
+
+    @Override
+    public void onUnconfirmed(RejectCause cause, @Nullable Site trySite) {
+        session.pendingQueries--;
+        session.reject(request, cause, trySite);
     }
 
     @Override
@@ -58,7 +78,6 @@ final class StatusQuery extends Query {
     @Override
     void onFailed(RejectCause cause) {
         finish();
-        session.pendingQueries--;
-        session.reject(request, cause, null);
+        onUnconfirmed(cause, null);
     }
 }

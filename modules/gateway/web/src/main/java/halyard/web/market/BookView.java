@@ -51,11 +51,16 @@ final class BookView extends FeedView {
         JsonOut out = JsonOut.of("depth")
                 .text("instrument", instrument.symbol())
                 .integer("shard", shard)
-                .wide("position", Math.max(position, position()))
+                .wide("position", position())
                 .wide("sequence", sequence);
         describe(out.array("bids"), bids, levels);
         describe(out.array("asks"), asks, levels);
         return out;
+    }
+
+    @Override
+    long position() {
+        return Math.max(position, super.position());
     }
 
     @Override

@@ -2,18 +2,24 @@ package halyard.web.market;
 
 import halyard.adapter.QuietClient;
 import halyard.gateway.core.EndCause;
+import halyard.gateway.core.Freshness;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.gateway.core.Session;
 import halyard.orders.RejectCause;
+import halyard.orders.Site;
 import halyard.venue.Firm;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Something worked out from one shard's public feed. It ends when nobody has asked for a while. */
+/**
+ * Something worked out from one shard's public feed. It answers only once it has read all that was acked before the
+ * question, and ends when nobody has asked for a while.
+ */
 abstract class FeedView extends QuietClient {
     /** It owns no account. */
     private static final Login PUBLIC = new Login(new Firm(0, "public", 1, 0, List.of()), "");
@@ -23,8 +29,6 @@ abstract class FeedView extends QuietClient {
     private static final int MAX_WAITING = 256;
     private static final int RETRY_MS = 100;
     private static final int ROOM_RETRY_MS = 1000;
-
-    private record Question(Reply reply, Supplier<JsonOut> answer, long sinceNs) {}
 
     final GatewayCore core;
     final int shard;
@@ -66,8 +70,9 @@ abstract class FeedView extends QuietClient {
         }
         askedNs = core.awakeNs();
         prepare();
-        waiting.add(new Question(reply, answer, askedNs));
-        answerWaiting();
+        var question = new Question(reply, answer);
+        waiting.add(question);
+        session.queryFresh(shard, question);
     }
 
     /** Stops answering. The view stays until it is idle, so that it isn't built again at once. */
@@ -113,7 +118,7 @@ abstract class FeedView extends QuietClient {
     }
 
     final void answerWaiting() {
-        while (!waiting.isEmpty() && !gaveUp && isWhole()) {
+        while (!waiting.isEmpty() && !gaveUp && isWhole() && position() >= waiting.element().freshPosition) {
             Question question = waiting.remove();
             question.reply.answer(question.answer.get());
         }
@@ -124,6 +129,32 @@ abstract class FeedView extends QuietClient {
         onClosed.run();
         while (!waiting.isEmpty()) {
             waiting.remove().reply.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
+        }
+    }
+
+    private final class Question implements Freshness {
+        private final Reply reply;
+        private final Supplier<JsonOut> answer;
+        private final long sinceNs = core.awakeNs();
+        private long freshPosition = Long.MAX_VALUE;
+
+        Question(Reply reply, Supplier<JsonOut> answer) {
+            this.reply = reply;
+            this.answer = answer;
+        }
+
+        @Override
+        public void onConfirmed(long position) {
+            freshPosition = position;
+            answerWaiting();
+        }
+
+        @Override
+        public void onUnconfirmed(RejectCause cause, @Nullable Site trySite) {
+            if (waiting.remove(this)) {
+                reply.reject(cause, RETRY_MS, trySite);
+                answerWaiting();
+            }
         }
     }
 }
