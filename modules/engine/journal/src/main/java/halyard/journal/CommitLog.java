@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitLog {
     public static final String NAME = "commit-log";
+    private static final String UNFINISHED = NAME + ".unfinished";
 
+    private final Disk disk;
     private final DiskFile file;
     private final int halfSize;
     private final boolean isNew;
@@ -37,20 +39,30 @@ public final class CommitLog {
 
     /** Blocks. Nothing is overwritten until each of the journals has filed what an earlier run left here for it. */
     public CommitLog(Disk disk, JournalSettings settings, int journals) {
+        this.disk = disk;
         halfSize = settings.commitLog() / 2;
         filling = disk.allocateAligned(settings.maxTransfer() / 2);
         writing = disk.allocateAligned(filling.capacity());
         fillingView = new UnsafeBuffer(filling);
         toWake = new Lane[journals];
         unsettledLanes = journals;
-        file = disk.openWriteThrough(NAME);
+        isNew = isMissing(disk);
+        file = disk.openWriteThrough(isNew ? UNFINISHED : NAME);
         file.sync(); // A killed process may have left a write that can be read but is not yet durable.
-        isNew = file.size() == 0;
         found = LoggedBatches.read(disk, file);
         for (long size = file.size() & -Disk.BLOCK_SIZE; size < 2L * halfSize; size += writing.capacity()) {
             file.write(size, writing.clear());
         }
         disk.syncFolder();
+    }
+
+    static boolean isMissing(Disk disk) {
+        if (!disk.list().contains(NAME)) {
+            return true;
+        }
+        try (DiskFile existing = disk.open(NAME)) {
+            return existing.size() == 0;
+        }
     }
 
     boolean isNew() {
@@ -62,13 +74,23 @@ public final class CommitLog {
         return Objects.requireNonNull(found).under(tag);
     }
 
+    /**
+     * Blocks. A new log gets its name only when the last journal joins. Until then its absence is all that tells the
+     * next start of the loss, so each journal must have that on its own disk first.
+     */
     synchronized Lane join(Loop loop) {
         if (lanes.size() == toWake.length) {
             throw new IllegalStateException("the commit log was opened for " + toWake.length + " journals");
         }
         var lane = new Lane(loop);
         lanes.add(lane);
-        found = lanes.size() == toWake.length ? null : found;
+        if (lanes.size() == toWake.length) {
+            found = null;
+            if (isNew) {
+                disk.rename(UNFINISHED, NAME);
+                disk.syncFolder();
+            }
+        }
         return lane;
     }
 

@@ -43,6 +43,10 @@ public final class Journal {
         this.disk = disk;
         this.settings = settings;
         state = new StateFile(disk, identity, settings.segment());
+        if (log.isNew() && state.logTag() != 0) {
+            loop.log("the commit log is missing, so the journal's end will be repaired from a peer");
+            state.markIncompleteNow();
+        }
         segments = new Segments(loop, disk, state.segmentSize());
         ring = new TailRing(disk, settings);
         writer = new SegmentWriter(loop, disk, settings, state, ring, segments);
@@ -53,12 +57,8 @@ public final class Journal {
         scan(logged);
         if (end < state.syncedAtLeast()) {
             loop.log("the journal is damaged at byte " + end + ", and will be repaired from a peer");
-            state.setIncomplete(true);
+            state.markIncompleteNow();
             state.setSyncedAtLeast(end);
-        }
-        if (log.isNew() && state.logTag() != 0) {
-            loop.log("the commit log is missing, so the journal's end will be repaired from a peer");
-            state.setIncomplete(true);
         }
         state.promise(lastEpoch);
         segments.prepareNow(end);

@@ -78,6 +78,15 @@ public final class StateFile {
         this.incomplete = incomplete;
     }
 
+    /** Blocks. For a start, which must not mend the signs of a loss before the loss itself is on disk. */
+    void markIncompleteNow() {
+        setIncomplete(true);
+        if (stage()) {
+            write();
+            onWritten();
+        }
+    }
+
     public boolean isDurable() {
         return !dirty && !writing;
     }

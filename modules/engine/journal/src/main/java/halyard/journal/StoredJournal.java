@@ -17,6 +17,7 @@ public final class StoredJournal implements SegmentFiles {
     private final Disk disk;
     private final ReplicaIdentity owner;
     private final StateFile state;
+    private final boolean hasLostLog;
     private final List<String> names;
     private final Map<String, DiskFile> files = new HashMap<>();
     private final JournalScan scan;
@@ -27,9 +28,11 @@ public final class StoredJournal implements SegmentFiles {
         this.owner = owner;
         state = new StateFile(disk, owner, SETTINGS.segment());
         // Before the segments, which by then have whatever the log has given up.
-        LoggedBatches logged = nodeFolder.list().contains(CommitLog.NAME)
-                ? LoggedBatches.read(nodeFolder, nodeFolder.openWriteThrough(CommitLog.NAME))
-                : LoggedBatches.none();
+        boolean hasNoLog = CommitLog.isMissing(nodeFolder);
+        LoggedBatches logged = hasNoLog
+                ? LoggedBatches.none()
+                : LoggedBatches.read(nodeFolder, nodeFolder.openWriteThrough(CommitLog.NAME));
+        hasLostLog = hasNoLog && state.logTag() != 0;
         names = disk.list();
         scan = new JournalScan(
                 new DiskWindow(disk, this, SETTINGS), logged.under(state.logTag()), new Batch(SETTINGS.maxBatch()));
@@ -40,9 +43,9 @@ public final class StoredJournal implements SegmentFiles {
         return disk.list().contains(StateFile.NAME) ? StateFile.ownerOf(disk) : null;
     }
 
-    /** See {@link StateFile#isIncomplete}. */
+    /** Whether it is marked as {@link StateFile#isIncomplete incomplete}, or a start would mark it so. */
     public boolean isIncomplete() {
-        return state.isIncomplete();
+        return state.isIncomplete() || hasLostLog;
     }
 
     /** See {@link StateFile#incarnation}. */

@@ -16,6 +16,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three journals of one node, on one disk. */
 class CommitLogTest {
@@ -123,6 +124,24 @@ class CommitLogTest {
         node.restart();
 
         assertThat(own.journal.state().isIncomplete()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, JOURNALS})
+    void aMissingLogIsRememberedThroughAStartThatFails(int opened) {
+        var node = new Node(1);
+        for (TestJournal each : node.journals) {
+            each.journal.state().setIncomplete(false);
+            each.sync();
+        }
+        node.disk.delete(CommitLog.NAME);
+        node.disk.syncFolder();
+
+        node.cutPower();
+        node.journals.subList(0, opened).forEach(TestJournal::restart);
+        node.restart();
+
+        assertThat(node.journals).allMatch(each -> each.journal.state().isIncomplete());
     }
 
     @Test

@@ -263,6 +263,9 @@ final class Campaign {
         if (self.startRecordEnd == 0 && hasReachedTarget()) {
             intake.want(Stream.NONE, null);
             appendStartRecord();
+        }
+        // The state is written ahead of the journal, so it must not say this any sooner.
+        if (self.startRecordEnd > 0 && journal.synced() >= self.startRecordEnd) {
             journal.state().setIncomplete(false);
         }
         // A recovering winner is sound only once the journal that won is on its disk.
