@@ -141,6 +141,19 @@
                   <outputDirectory>${halyard.lib}</outputDirectory>
                 </configuration>
               </execution>
+              <execution>
+                <id>native</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeArtifactIds>jna,zstd-jni,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
+                  <includes>META-INF/native/*.so,linux/**/*.so,com/sun/jna/linux-*/*.so</includes>
+                  <outputDirectory>${halyard.lib}/native</outputDirectory>
+                  <overWriteReleases>true</overWriteReleases>
+                </configuration>
+              </execution>
             </executions>
           </plugin>
         </plugins>

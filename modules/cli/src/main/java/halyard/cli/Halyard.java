@@ -47,10 +47,19 @@ public final class Halyard {
     private static final Set<String> TIMED = Set.of("node", "load", "floor", "demo", "chaos", "scenario", "bench");
 
     public static void main(String[] args) {
-        if (args.length > 0 && TIMED.contains(args[0])) {
-            Cores.avoidDiskInterrupts();
+        int status = CommandLine.ExitCode.SOFTWARE;
+        try {
+            if (args.length > 0 && TIMED.contains(args[0])) {
+                Cores.avoidDiskInterrupts();
+            }
+            status = commandLine().execute(args);
+        } catch (Error failure) {
+            System.err.println("halyard: " + failure);
+            failure.printStackTrace();
+        } finally {
+            // Threads that the command has started would otherwise keep a dead node looking alive.
+            System.exit(status);
         }
-        System.exit(commandLine().execute(args));
     }
 
     static CommandLine commandLine() {

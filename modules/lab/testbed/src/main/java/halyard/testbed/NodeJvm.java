@@ -54,6 +54,9 @@ public final class NodeJvm {
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(flag -> flag.startsWith("-XX:SharedArchiveFile="))
                 .forEach(flags::add);
+        for (String nativeLibraries : List.of("java.library.path", "jna.boot.library.path")) {
+            flags.add("-D" + nativeLibraries + "=" + System.getProperty(nativeLibraries, ""));
+        }
         flags.add("-Xlog:cds=off,cds+dynamic=off");
         return flags;
     }
