@@ -12,6 +12,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
 | [order-book](order-book.md) | The books' structures. |
 | [gateway](gateway.md) | Slow readers, and attempts in doubt. |
+| [fresh-queries](fresh-queries.md) | Queries that reflect every ack, with no lease and no primary. |
 | [controls](controls.md) | Mass cancels, halts and limits as journal entries. |
 | [http](http.md) | Requests and streams in JSON, over the gateway's core. |
 | [fix](fix.md) | A FIX session that resumes in another site. |
