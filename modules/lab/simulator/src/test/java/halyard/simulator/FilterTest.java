@@ -67,7 +67,7 @@ final class FilterTest {
         world.network().setDelay(SOUTHS_GATEWAYS, Site.SOUTH.ordinal(), 30 * MS, 0);
         var client = new Onlooker();
 
-        core.logOn(1, client).submit(1, order("first", 1, Side.SELL, 1), false);
+        core.logOn(1, client).submit(1, order("first", 1, Side.SELL, 1), false, Long.MAX_VALUE);
         world.runFor(200 * MS);
         venue.losePower(Site.NORTH);
         world.runFor(2 * SECOND);
@@ -84,7 +84,7 @@ final class FilterTest {
         sell(crowd, "s", 1, 1000);
         sell(start(Site.NORTH).logOn(3, last), "last", 1, 1);
 
-        crowd.submit(1, order("sweep", 1, Side.BUY, 1002), false);
+        crowd.submit(1, order("sweep", 1, Side.BUY, 1002), false, Long.MAX_VALUE);
         world.runFor(100 * MS);
 
         assertThat(first.heard).containsExactly("ack first0", "fill first0 at 1004");
@@ -145,7 +145,7 @@ final class FilterTest {
 
     private void sell(Session session, String stem, int instrument, int count) {
         for (int i = 0; i < count; i++) {
-            session.submit(i, order(stem + i, instrument, Side.SELL, 1), false);
+            session.submit(i, order(stem + i, instrument, Side.SELL, 1), false, Long.MAX_VALUE);
             if (i % 50 == 49 || i == count - 1) {
                 world.runFor(70 * MS);
             }
