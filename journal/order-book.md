@@ -28,7 +28,7 @@ has a scattered level to itself: 169 bytes an order against the treap's 144, whi
 level each it is 142, and with ordinary depth 105.
 
 Totals wrap at 2^64, which is harmless while a book has too few orders (9.2 million) to reach 2^63. Past that a `fok`
-ignores them and walks the orders, counting down so that nothing overflows.
+ignores them, and is decided as in [the next section but one](#a-fill-or-kill-that-its-own-order-blocks).
 
 ### A tree, or arrays indexed by price
 
@@ -48,6 +48,25 @@ alternating slices, in ns an action, on a slow day. The others are single runs o
 
 The arrays led on the spike in that run, and trailed by 6% in one with the longer prefetch. They lose wherever prices are sparse, and
 there any client could make an order cost five times the memory target. The tree stays.
+
+### A fill-or-kill that its own order blocks
+
+Totals can't say what is ahead of an account's own order, so such a `fok` walked the queue: 40 to 180 ms against a million orders, and
+again for the next, since it changed nothing. These options were reasoned out, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| Refuse after a number of steps | It changes outcomes, so old journals would replay differently. |
+| Always list each account's orders | A further cache miss for every order that rests or leaves. |
+| Remember each asking account's obstacle | Every new account walks again, and so does one that rests and cancels an order at the front. |
+| **Survey a side once a walk has failed there** | |
+
+The first failure after 64 steps only marks the side. The next builds a `Survey` as far as it walks: stretches of 16 to 64 neighbours in a
+treap of sums, and a pairing heap for each account. An order is thus passed twice, however many ask. A survey ends after 16 changes for each of
+its orders with no question, which pays for the next. Without one, a change to the book tests one counter.
+
+What is left: those two walks each hold the shard up once. A mass cancel or a query for open orders still looks at every order of the books that it
+names, though at most 2,048 in a turn.
 
 ## Pages, on the heap and off it
 

@@ -14,14 +14,12 @@ import halyard.orders.TimeInForce;
 
 /** The matching rules. */
 final class Matcher {
-    /** With more orders than this in a book, its quantity totals might have wrapped around. */
-    private static final long MAX_ORDERS_FOR_EXACT_TOTALS = Long.MAX_VALUE / Action.MAX_QUANTITY;
-
     private final RestingOrders resting;
     private final Rules rules;
     private final OrderTable orders;
     private final OrderIndex index;
     private final SweepPrefetcher sweeps;
+    private final FillOrKill fillOrKill;
     private final Fill fill = new Fill();
 
     Matcher(RestingOrders resting, Rules rules) {
@@ -30,6 +28,7 @@ final class Matcher {
         this.orders = resting.table();
         this.index = resting.index();
         this.sweeps = new SweepPrefetcher(resting);
+        this.fillOrKill = new FillOrKill(resting);
     }
 
     void apply(Action action, Result result, FillListener fills) {
@@ -64,7 +63,7 @@ final class Matcher {
             if (timeInForce == TimeInForce.POST) {
                 return Outcome.REFUSED_WOULD_CROSS;
             }
-            if (timeInForce == TimeInForce.FOK && !canFill(book, makers, limit, action)) {
+            if (timeInForce == TimeInForce.FOK && !fillOrKill.canFill(book, makers, limit, action)) {
                 return Outcome.CANCELLED_UNFILLED;
             }
             open = trade(book, makers, limit, action.account, open, result, fills);
@@ -191,26 +190,6 @@ final class Matcher {
             resting.withdraw(makers, maker, at);
             resting.discard(book, maker, at);
         }
-    }
-
-    private boolean canFill(long book, long makers, long limit, Action action) {
-        if (Book.orderCount(book) <= MAX_ORDERS_FOR_EXACT_TOTALS
-                && resting.ladders().quantityThrough(makers, limit) < action.quantity) {
-            return false;
-        }
-        long needed = action.quantity;
-        for (int maker = resting.first(makers); maker != NONE; ) {
-            long at = orders.at(maker);
-            if (Order.account(at) == action.account || Node.rank(resting.levelOf(at)) > limit) {
-                return false;
-            }
-            needed -= Order.openQuantity(at);
-            if (needed <= 0) {
-                return true;
-            }
-            maker = resting.behind(at);
-        }
-        return false;
     }
 
     private Outcome rest(long ladder, int order, long at, long price, long open, Result result) {

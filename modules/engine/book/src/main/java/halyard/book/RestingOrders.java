@@ -8,16 +8,18 @@ import org.agrona.BitUtil;
 
 /**
  * The state of a shard's books. Every change goes through here, which keeps the queues, the level totals, the index, the
- * open views and the state hash in step. Where a method takes an order and {@code at}, that is the order's place.
+ * open views, the surveys and the state hash in step. Where a method takes an order and {@code at}, that is the order's place.
  */
 final class RestingOrders {
     private final OrderTable orders = new OrderTable();
     private final Ladders ladders = new Ladders();
     private final OpenViews views = new OpenViews(orders);
+    private final Surveys surveys = new Surveys();
     private final Slab bookRecords = new Slab();
     private final OrderIndex index;
     private int[] books = new int[4];
     private long stateHash;
+    private long walked;
 
     RestingOrders(long hashSeed) {
         index = new OrderIndex(orders, hashSeed);
@@ -33,6 +35,10 @@ final class RestingOrders {
 
     OpenViews views() {
         return views;
+    }
+
+    Surveys surveys() {
+        return surveys;
     }
 
     OrderIndex index() {
@@ -69,6 +75,20 @@ final class RestingOrders {
 
     long levelOf(long at) {
         return ladders.at(Order.level(at));
+    }
+
+    long rankOf(int order) {
+        return Node.rank(levelOf(orders.at(order)));
+    }
+
+    /** Whether one order trades before another on the same side. */
+    boolean isAhead(int order, int other) {
+        return isAhead(
+                rankOf(order), Order.priority(orders.at(order)), rankOf(other), Order.priority(orders.at(other)));
+    }
+
+    static boolean isAhead(long rank, long priority, long otherRank, long otherPriority) {
+        return rank != otherRank ? rank < otherRank : priority < otherPriority;
     }
 
     /** Returns the new sequence number. */
@@ -124,11 +144,13 @@ final class RestingOrders {
         } else {
             Order.setNext(orders.at(last), order);
         }
+        surveys.afterEnqueue(order, at);
     }
 
     /** Changes a queued order's quantities, keeping its place. Something must stay open. */
     void resize(long ladder, int order, long at, long open, long filled) {
         views.beforeChange(order);
+        surveys.beforeResize(order, at, open);
         long level = levelOf(at);
         long price = Ladder.price(ladder, level);
         stateHash -= orders.digest(at, price);
@@ -140,6 +162,7 @@ final class RestingOrders {
     /** Takes an order out of its queue, to be placed again or discarded. */
     void withdraw(long ladder, int order, long at) {
         views.beforeChange(order);
+        surveys.beforeWithdrawal(order, at);
         long level = levelOf(at);
         stateHash -= orders.digest(at, Ladder.price(ladder, level));
         ladders.addQuantity(ladder, level, -Order.openQuantity(at));
@@ -175,8 +198,14 @@ final class RestingOrders {
 
     /** The order that trades after the one at this place, if any. */
     int behind(long at) {
+        walked++;
         int next = Order.next(at);
         return next != NONE ? next : Node.head(ladders.at(ladders.after(levelOf(at))));
+    }
+
+    /** How many steps have been taken along the queues. */
+    long walked() {
+        return walked;
     }
 
     private int addBook(int instrument) {

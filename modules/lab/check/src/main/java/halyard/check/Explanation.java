@@ -57,7 +57,7 @@ final class Explanation {
 
     /** Says what the rules make of the first attempt, for when nothing fits. */
     String expectation() {
-        Ruling ruling = rule(acked.candidates().get(0), true);
+        Ruling ruling = rule(acked.candidates().get(0), true, Long.MAX_VALUE);
         RestingOrder order = ruling.order();
         return "for " + action + " the rules give [" + ruling.outcome()
                 + (order == null
@@ -69,7 +69,7 @@ final class Explanation {
 
     private void collect(boolean assuming) {
         for (Terms terms : acked.candidates()) {
-            Ruling ruling = rule(terms, assuming);
+            Ruling ruling = rule(terms, assuming, ack.fillCount);
             if (fits(ruling) && !rulings.contains(ruling)) {
                 rulings.add(ruling);
             }
@@ -86,7 +86,7 @@ final class Explanation {
                 && (feed == null || feed.equals(KnownBook.eventsOf(ruling)));
     }
 
-    private Ruling rule(Terms terms, boolean assuming) {
+    private Ruling rule(Terms terms, boolean assuming, long maxTrades) {
         terms.restore(ack, action);
         boolean idsInDoubt = assuming && !everyIdIsKnown;
         boolean refInDoubt = idsInDoubt && step.refSequence == 0 && !ack.refId.equals(ack.clientId);
@@ -104,8 +104,8 @@ final class Explanation {
         if (named != null && KnownBook.isAnonymous(named)) {
             named = asTheAckTells(named);
         }
-        long obstacle = assuming ? possibleObstacle(named == null ? action.side : named.side()) : 0;
-        return new MatchingRules(book, order -> order.owner().account() == ack.account || order.id() == obstacle)
+        RestingOrder obstacle = assuming ? possibleObstacle(named == null ? action.side : named.side()) : null;
+        return new MatchingRules(book, obstacle, maxTrades)
                 .decide(action, step.sequence, named, assuming ? possibleRefusal() : null);
     }
 
@@ -141,19 +141,22 @@ final class Explanation {
                 Math.max(0, ack.filledQuantity - tradedNow));
     }
 
-    /** The anonymous order that may be the account's own and have stopped it, or 0. */
-    private long possibleObstacle(Side side) {
+    /** The anonymous order that may be the account's own and have stopped it. */
+    private @Nullable RestingOrder possibleObstacle(Side side) {
         boolean killed = ack.kind == ActionKind.NEW
                 && action.timeInForce == TimeInForce.FOK
                 && ack.outcome == Outcome.CANCELLED_UNFILLED;
-        if (killed || ack.outcome == Outcome.CANCELLED_SELF_TRADE) {
+        if (killed) {
+            return book.firstOf(side.opposite(), KnownBook.NOBODY.account());
+        }
+        if (ack.outcome == Outcome.CANCELLED_SELF_TRADE) {
             long place = 0;
             for (RestingOrder order : book.queue(side.opposite())) {
-                if (place++ >= ack.fillCount && (KnownBook.isAnonymous(order) || !killed)) {
-                    return KnownBook.isAnonymous(order) ? order.id() : 0;
+                if (place++ == ack.fillCount) {
+                    return KnownBook.isAnonymous(order) ? order : null;
                 }
             }
         }
-        return 0;
+        return null;
     }
 }

@@ -6,18 +6,28 @@ import halyard.orders.BookChange;
 import halyard.orders.Outcome;
 import halyard.orders.TimeInForce;
 import java.util.ArrayList;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The matching rules. They only read the book, so a caller may ask what an action would do. */
 public final class MatchingRules {
     private final ReferenceBook book;
-    private final Predicate<RestingOrder> isOwn;
+    private final @Nullable RestingOrder obstacle;
+    private final long maxTrades;
 
-    /** {@code isOwn} says whether a resting order belongs to the acting account. */
-    public MatchingRules(ReferenceBook book, Predicate<RestingOrder> isOwn) {
+    public MatchingRules(ReferenceBook book) {
+        this(book, null, Long.MAX_VALUE);
+    }
+
+    /**
+     * For a caller that tests a claim about an action.
+     *
+     * @param obstacle a resting order to be taken for one of the acting account's
+     * @param maxTrades a ruling that needs more is cut short at one more, and is of no other use
+     */
+    public MatchingRules(ReferenceBook book, @Nullable RestingOrder obstacle, long maxTrades) {
         this.book = book;
-        this.isOwn = isOwn;
+        this.obstacle = obstacle;
+        this.maxTrades = maxTrades;
     }
 
     /** Rules on an action. {@code named} is the open order that its ref ID names, if there is one. */
@@ -59,12 +69,11 @@ public final class MatchingRules {
         if (postOnly && wouldCross(order)) {
             return Ruling.withoutTrades(Outcome.REFUSED_WOULD_CROSS, BookChange.NONE, order.withOpen(0));
         }
-        boolean mayRest = action.price != Action.MARKET_PRICE && (postOnly || action.timeInForce == TimeInForce.GTC);
-        Ruling ruling = match(order, mayRest, BookChange.ADDED, BookChange.NONE);
-        if (action.timeInForce == TimeInForce.FOK && ruling.outcome() != Outcome.TRADED) {
+        if (action.timeInForce == TimeInForce.FOK && !book.canFill(order, obstacle)) {
             return Ruling.withoutTrades(Outcome.CANCELLED_UNFILLED, BookChange.NONE, order.withOpen(0));
         }
-        return ruling;
+        boolean mayRest = action.price != Action.MARKET_PRICE && (postOnly || action.timeInForce == TimeInForce.GTC);
+        return match(order, mayRest, BookChange.ADDED, BookChange.NONE);
     }
 
     private Ruling replace(RestingOrder order, Action action, long sequence) {
@@ -89,10 +98,10 @@ public final class MatchingRules {
         var trades = new ArrayList<Ruling.Trade>();
         RestingOrder taker = incoming;
         for (RestingOrder maker : book.queue(taker.side().opposite())) {
-            if (!taker.crosses(maker)) {
+            if (!taker.crosses(maker) || trades.size() > maxTrades) {
                 break;
             }
-            if (isOwn.test(maker)) {
+            if (maker.owner().account() == taker.owner().account() || maker.equals(obstacle)) {
                 return new Ruling(Outcome.CANCELLED_SELF_TRADE, ifItEnds, taker.withOpen(0), trades);
             }
             long quantity = Math.min(taker.open(), maker.open());

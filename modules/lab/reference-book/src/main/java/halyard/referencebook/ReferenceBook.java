@@ -1,41 +1,46 @@
 package halyard.referencebook;
 
+import halyard.orders.Action;
 import halyard.orders.BookChange;
 import halyard.orders.Side;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One instrument's resting orders, in the order in which they would trade. */
 public final class ReferenceBook {
-    /** A place in one side's queue. Bids negate their price, so that the best comes first on both sides. */
-    private record Place(long rank, long priority) implements Comparable<Place> {
-        static Place of(RestingOrder order) {
-            return new Place(order.side() == Side.BUY ? -order.price() : order.price(), order.priority());
-        }
-
-        @Override
-        public int compareTo(Place other) {
-            return rank != other.rank ? Long.compare(rank, other.rank) : Long.compare(priority, other.priority);
-        }
-    }
-
-    private final NavigableMap<Place, RestingOrder> bids = new TreeMap<>();
-    private final NavigableMap<Place, RestingOrder> asks = new TreeMap<>();
+    private final OrderQueue bids = new OrderQueue();
+    private final OrderQueue asks = new OrderQueue();
     private final Map<Long, RestingOrder> byId = new HashMap<>();
 
     /** One side's orders: the best price first, and within a price the earliest. */
     public Collection<RestingOrder> queue(Side side) {
-        return Collections.unmodifiableCollection(ordersOn(side).values());
+        return ordersOn(side).orders();
     }
 
     public @Nullable RestingOrder best(Side side) {
-        var first = ordersOn(side).firstEntry();
-        return first == null ? null : first.getValue();
+        return ordersOn(side).best();
+    }
+
+    /** The order of an account that would trade first. */
+    public @Nullable RestingOrder firstOf(Side side, int account) {
+        return ordersOn(side).firstOf(account);
+    }
+
+    /** Whether an order could fill completely before it met its limit, its own account or the obstacle. */
+    boolean canFill(RestingOrder taker, @Nullable RestingOrder obstacle) {
+        Side side = taker.side().opposite();
+        Place end = taker.price() == Action.MARKET_PRICE ? Place.END : Place.behind(side, taker.price());
+        if (obstacle != null && obstacle.side() == side) {
+            end = end.orAhead(Place.of(obstacle));
+        }
+        return ordersOn(side).offers(taker.open(), end, taker.owner().account());
+    }
+
+    /** How many orders {@link #firstOf} and {@link #canFill} have looked at. */
+    long visits() {
+        return bids.visits() + asks.visits();
     }
 
     public @Nullable RestingOrder find(long orderId) {
@@ -50,11 +55,11 @@ public final class ReferenceBook {
     public void put(RestingOrder order) {
         RestingOrder old = byId.remove(order.id());
         if (old != null) {
-            ordersOn(old.side()).remove(Place.of(old));
+            ordersOn(old.side()).remove(old);
         }
         if (order.open() > 0) {
             byId.put(order.id(), order);
-            ordersOn(order.side()).put(Place.of(order), order);
+            ordersOn(order.side()).add(order);
         }
     }
 
@@ -68,7 +73,7 @@ public final class ReferenceBook {
         }
     }
 
-    private NavigableMap<Place, RestingOrder> ordersOn(Side side) {
+    private OrderQueue ordersOn(Side side) {
         return side == Side.BUY ? bids : asks;
     }
 }

@@ -1,0 +1,55 @@
+package halyard.book;
+
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Tells each {@link Survey} of the changes on its side of its book. Most shards never have one. */
+final class Surveys {
+    private final Int2ObjectHashMap<Survey> bySide = new Int2ObjectHashMap<>();
+    private final HeapLinks links = new HeapLinks();
+
+    /** The survey of the side that the order at this place is on. */
+    @Nullable
+    Survey of(long at) {
+        return bySide.get(key(at));
+    }
+
+    /** {@code first} is the order that trades first on the side, of which {@code walked} were just looked at in vain. */
+    void begin(RestingOrders resting, int first, int walked) {
+        bySide.put(key(resting.table().at(first)), new Survey(resting, links, first, walked));
+    }
+
+    void afterEnqueue(int order, long at) {
+        Survey survey = bySide.isEmpty() ? null : upkeep(at);
+        if (survey != null) {
+            survey.afterEnqueue(order);
+        }
+    }
+
+    void beforeResize(int order, long at, long open) {
+        Survey survey = bySide.isEmpty() ? null : upkeep(at);
+        if (survey != null) {
+            survey.beforeResize(order, open - Order.openQuantity(at));
+        }
+    }
+
+    void beforeWithdrawal(int order, long at) {
+        Survey survey = bySide.isEmpty() ? null : upkeep(at);
+        if (survey != null) {
+            survey.beforeWithdrawal(order);
+        }
+    }
+
+    private @Nullable Survey upkeep(long at) {
+        Survey survey = of(at);
+        if (survey == null || survey.isWorthAnotherChange()) {
+            return survey;
+        }
+        bySide.remove(key(at));
+        return null;
+    }
+
+    private static int key(long at) {
+        return 2 * Order.instrument(at) + Order.side(at).ordinal();
+    }
+}
