@@ -38,6 +38,21 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} in {{ $labels.site }}: {{ $labels.note }}"
 
+      # A firm that holds them all is refused at three quarters.
+      - alert: HalyardBooksAreFilling
+        expr: max by (shard) (halyard_replica_open_orders / halyard_replica_order_capacity) > 0.5
+        for: 10s
+        labels: {severity: warn}
+        annotations:
+          summary: "Shard {{ $labels.shard }} holds {{ $value | humanizePercentage }} of the resting orders that it has memory for."
+
+      - alert: HalyardDiskIsFilling
+        expr: min by (site) (predict_linear(halyard_replica_disk_room_bytes[10m], 3600)) < 0
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: "At this pace, an engine's disk in {{ $labels.site }} is nearly full within an hour."
+
       - alert: HalyardShardKeepsMoving
         expr: max by (shard) (changes(halyard_replica_epoch[10m])) > 4
         labels: {severity: warn}

@@ -100,3 +100,21 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="HalyardIsNotSeen"}', value: 1}
+
+  - name: books and a disk fill, and nothing is refused yet
+    interval: 5s
+    input_series:
+      - {series: 'halyard_replica_phase{shard="0",site="north",phase="primary"}', values: 1x36}
+      - {series: 'halyard_replica_phase{shard="0",site="south",phase="backup"}', values: 1x36}
+      - {series: 'halyard_replica_phase{shard="0",site="west",phase="backup"}', values: 1x36}
+      - {series: 'halyard_replica_open_orders{shard="0",site="north"}', values: 200+10x36}
+      - {series: 'halyard_replica_order_capacity{shard="0",site="north"}', values: 1000x36}
+      - {series: 'halyard_replica_disk_room_bytes{shard="0",site="north"}', values: 1000000-100x36}
+      - {series: 'halyard_replica_disk_room_bytes{shard="0",site="west"}', values: 10000-100x36}
+    promql_expr_test:
+      - {eval_time: 2m, expr: *firing, exp_samples: []}
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="HalyardBooksAreFilling",shard="0"}', value: 1}
+          - {labels: '{alertname="HalyardDiskIsFilling",site="west"}', value: 1}

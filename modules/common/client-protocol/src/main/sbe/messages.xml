@@ -68,6 +68,7 @@
       <validValue name="UNREACHABLE">3</validValue>
       <validValue name="DISK_FULL">4</validValue>
       <validValue name="RATE_LIMIT" sinceVersion="2">5</validValue>
+      <validValue name="BOOK_FULL" sinceVersion="3">6</validValue>
     </enum>
     <enum name="CancelCauseCode" encodingType="uint8">
       <validValue name="NONE">0</validValue>

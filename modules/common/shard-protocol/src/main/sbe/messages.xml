@@ -133,6 +133,8 @@
     <field name="historyOffset" id="4" type="int64" description="Where the events after that position will start."/>
     <field name="lagBytes" id="5" type="int64" description="Journal bytes that are known to exist and are not yet matched here."/>
     <field name="openOrders" id="6" type="int64"/>
+    <field name="orderCapacity" id="20" type="int64" sinceVersion="2" description="The resting orders that all three replicas have memory for."/>
+    <field name="diskRoomBytes" id="21" type="int64" sinceVersion="2" description="How much more its disk may take before it is nearly full."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

@@ -74,6 +74,9 @@
     <field name="parcelsTaken" id="35" type="int64" sinceVersion="3"/>
     <field name="readRound" id="36" type="int64" sinceVersion="4" description="Raised for each query that must be fresh."/>
     <field name="readRoundHeard" id="37" type="int64" sinceVersion="4" description="The receiver's."/>
+    <field name="orderCapacity" id="50" type="int64" sinceVersion="4" description="The resting orders that its memory has room for."/>
+    <field name="openOrders" id="51" type="int64" sinceVersion="4"/>
+    <field name="cancelRoomBytes" id="52" type="int64" sinceVersion="4" description="How much more its disk may take of cancels."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

@@ -10,8 +10,10 @@ public enum RejectCause {
     EPOCH_ENDED,
     /** This gateway can't reach the primary. */
     UNREACHABLE,
-    /** The primary's disk is nearly full. Cancels are still taken. */
+    /** The shard's disks are nearly full. Cancels are still taken, within each firm's share. */
     DISK_FULL,
     /** The session is past its firm's rate limit. Cancels are still taken. */
-    RATE_LIMIT
+    RATE_LIMIT,
+    /** The firm has its share of the resting orders that the shard has memory for. All that can't add one is taken. */
+    BOOK_FULL
 }

@@ -15,6 +15,9 @@ public final class Books {
     /** The most actions that {@link #prefetch} takes. */
     public static final int PREFETCH_GROUP = 32;
 
+    /** The direct memory that the books take at worst, for each order of the most that they ever held. */
+    public static final int MOST_BYTES_AN_ORDER = 256;
+
     private final Rules rules = new Rules();
     private final Prefetcher prefetcher;
     private final RestingOrders resting;
@@ -81,6 +84,10 @@ public final class Books {
 
     public long openOrderCount() {
         return resting.count();
+    }
+
+    public FirmOrderCounts firmOrderCounts() {
+        return resting.firmCounts();
     }
 
     public boolean isOpen(int account, int instrument, ClientId id) {

@@ -16,6 +16,7 @@ final class RestingOrders {
     private final OpenViews views = new OpenViews(orders);
     private final Surveys surveys = new Surveys();
     private final Slab bookRecords = new Slab();
+    private final FirmOrderCounts firmCounts = new FirmOrderCounts();
     private final OrderIndex index;
     private int[] books = new int[4];
     private long stateHash;
@@ -47,6 +48,10 @@ final class RestingOrders {
 
     int count() {
         return index.size();
+    }
+
+    FirmOrderCounts firmCounts() {
+        return firmCounts;
     }
 
     long stateHash() {
@@ -120,6 +125,7 @@ final class RestingOrders {
         Order.setHash(at, hash);
         views.stamp(at);
         Book.countOrders(book, 1);
+        firmCounts.count(session, 1);
     }
 
     /** Sets the level and quantities of an order that is in no queue, and returns the level's place. */
@@ -186,6 +192,7 @@ final class RestingOrders {
 
     /** Forgets a withdrawn order. */
     void discard(long book, int order, long at) {
+        firmCounts.count(Order.session(at), -1);
         index.remove(order, at);
         orders.free(order, at);
         Book.countOrders(book, -1);

@@ -90,6 +90,11 @@ public final class History implements AutoCloseable {
         return Math.min(index.work(nowNs), nowNs + IDLE_TURN_NS);
     }
 
+    /** A merge needs as much disk again as its runs have. Without merges, lookups get slower and stay right. */
+    public void holdMerges(boolean held) {
+        index.mergesHeld = held;
+    }
+
     /** Runs {@code then} from {@link #work}, once all appended before this call is durable. One at a time. */
     public void sync(Runnable then) {
         log.writer.sync(then);

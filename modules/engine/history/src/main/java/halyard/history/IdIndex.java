@@ -19,6 +19,7 @@ final class IdIndex {
     private final Runs runs;
     private final Indexer indexer;
     private final Merger merger;
+    boolean mergesHeld;
     private final Probes probes;
     private final IdKey key = new IdKey();
     private final Findings inMemory = new Findings();
@@ -172,7 +173,7 @@ final class IdIndex {
     long work(long nowNs) {
         finishPrefetches();
         recent.release(runs.end());
-        long deadlineNs = Math.min(indexer.work(nowNs), merger.work(nowNs, tail.end()));
+        long deadlineNs = Math.min(indexer.work(nowNs), mergesHeld ? Long.MAX_VALUE : merger.work(nowNs, tail.end()));
         runs.work();
         return Math.min(deadlineNs, probes.work(nowNs));
     }

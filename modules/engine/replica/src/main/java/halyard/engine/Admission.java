@@ -29,7 +29,6 @@ final class Admission {
     private final ReplicaParts parts;
     private final Sequencer sequencer;
     private final Repeats repeats;
-    private final DiskSpace space;
     private final int maxWaiting;
     private final FairRate fairRate = new FairRate();
     private final SessionQueues sessions;
@@ -44,11 +43,10 @@ final class Admission {
     private long seenProgress;
     private long fairRateChanges;
 
-    Admission(ReplicaParts parts, Sequencer sequencer, Repeats repeats, DiskSpace space) {
+    Admission(ReplicaParts parts, Sequencer sequencer, Repeats repeats) {
         this.parts = parts;
         this.sequencer = sequencer;
         this.repeats = repeats;
-        this.space = space;
         maxWaiting = parts.settings().maxWaiting();
         sessions = new SessionQueues(new AttemptQueue.Unpacker(sequencer.lookahead()));
     }
@@ -88,8 +86,6 @@ final class Admission {
         boolean urgent = action.kind.isUrgent();
         if (epoch != openEpoch || !sequencer.isReadyIn(epoch)) {
             refuse(attempt, causeOfRefusal(epoch));
-        } else if (!urgent && space.stopsNewOrders()) {
-            refuse(attempt, RejectCause.DISK_FULL);
         } else if (attempt.hasExpired(nowNs)
                 || (nowNs - attempt.arrivedNs > MAX_AGE_NS && action.kind != ActionKind.CANCEL)) {
             refuse(attempt, RejectCause.OVERLOAD);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** An engine node: one {@link ShardReplica} for each of its shards, each on a thread of its own. */
@@ -27,14 +28,15 @@ public final class EngineProcess {
 
     /** Runs until the process is told to end. A replica that fails ends it at once, with nothing half done. */
     public static void run(Venue venue, EngineNode node, Path dataDir) {
+        var budget = MemoryBudget.ofThisProcess(node.shards().size(), venue.tuning());
+        System.out.println(NettyLoop.logLine(node.name(), budget.toString()));
+        var settings = ReplicaSettings.of(venue.tuning(), budget.idBytes(), budget.orders());
+        var ordersOnDisk = new AtomicLong();
         var disk = new FileDisk(dataDir);
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
-            var log = new CommitLog(
-                    disk,
-                    ReplicaSettings.of(venue.tuning()).journal(),
-                    node.shards().size());
+            var log = new CommitLog(disk, settings.journal(), node.shards().size());
             List<Running> running = node.shards().parallelStream()
-                    .map(shard -> start(venue, node, shard, disk.folder("shard-" + shard), log))
+                    .map(shard -> start(venue, node, shard, disk.folder("shard-" + shard), log, ordersOnDisk, settings))
                     .toList();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 handOver(running);
@@ -48,7 +50,14 @@ public final class EngineProcess {
         }
     }
 
-    private static Running start(Venue venue, EngineNode node, int shard, Disk disk, CommitLog log) {
+    private static Running start(
+            Venue venue,
+            EngineNode node,
+            int shard,
+            Disk disk,
+            CommitLog log,
+            AtomicLong ordersOnDisk,
+            ReplicaSettings settings) {
         var started = new CompletableFuture<ShardReplica>();
         var loop = new NettyLoop("shard-" + shard, venue.tuning().spinNs(node.site()), failure -> {
             if (started.isDone()) {
@@ -62,8 +71,7 @@ public final class EngineProcess {
         loop.wakePromptly();
         loop.logLongTurns();
         loop.start(self -> {
-            started.complete(
-                    new ShardReplica(venue, node.site(), shard, self, disk, log, ReplicaSettings.of(venue.tuning())));
+            started.complete(new ShardReplica(venue, node.site(), shard, self, disk, log, ordersOnDisk, settings));
             return started.join();
         });
         return new Running(loop, started.join());

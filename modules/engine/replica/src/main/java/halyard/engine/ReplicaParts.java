@@ -46,6 +46,6 @@ record ReplicaParts(
 
     /** Whether its answers may reach a client. */
     boolean isServing() {
-        return replication.hasCaughtUp() && !replication.isDiverged() && matcher.hasWholeHistory();
+        return replication.hasCaughtUp() && !replication.standsAside() && matcher.hasWholeHistory();
     }
 }

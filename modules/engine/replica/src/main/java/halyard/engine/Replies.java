@@ -135,6 +135,8 @@ final class Replies {
                 .historyOffset(state.historyOffset)
                 .lagBytes(replica.replication().furthestEnd() - state.journalOffset)
                 .openOrders(state.books.openOrderCount())
+                .orderCapacity(replica.replication().capacities().ordersOfShard())
+                .diskRoomBytes(replica.replication().capacities().orderRoomBytes())
                 .note(note);
         link.commit(status.limit());
     }

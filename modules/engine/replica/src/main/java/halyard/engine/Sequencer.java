@@ -33,6 +33,7 @@ final class Sequencer {
     private final Lookahead lookahead;
     private final Guards guards = new Guards();
     private final SweepRoom sweepRoom;
+    private final Room room;
     private final int maxInFlightBytes;
     private final UnsafeBuffer batch;
     private final ByteWriter out = new ByteWriter();
@@ -43,7 +44,8 @@ final class Sequencer {
     private boolean ready;
     private boolean shedding;
 
-    Sequencer(ReplicaParts parts, Repeats repeats) {
+    Sequencer(ReplicaParts parts, Repeats repeats, Room room) {
+        this.room = room;
         this.repeats = repeats;
         loop = parts.loop();
         journal = parts.journal();
@@ -81,7 +83,7 @@ final class Sequencer {
         this.shedding = shedding;
     }
 
-    /** Follows the replica's role. */
+    /** Follows the replica's role. Call it after {@link #seal}. */
     void work() {
         if (epoch != 0 && !leadsStill()) {
             epoch = 0;
@@ -95,6 +97,7 @@ final class Sequencer {
             sweepRoom.clear();
             idsKnownUpTo = 0;
         }
+        room.refresh();
         inFlight.forgetBefore(matcher.offset());
         if (epoch != 0 && !ready) {
             learnInheritedIds();
@@ -131,6 +134,9 @@ final class Sequencer {
         IdState named = action.kind == ActionKind.CANCEL ? lookUpRef(action) : IdState.SEQUENCED;
         if (own == IdState.PENDING || named == IdState.PENDING) {
             return false;
+        }
+        if (lacksRoom(attempt, named == IdState.SEQUENCED)) {
+            return true;
         }
         action.reservation = action.kind == ActionKind.NEW
                 ? own == IdState.RESERVED || inFlight.isReserved(action, action.clientId)
@@ -191,12 +197,21 @@ final class Sequencer {
         }
         if (matcher.state().sweeps.has(standIn)) {
             repeats.lookUp(attempt, RejectCause.OVERLOAD);
-        } else if (sweepRoom.admitsMassCancel(SessionKey.firm(standIn.session))) {
-            append(new Control.StartMassCancel(standIn.session, MassCancel.fromStandIn(standIn)));
-        } else {
+        } else if (!sweepRoom.admitsMassCancel(SessionKey.firm(standIn.session))) {
             attempt.reject(RejectCause.OVERLOAD);
+        } else if (!lacksRoom(attempt, true)) {
+            append(new Control.StartMassCancel(standIn.session, MassCancel.fromStandIn(standIn)));
         }
         return true;
+    }
+
+    /** Rejects the attempt if so. */
+    private boolean lacksRoom(Attempt attempt, boolean targetIsKnown) {
+        RejectCause cause = room.refusal(attempt.action, targetIsKnown);
+        if (cause != null) {
+            attempt.reject(cause);
+        }
+        return cause != null;
     }
 
     private void note(Control control, long batchOffset) {

@@ -26,6 +26,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     private final int markEvery;
     private final EraGuard eraGuard;
     private final BatchMatcher batches = new BatchMatcher(this);
+    private final Census census;
     private MatchedState state;
     private Runnable duringLongGroup = () -> {};
     private int blocksInGroup;
@@ -36,6 +37,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
         this.history = history;
         this.replication = replication;
         this.markEvery = markEvery;
+        census = new Census(state);
         reader = journal.newReader();
         eraGuard = new EraGuard(history, replication);
     }
@@ -47,6 +49,10 @@ final class ShardMatcher implements BatchMatcher.Sink {
 
     MatchedState state() {
         return state;
+    }
+
+    Census census() {
+        return census;
     }
 
     /** The end of the last batch that was matched. */
@@ -61,6 +67,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
 
     void jumpTo(MatchedState later) {
         state = later;
+        census.publish(state);
     }
 
     /** Returns whether more could be matched at once. */
@@ -106,6 +113,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     private void match(DirectBuffer buffer, int batch) {
         long before = state.position;
         batches.match(state, buffer, batch);
+        census.publish(state);
         if (state.position / markEvery != before / markEvery) {
             replication.mark(state.position, state.digest());
         }

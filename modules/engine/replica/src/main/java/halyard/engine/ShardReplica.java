@@ -14,6 +14,7 @@ import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One shard's replica in one site, on one thread. An action's way through it: {@link Caller} reads it, {@link
@@ -30,6 +31,7 @@ public final class ShardReplica implements Duty {
     private final Repeats repeats;
     private final Sequencer sequencer;
     private final DiskSpace space;
+    private final Room room;
     private final Admission admission;
     private final Arrivals arrivals;
     private final Controls controls;
@@ -47,21 +49,34 @@ public final class ShardReplica implements Duty {
 
     /** A replica that shares its disk with no other, and so keeps the commit log in its own folder. */
     public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
-        this(venue, site, shard, loop, disk, new CommitLog(disk, settings.journal(), 1), settings);
+        this(venue, site, shard, loop, disk, new CommitLog(disk, settings.journal(), 1), new AtomicLong(), settings);
     }
 
-    /** Opens the folder and starts to listen. Blocks, and throws if the folder is another replica's. */
+    /**
+     * Opens the folder and starts to listen. Blocks, and throws if the folder is another replica's.
+     *
+     * @param ordersOnDisk one counter, from 0, for all the replicas that share the disk
+     */
     public ShardReplica(
-            Venue venue, Site site, int shard, Loop loop, Disk disk, CommitLog log, ReplicaSettings settings) {
+            Venue venue,
+            Site site,
+            int shard,
+            Loop loop,
+            Disk disk,
+            CommitLog log,
+            AtomicLong ordersOnDisk,
+            ReplicaSettings settings) {
         parts = ReplicaParts.open(venue, site, shard, loop, disk, log, settings);
         replication = parts.replication();
         matcher = parts.matcher();
         matcher.duringLongGroup(this::publishAtOnce);
         Worker files = loop.worker("checkpoints");
         repeats = new Repeats(parts.history(), matcher, settings.maxWaiting());
-        sequencer = new Sequencer(parts, repeats);
-        space = new DiskSpace(parts, files);
-        admission = new Admission(parts, sequencer, repeats, space);
+        replication.capacities().setOrders(settings.maxOpenOrders());
+        room = new Room(parts.journal(), replication, matcher.census());
+        sequencer = new Sequencer(parts, repeats, room);
+        space = new DiskSpace(parts, ordersOnDisk);
+        admission = new Admission(parts, sequencer, repeats);
         arrivals = new Arrivals(loop, admission, sequencer.lookahead());
         controls = new Controls(parts, sequencer, admission);
         checkpoints = new Checkpoints(parts, files);
@@ -87,7 +102,7 @@ public final class ShardReplica implements Duty {
         deadline = Math.min(deadline, replication.act(nowNs));
 
         long matchedBefore = matcher.offset();
-        boolean more = !replication.isBeingFilled(nowNs) && matcher.work();
+        boolean more = !space.isFull() && !replication.isBeingFilled(nowNs) && matcher.work();
         more |= repeats.work(matcher.offset());
         // Matching frees room, and may be all that a new primary was waiting for.
         more |= matcher.offset() != matchedBefore
@@ -202,7 +217,7 @@ public final class ShardReplica implements Duty {
     }
 
     private long keepHouse(long nowNs) {
-        long deadline = Math.min(checkpoints.work(nowNs), catchup.work(nowNs));
+        long deadline = space.isFull() ? Long.MAX_VALUE : Math.min(checkpoints.work(nowNs), catchup.work(nowNs));
         long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * statusIntervalNs);
         long neededByPeers = replication.neededByPeersFrom();
         for (int i = 0; i < callers.size(); i++) {
@@ -215,6 +230,9 @@ public final class ShardReplica implements Duty {
                 replayFrom - settings.maxKeptBytes(),
                 Math.min(neededByPeers, replayFrom - settings.checkpointBytes() / 2));
         space.work(nowNs);
+        if (space.isFull()) {
+            return deadline;
+        }
         deadline = Math.min(deadline, parts.journal().work(nowNs, Math.max(0, keepFrom)));
         return Math.min(deadline, parts.history().work(nowNs));
     }
@@ -233,12 +251,16 @@ public final class ShardReplica implements Duty {
     }
 
     private String note(long nowNs) {
+        if (space.isFull() && !replication.isDiverged()) {
+            return "stopped serving until its disk has room";
+        }
         String note = replication.note(nowNs);
         if (!note.isEmpty()) {
             return note;
         }
-        if (space.stopsNewOrders()) {
-            return "rejecting new orders: fewer than two of the shard's disks have room";
+        String refusals = room.note();
+        if (!refusals.isEmpty()) {
+            return refusals;
         }
         if (space.isLow()) {
             return "its disk is nearly full";

@@ -203,6 +203,7 @@ class AdmissionTest {
                 usual.maxKeptBytes(),
                 usual.chunkBytes(),
                 usual.markEvery(),
-                usual.reservedDiskBytes());
+                usual.reservedDiskBytes(),
+                usual.maxOpenOrders());
     }
 }

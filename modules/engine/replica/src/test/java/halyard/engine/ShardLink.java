@@ -16,6 +16,7 @@ import halyard.orders.Control;
 import halyard.orders.MassCancel;
 import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
+import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
@@ -65,6 +66,8 @@ final class ShardLink implements LinkHandler {
     long lifeNs;
     /** The numbers of the attempts that were rejected, which count from 0 in the order sent. */
     final Set<Long> rejected = new HashSet<>();
+
+    final Set<RejectCause> causes = new HashSet<>();
     /** The IDs of the actions that have been matched since {@link #follow}, in order. */
     final List<String> matched = new ArrayList<>();
 
@@ -219,9 +222,11 @@ final class ShardLink implements LinkHandler {
                     answered = events.endsGroup;
                 }
             }
-            case RejectDecoder.TEMPLATE_ID ->
-                rejected.add(
-                        new RejectDecoder().wrapAndApplyHeader(frame, 0, in).attempt());
+            case RejectDecoder.TEMPLATE_ID -> {
+                var reject = new RejectDecoder().wrapAndApplyHeader(frame, 0, in);
+                rejected.add(reject.attempt());
+                causes.add(RejectCause.values()[reject.cause()]);
+            }
             case EventsDecoder.TEMPLATE_ID -> {
                 new EventsDecoder().wrapAndApplyHeader(frame, 0, in).wrapBlocks(bytes);
                 for (int block = 0; block < bytes.capacity(); block += EventBlock.length(bytes, block)) {

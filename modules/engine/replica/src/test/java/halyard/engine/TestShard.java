@@ -41,16 +41,34 @@ final class TestShard {
     final List<FakeLoop> loops = new ArrayList<>();
 
     TestShard(FakeWorld world, List<? extends Disk> disks, ReplicaSettings settings) {
+        this(world, disks, List.of(settings, settings, settings));
+    }
+
+    TestShard(FakeWorld world, List<? extends Disk> disks, List<ReplicaSettings> settings) {
         this.world = world;
         for (Site site : Site.values()) {
-            FakeLoop loop = world.newLoop(site.toString(), site.ordinal());
-            loops.add(loop);
-            loop.start(self -> {
-                replicas.add(new ShardReplica(VENUE, site, 0, self, disks.get(site.ordinal()), settings));
-                return replicas.get(site.ordinal());
-            });
+            start(site, disks.get(site.ordinal()), settings.get(site.ordinal()));
         }
+        awaitAllServing();
+    }
+
+    void restart(Site site, Disk disk, ReplicaSettings settings) {
+        loops.remove(site.ordinal()).kill();
+        replicas.remove(site.ordinal());
+        start(site, disk, settings);
+    }
+
+    void awaitAllServing() {
         await(() -> count(Phase.PRIMARY) == 1 && count(Phase.BACKUP) == 2);
+    }
+
+    private void start(Site site, Disk disk, ReplicaSettings settings) {
+        FakeLoop loop = world.newLoop(site.toString(), site.ordinal());
+        loops.add(site.ordinal(), loop);
+        loop.start(self -> {
+            replicas.add(site.ordinal(), new ShardReplica(VENUE, site, 0, self, disk, settings));
+            return replicas.get(site.ordinal());
+        });
     }
 
     static List<FakeDisk> emptyDisks(FakeWorld world) {

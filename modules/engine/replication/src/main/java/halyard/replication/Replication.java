@@ -42,6 +42,7 @@ public final class Replication {
     private long nextRelaxedSyncNs;
     private long endAtRecovery = Long.MAX_VALUE;
     private boolean caughtUp;
+    private boolean resting;
 
     public Replication(Venue venue, Site site, int shard, Loop loop, Journal journal) {
         this.loop = loop;
@@ -70,7 +71,7 @@ public final class Replication {
 
     /** Takes over a link that began with a peer's hello, or throws {@link MalformedDataException}. */
     public LinkHandler accept(Link link, DirectBuffer hello) {
-        if (self.diverged) {
+        if (standsAside()) {
             throw new MalformedDataException("this replica has stopped serving");
         }
         return links.accept(link, hello);
@@ -93,6 +94,24 @@ public final class Replication {
     /** Tells the peers too, so that the shard is led from a disk with room. */
     public void setDiskLow(boolean low) {
         self.diskLow = low;
+    }
+
+    public Capacities capacities() {
+        return self.capacities;
+    }
+
+    /** A resting replica takes nothing in. To its peers, it is as if it were cut off. */
+    public void setResting(boolean rests) {
+        resting = rests;
+        if (rests) {
+            self.standDown();
+            links.closeAll();
+        }
+    }
+
+    /** Whether it rests or has diverged. */
+    public boolean standsAside() {
+        return resting || self.diverged;
     }
 
     /** Whether it leads, and must keep what is left of the disks for cancels. */
@@ -192,7 +211,7 @@ public final class Replication {
         if (leastEra > Era.of(Integer.MAX_VALUE)) {
             return "the shard has used up its eras";
         }
-        if (missing == self.site || self.diverged) {
+        if (missing == self.site || standsAside()) {
             return "this replica can't be one of the two that go on";
         }
         if (isConfirmedPrimary(nowNs) || (self.isSound() && hearsPrimary(nowNs))) {
@@ -231,10 +250,11 @@ public final class Replication {
     public void decide(long nowNs, long matchedOffset) {
         self.matched = matchedOffset;
         excuseOwnPause(nowNs);
-        if (self.diverged) {
+        if (standsAside()) {
             return;
         }
         links.work(nowNs);
+        self.capacities.hear(peers, self.recovering, nowNs - timeouts.unansweredNs());
         chronicle.watchPeers(nowNs, backing.followed());
         if (self.proposedTo != null) {
             campaign.settleProposal(self.proposedTo, nowNs);

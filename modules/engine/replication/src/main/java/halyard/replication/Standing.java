@@ -18,6 +18,7 @@ final class Standing {
     final long farBehindBytes;
 
     final Parcels parcels;
+    final Capacities capacities;
 
     Role role = Role.BACKUP;
     /** The epoch that it follows, asks for or leads. */
@@ -52,6 +53,7 @@ final class Standing {
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;
+        capacities = new Capacities(site);
         farBehindBytes = (journal.memory() - Disk.BLOCK_SIZE) / 4;
         // Large parcels let the disk read the next stretch while the last is being packed.
         parcels = new Parcels(

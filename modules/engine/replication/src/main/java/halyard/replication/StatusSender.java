@@ -89,6 +89,7 @@ final class StatusSender {
                 .parcelsTaken(peer.parcelsTaken)
                 .markPosition(marks.position())
                 .markDigest(marks.digest());
+        self.capacities.describe(rest);
         link.claim(LENGTH).putBytes(0, whole, 0, LENGTH);
         link.commit(LENGTH);
     }

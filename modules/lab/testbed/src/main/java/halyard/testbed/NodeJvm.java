@@ -1,21 +1,24 @@
 package halyard.testbed;
 
+import halyard.orders.Site;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The JVM flags of each kind of node. Memory limits are caps, set so that one machine can hold all three sites. */
+/** The JVM flags of each kind of node. Memory limits are caps. An engine's cap on direct memory is its budget. */
 public final class NodeJvm {
     private static final long MAX_FIRST_HEAP_MB = 2048;
+    private static final long LEAST_ENGINE_BUDGET_MB = 1024;
+    private static final long OTHER_NODES_MB = 4096;
 
     private NodeJvm() {}
 
     /** For a node on a machine of its own. It touches its heap at the start: doing so later stalled shards for 300 ms. */
     public static List<String> flags(NodeKind kind, Machine machine) {
-        return flags(kind, machine, 1);
+        return flags(kind, machine, 1, machine.memoryMb() / 2);
     }
 
-    private static List<String> flags(NodeKind kind, Machine machine, int firstHeapDivisor) {
+    private static List<String> flags(NodeKind kind, Machine machine, int firstHeapDivisor, long engineBudgetMb) {
         List<String> flags = new ArrayList<>(List.of(
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "--enable-native-access=ALL-UNNAMED",
@@ -31,7 +34,7 @@ public final class NodeJvm {
                                 machine,
                                 firstHeapDivisor,
                                 share(memoryMb / 16, 512, 8192),
-                                Math.max(1024, memoryMb / 4));
+                                Math.max(LEAST_ENGINE_BUDGET_MB, engineBudgetMb));
                     case GATEWAY ->
                         collected(
                                 machine,
@@ -45,7 +48,7 @@ public final class NodeJvm {
 
     /** For a node that shares the machine with the eleven others. */
     static List<String> flagsInLocalCluster(NodeKind kind, Machine machine) {
-        List<String> flags = flags(kind, machine, 8);
+        List<String> flags = flags(kind, machine, 8, (machine.memoryMb() - OTHER_NODES_MB) / Site.COUNT);
         if (machine.cores() < 4) {
             // Twelve optimizing compilers would take these cores from the work that they are meant to speed up.
             flags.add("-XX:TieredStopAtLevel=1");

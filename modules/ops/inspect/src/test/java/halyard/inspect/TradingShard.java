@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -63,7 +64,8 @@ final class TradingShard implements LinkHandler {
             world.newLoop(site.toString(), site.ordinal()).start(loop -> {
                 var settings = ReplicaSettings.tiny();
                 var log = new CommitLog(FileDisk.scratch(root.resolve(site.toString())), settings.journal(), 1);
-                replicas.add(new ShardReplica(VENUE, site, 0, loop, FileDisk.scratch(folder(site)), log, settings));
+                replicas.add(new ShardReplica(
+                        VENUE, site, 0, loop, FileDisk.scratch(folder(site)), log, new AtomicLong(), settings));
                 return replicas.get(site.ordinal());
             });
         }

@@ -63,6 +63,14 @@ final class EngineMonitor {
                 "halyard_replica_position", "The last position that it matched.", each(seen, ReplicaState::position));
         metrics.gauge("halyard_replica_open_orders", "The orders in its books.", each(seen, ReplicaState::openOrders));
         metrics.gauge(
+                "halyard_replica_order_capacity",
+                "The resting orders that all of the shard's replicas have memory for.",
+                each(seen, ReplicaState::orderCapacity));
+        metrics.gauge(
+                "halyard_replica_disk_room_bytes",
+                "How much more its disk may take before it is nearly full.",
+                each(seen, ReplicaState::diskRoomBytes));
+        metrics.gauge(
                 "halyard_replica_lag_bytes",
                 "Journal that it knows of and has not yet matched.",
                 each(seen, ReplicaState::lagBytes));

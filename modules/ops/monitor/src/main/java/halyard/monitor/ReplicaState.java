@@ -8,7 +8,15 @@ import org.agrona.DirectBuffer;
 
 /** What one replica said of itself. The note says what it is waiting for, if anything. */
 public record ReplicaState(
-        Site site, Standing phase, int epoch, long position, long lagBytes, long openOrders, String note) {
+        Site site,
+        Standing phase,
+        int epoch,
+        long position,
+        long lagBytes,
+        long openOrders,
+        long orderCapacity,
+        long diskRoomBytes,
+        String note) {
     /** A replica's phase, or that it gave none. */
     public enum Standing {
         RECOVERING,
@@ -34,11 +42,13 @@ public record ReplicaState(
                 status.position(),
                 status.lagBytes(),
                 status.openOrders(),
+                status.orderCapacity(),
+                status.diskRoomBytes(),
                 status.note());
     }
 
     public static ReplicaState unreachable(Site site, String why) {
-        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, why);
+        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, why);
     }
 
     public boolean serves() {

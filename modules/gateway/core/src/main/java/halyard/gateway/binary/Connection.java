@@ -39,6 +39,8 @@ final class Connection implements LinkHandler, Client {
     /** A client of an earlier version gets the nearest codes that it knows. */
     private boolean knowsControls;
 
+    private boolean knowsBookFull;
+
     Connection(BinaryServer server, Link link) {
         this.server = server;
         this.link = link;
@@ -143,7 +145,11 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
-        RejectCause known = knowsControls || cause != RejectCause.RATE_LIMIT ? cause : RejectCause.OVERLOAD;
+        RejectCause known = switch (cause) {
+            case RATE_LIMIT -> knowsControls ? cause : RejectCause.OVERLOAD;
+            case BOOK_FULL -> knowsBookFull ? cause : RejectCause.OVERLOAD;
+            default -> cause;
+        };
         server.reports.reject(link, request, known, retryAfterMs, trySite);
     }
 
@@ -210,6 +216,7 @@ final class Connection implements LinkHandler, Client {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else {
             knowsControls = logon.knowsControls();
+            knowsBookFull = logon.knowsBookFull();
             server.forgetStranger(this);
             server.sessions.accept(link, login.firm());
             session = server.core.open(login, logon.session(), logon.cursors(), this);

@@ -32,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and decodes what clients send. */
 final class RequestReader {
-    record Logon(int session, List<Cursor> cursors, String key, boolean knowsControls) {}
+    private static final int BOOK_FULL_VERSION = 3;
+
+    record Logon(int session, List<Cursor> cursors, String key, boolean knowsControls, boolean knowsBookFull) {}
 
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
@@ -107,7 +109,11 @@ final class RequestReader {
                     cursor.seen()));
         }
         return new Logon(
-                logon.session(), cursors, logon.key(), header.version() >= AckDecoder.cancelCauseSinceVersion());
+                logon.session(),
+                cursors,
+                logon.key(),
+                header.version() >= AckDecoder.cancelCauseSinceVersion(),
+                header.version() >= BOOK_FULL_VERSION);
     }
 
     void dispatch(Session session, Connection connection) {

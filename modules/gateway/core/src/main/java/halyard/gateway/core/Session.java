@@ -274,7 +274,7 @@ public final class Session {
             case EPOCH_ENDED -> 1;
             case OVERLOAD -> 10;
             case NO_PRIMARY, UNREACHABLE -> 20;
-            case DISK_FULL -> 1000;
+            case DISK_FULL, BOOK_FULL -> 1000;
             case RATE_LIMIT -> Math.max(1, rateWaitMs);
         };
         if (open) {

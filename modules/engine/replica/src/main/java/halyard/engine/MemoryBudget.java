@@ -1,0 +1,62 @@
+package halyard.engine;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import halyard.book.Books;
+import halyard.history.HistorySettings;
+import halyard.venue.Tuning;
+import java.lang.management.ManagementFactory;
+
+/**
+ * How an engine divides its direct memory. After the buffers, IDs get up to a third and the books the rest.
+ *
+ * @param idBytes each replica's cap for client IDs
+ * @param orders how many resting orders each replica has room for, whatever their IDs and prices
+ */
+record MemoryBudget(long totalBytes, long idBytes, long orders) {
+    private static final long MB = 1 << 20;
+    /** The commit log, sockets, spare pages and the warm-up's venue. */
+    private static final long BUFFERS_OF_THE_NODE = 256 * MB;
+    /** Mostly the journal's tail. */
+    private static final long BUFFERS_OF_A_SHARD = 48 * MB;
+
+    private static final int PARTS_FOR_ONE_OF_IDS = 3;
+    /** A replica that copies a checkpoint holds its old books too, and a sweep of a whole book is held as events. */
+    private static final int COPIES_OF_THE_BOOKS = 2;
+    /** Loading a checkpoint sorts on the heap, for all shards at once. */
+    private static final int HEAP_TO_LOAD_AN_ORDER = 64;
+    /** The fills of one action wait on the heap for its ack. */
+    private static final int HEAP_TO_SWEEP_AN_ORDER = 256;
+    /** Those fills must fit one array. */
+    private static final long MOST_ORDERS = 24_000_000;
+
+    static MemoryBudget ofThisProcess(int shards, Tuning tuning) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long directBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxDirectMemorySize")
+                .getValue());
+        return divide(directBytes == 0 ? heapBytes : directBytes, heapBytes, shards, tuning);
+    }
+
+    /** Throws if the memory is too little to run with. */
+    static MemoryBudget divide(long directBytes, long heapBytes, int shards, Tuning tuning) {
+        long buffers = BUFFERS_OF_THE_NODE + shards * BUFFERS_OF_A_SHARD;
+        long least = buffers + shards * HistorySettings.MIN_MEMORY_BYTES * PARTS_FOR_ONE_OF_IDS;
+        if (directBytes < least) {
+            throw new IllegalArgumentException(
+                    "an engine with " + shards + " shards needs a memory budget of at least "
+                            + least / MB + " MB, and this one has " + directBytes / MB
+                            + "; give it fewer shards or a larger machine, or set -XX:MaxDirectMemorySize in HALYARD_JAVA_OPTS");
+        }
+        long ofAShard = (directBytes - buffers) / shards;
+        long idBytes = Math.min(tuning.idMemoryMb() * MB, ofAShard / PARTS_FOR_ONE_OF_IDS);
+        long byDirect = (ofAShard - idBytes) / COPIES_OF_THE_BOOKS / Books.MOST_BYTES_AN_ORDER;
+        long byHeap = heapBytes / Math.max(HEAP_TO_SWEEP_AN_ORDER, shards * HEAP_TO_LOAD_AN_ORDER);
+        return new MemoryBudget(directBytes, idBytes, Math.min(MOST_ORDERS, Math.min(byDirect, byHeap)));
+    }
+
+    @Override
+    public String toString() {
+        return "has a memory budget of " + totalBytes / MB + " MB: for each shard, " + idBytes / MB + " MB for IDs and "
+                + orders + " resting orders";
+    }
+}

@@ -1,0 +1,97 @@
+package halyard.engine;
+
+import halyard.journal.Journal;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.MassCancel;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.orders.TimeInForce;
+import halyard.replication.Replication;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On the primary: refuses what the replicas' memory or disks have no room for. It knows the books only by their {@link
+ * Census}.
+ */
+final class Room {
+    private final Journal journal;
+    private final Replication replication;
+    private final Census census;
+    private final BookRoom books;
+    private final CancelRoom cancels;
+    private int epoch;
+    private boolean disksAreLow;
+    private long cancelRoomBytes;
+
+    Room(Journal journal, Replication replication, Census census) {
+        this.journal = journal;
+        this.replication = replication;
+        this.census = census;
+        books = new BookRoom(census);
+        cancels = new CancelRoom(census);
+    }
+
+    /** Call it each turn and before an epoch's first {@link #refusal}, when all that was admitted is in the journal. */
+    void refresh() {
+        replication.capacities().setOpenOrders(census.openOrders());
+        int led = replication.isPrimary() ? replication.epoch() : 0;
+        if (led != epoch) {
+            epoch = led;
+            books.inherit(journal.end());
+        }
+        books.refresh(journal.end(), replication.capacities().ordersOfShard());
+        disksAreLow = replication.lacksTwoDisksWithRoom();
+        if (disksAreLow) {
+            cancelRoomBytes = replication.capacities().cancelRoomOfTwoDisks();
+        } else {
+            cancels.clear();
+        }
+    }
+
+    /**
+     * Why an action with a new ID must not be sequenced. With null it counts as sequenced, so ask last.
+     *
+     * @param targetIsKnown false for a cancel of an ID that was never sequenced
+     */
+    @Nullable
+    RejectCause refusal(Action action, boolean targetIsKnown) {
+        int firm = SessionKey.firm(action.session);
+        if (disksAreLow) {
+            boolean fits =
+                    action.kind.isUrgent() && cancels.admits(firm, kindOf(action, targetIsKnown), cancelRoomBytes);
+            return fits ? null : RejectCause.DISK_FULL;
+        }
+        return !mayRest(action) || books.admits(firm) ? null : RejectCause.BOOK_FULL;
+    }
+
+    /** For operators: what is being refused, or an empty text. */
+    String note() {
+        if (disksAreLow) {
+            return cancelRoomBytes > 0
+                    ? "rejecting new orders: fewer than two of the shard's disks have room"
+                    : "rejecting new orders and cancels: fewer than two of the shard's disks have any room left";
+        }
+        if (epoch != 0
+                && BookRoom.isNearlyFull(
+                        census.openOrders(), replication.capacities().ordersOfShard())) {
+            return "rejecting resting orders of the firms that have most: the books nearly fill the memory in "
+                    + replication.capacities().smallestSite();
+        }
+        return "";
+    }
+
+    private static boolean mayRest(Action action) {
+        return action.kind == ActionKind.NEW
+                && action.price != Action.MARKET_PRICE
+                && action.timeInForce != TimeInForce.IOC
+                && action.timeInForce != TimeInForce.FOK;
+    }
+
+    private static CancelRoom.Kind kindOf(Action action, boolean targetIsKnown) {
+        if (MassCancel.isStandIn(action)) {
+            return CancelRoom.Kind.MASS_CANCEL;
+        }
+        return targetIsKnown ? CancelRoom.Kind.KNOWN_ORDER : CancelRoom.Kind.UNKNOWN_ORDER;
+    }
+}

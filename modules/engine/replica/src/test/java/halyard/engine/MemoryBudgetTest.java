@@ -1,0 +1,70 @@
+package halyard.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.book.Books;
+import halyard.orders.Action;
+import halyard.orders.Result;
+import halyard.orders.Side;
+import halyard.venue.Tuning;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+    private static final long MB = 1 << 20;
+
+    @Test
+    void theDefaultsAreCutToFitAMachineOfFourGigabytes() {
+        var budget = MemoryBudget.divide(2048 * MB, 512 * MB, 4, Tuning.DEFAULT);
+
+        assertThat(4 * (budget.idBytes() + 2 * budget.orders() * Books.MOST_BYTES_AN_ORDER))
+                .isLessThan(1700 * MB);
+        assertThat(budget.idBytes()).isGreaterThan(100 * MB);
+        assertThat(budget.orders()).isGreaterThan(400_000);
+    }
+
+    @Test
+    void inALocalClusterOf128GigabytesOneFirmCanRestOverTenMillionOrdersInOneShard() {
+        var budget = MemoryBudget.divide(41_000 * MB, 8000 * MB, 4, Tuning.DEFAULT);
+
+        assertThat(budget.idBytes()).isEqualTo(Tuning.DEFAULT.idMemoryMb() * MB);
+        assertThat(BookRoom.isNearlyFull(12_000_000, budget.orders())).isFalse();
+    }
+
+    @Test
+    void tooLittleMemoryIsRefusedWithWhatIsNeeded() {
+        assertThatThrownBy(() -> MemoryBudget.divide(512 * MB, 512 * MB, 4, Tuning.DEFAULT))
+                .hasMessageContaining("at least 640 MB")
+                .hasMessageContaining("has 512");
+    }
+
+    /** Each order has the longest ID and an account of its own, and its price needs a fork as well as a level. */
+    @Test
+    void theCostliestOrdersTakeNoMoreThanIsBudgeted() {
+        int orders = 1 << 12;
+        int instruments = 64;
+        long before = directBytes();
+        var books = new Books(1);
+        var result = new Result();
+        for (int i = 0; i < instruments * orders; i++) {
+            long price = 1L << 49 | Long.parseLong(Integer.toBinaryString(i % orders), 16);
+            Action order = TestShard.order(1 + i, "%035dx".formatted(i), Side.SELL, 1, price);
+            order.instrument = 1 + i / orders;
+            books.apply(order, result, fill -> {});
+        }
+
+        long partlyUsedPages = 2 * MB;
+        assertThat(directBytes() - before)
+                .isLessThan(books.openOrderCount() * Books.MOST_BYTES_AN_ORDER + partlyUsedPages);
+        assertThat(books.openOrderCount()).isEqualTo((long) instruments * orders);
+    }
+
+    private static long directBytes() {
+        return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .filter(pool -> pool.getName().equals("direct"))
+                .mapToLong(BufferPoolMXBean::getTotalCapacity)
+                .sum();
+    }
+}
