@@ -78,6 +78,10 @@ written; any change to the code moves it.
 | proposerAwaitsItsElection | 95: an epoch without a final batch | 7 |
 | proposalLosesToABetterJournal | pass | West refuses a proposal that lacks what it has since acked |
 | passedOnBatchesAreFenced | pass | an inherited entry is not final before the start record |
+| queriesCoverThePeersJournal | 51: a stale answer | a replica that the primary cannot reach |
+| queriesCoverMoreThanIsKnownFinal | 22: a stale answer | the primary knows an order that only a backup knew to be final |
+| queriesAreConfirmedAfresh | 4: a stale answer | West knows an order that North has just acked |
+| recoveringPeersConfirmNoQuery | 115: a stale answer | a recovering peer confirms nothing |
 
 Where the seeds pass, most scenarios assert the rule itself, and don't go on to the loss that the model shows.
 

@@ -44,6 +44,16 @@ class QueriesTest {
     }
 
     @Test
+    void anAnswerFromBeforeTheConfirmedPositionIsNotPassedOn() {
+        venue.shard.in(Site.NORTH).confirmsAhead = 1;
+        client.send(client.statusRequest(1, 1, "a"));
+        client.send(client.openOrdersRequest(0, 0));
+        venue.run(20);
+
+        assertThat(client.answers).containsExactly("reject 1 UNREACHABLE", "reject 2 UNREACHABLE");
+    }
+
+    @Test
     void manyOpenOrdersComeInParts() {
         venue.restElsewhere(2, "m", 2500);
         client.send(client.openOrdersRequest(0, 1));

@@ -75,6 +75,8 @@ final class ScriptedReplica implements Duty {
     RejectCause rejecting;
     /** How many requests for pages it will fail. */
     int failures;
+    /** How far its fresh positions lie past its answers, as if another replica had given them. */
+    int confirmsAhead;
 
     int pagesRead;
 
@@ -264,7 +266,7 @@ final class ScriptedReplica implements Duty {
                 send(frame -> new FreshEncoder()
                         .wrapAndApplyHeader(frame, 0, out)
                         .request(request)
-                        .position(shard.position)
+                        .position(shard.position + confirmsAhead)
                         .limit());
             }
         }

@@ -32,8 +32,18 @@ class FreshQueriesTest extends Scenario {
     }
 
     @Test
+    void aReplicaThatThePrimaryCannotReachKnowsItsOrdersThroughTheOther() {
+        cut(north, west);
+        Action order = restingOrder();
+        ack(north, order);
+
+        assertThat(await(askStatus(west, order), SECOND).status()).isEqualTo(OrderStatus.OPEN);
+    }
+
+    @Test
     void thePrimaryKnowsAnOrderThatOnlyABackupKnewToBeFinal() {
         Action order = restingOrder();
+        slowSyncs(west, 150 * MS); // Or its confirmation would tell North first.
         long before = journal(north).end();
         clientAt(south).submit(order, false);
         runUntil("the order's arrival", 10 * MS, () -> journal(north).end() > before);
