@@ -165,10 +165,6 @@
     <field name="filledQuantity" id="5" type="int64"/>
     <data name="openOrder" id="6" type="Bytes" description="OpenOrder.write, if the order is open"/>
   </sbe:message>
-  <sbe:message name="Fresh" id="51">
-    <field name="request" id="1" type="int64"/>
-    <field name="position" id="2" type="int64" description="Matched here. It covers all that was acked anywhere before the QueryFresh came."/>
-  </sbe:message>
   <sbe:message name="ViewStart" id="27">
     <field name="request" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
@@ -201,5 +197,9 @@
   </sbe:message>
   <sbe:message name="Filtered" id="34" description="All later Events and HistoryPages obey that Filter.">
     <field name="version" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Fresh" id="35">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64" description="Matched here. It covers all that was acked anywhere before the QueryFresh came."/>
   </sbe:message>
 </sbe:messageSchema>

@@ -26,6 +26,7 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
@@ -51,7 +52,8 @@ class DialledLinkFuzzTest {
         OrderStateDecoder.TEMPLATE_ID,
         ViewStartDecoder.TEMPLATE_ID,
         ViewPageDecoder.TEMPLATE_ID,
-        ShardRulesDecoder.TEMPLATE_ID
+        ShardRulesDecoder.TEMPLATE_ID,
+        FreshDecoder.TEMPLATE_ID
     };
     private static final int[] TO_A_PEER = {
         ReplicaStatusDecoder.TEMPLATE_ID,

@@ -22,7 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class GarblingLoop implements ForwardingLoop {
     private static final int EDIT_LENGTH = 5;
     private static final int MAX_EDITS = 16;
-    // Both protocols number their answers from 20, and have fewer than 16.
+    // Both protocols number their answers from 20, and have at most 16.
     private static final int FIRST_ANSWER = 20;
     private static final int ANSWERS = 16;
     private static final int FRAMES_OF_EACH = 8;

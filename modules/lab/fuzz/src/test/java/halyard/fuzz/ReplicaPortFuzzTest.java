@@ -19,6 +19,7 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.PresenceEncoder;
+import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
@@ -77,6 +78,9 @@ class ReplicaPortFuzzTest {
                             .instrument(1);
                     return query.limit();
                 }),
+                Frames.encode(frame -> new QueryFreshEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .limit()),
                 Frames.encode(frame -> new HandoverEncoder()
                         .wrapAndApplyHeader(frame, 0, header)
                         .site((short) 1)
