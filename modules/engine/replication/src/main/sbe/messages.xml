@@ -77,6 +77,10 @@
     <field name="orderCapacity" id="50" type="int64" sinceVersion="4" description="The resting orders that its memory has room for."/>
     <field name="openOrders" id="51" type="int64" sinceVersion="4"/>
     <field name="cancelRoomBytes" id="52" type="int64" sinceVersion="4" description="How much more its disk may take of cancels."/>
+    <field name="preparing" id="53" type="Bool" sinceVersion="4" description="It will ask for its promised epoch once its disk has the promise."/>
+    <field name="voteOwed" id="54" type="Bool" sinceVersion="4" description="It has promised the receiver's request, and the vote waits for its disk."/>
+    <field name="diskWaitNs" id="55" type="int64" sinceVersion="4" description="How long its disk has lately kept it waiting."/>
+    <field name="gateways" id="56" type="int32" sinceVersion="4" description="How many gateways have a link to it."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

@@ -68,7 +68,8 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         // A caller that gives a dial up, or a probe of the port, is no news.
-        if (!refused && !(rootOf(cause) instanceof ClosedChannelException)) {
+        boolean gaveUp = context.channel().isOpen() && ((SocketChannel) context.channel()).isOutputShutdown();
+        if (!refused && !gaveUp && !(rootOf(cause) instanceof ClosedChannelException)) {
             onRefusal.accept(describe(cause));
         }
         refused = true;

@@ -180,8 +180,14 @@ public final class Sockets {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
-            adopt((SocketChannel) accepted, setUp);
-            if (gapNs > 0) {
+            var channel = (SocketChannel) accepted;
+            if (gapNs == 0) {
+                adopt(channel, setUp);
+            } else if (Transport.hasHungUp(channel)) {
+                // Thousands of abandoned dials wait for a process that was frozen, and the live ones are behind them.
+                channel.unsafe().closeForcibly();
+            } else {
+                adopt(channel, setUp);
                 pause(context, gapNs);
             }
         }

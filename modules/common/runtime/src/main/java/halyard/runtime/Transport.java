@@ -19,6 +19,8 @@ enum Transport {
     /** Works anywhere, but times its sleeps only to the nearest millisecond. */
     NIO;
 
+    private static final int TCP_ESTABLISHED = 1;
+
     static {
         // Leak detection samples buffers, which makes garbage. The other two only slow the start.
         System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
@@ -41,6 +43,11 @@ enum Transport {
 
     SocketChannel newSocket() {
         return this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+
+    /** Whether the other end has closed, however much it sent first. Only Linux tells. */
+    static boolean hasHungUp(SocketChannel channel) {
+        return channel instanceof EpollSocketChannel epoll && epoll.tcpInfo().state() != TCP_ESTABLISHED;
     }
 
     ServerSocketChannel newServerSocket() {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -24,6 +25,9 @@ final class EchoNode implements LinkHandler, AutoCloseable {
 
     final AtomicInteger accepted = new AtomicInteger();
     final List<String> notices = new CopyOnWriteArrayList<>();
+
+    /** Whoever holds it stops the loop, while the operating system goes on taking connections. */
+    final Semaphore freezer = new Semaphore(1);
 
     private final String name;
     private final NettyLoop loop;
@@ -38,7 +42,11 @@ final class EchoNode implements LinkHandler, AutoCloseable {
             } else {
                 started.listen(address, MAX_FRAME, this::accept);
             }
-            return nowNs -> nowNs + 10_000_000;
+            return nowNs -> {
+                freezer.acquireUninterruptibly();
+                freezer.release();
+                return nowNs + 10_000_000;
+            };
         });
     }
 

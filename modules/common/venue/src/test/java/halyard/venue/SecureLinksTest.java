@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -209,6 +212,30 @@ class SecureLinksTest {
         Socket newest = silent.get(silent.size() - 1);
         newest.setSoTimeout((int) EchoNode.LIMIT.toMillis());
         assertThat(newest.getInputStream().readAllBytes()).hasSizeLessThan(32);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aNodeThatWasFrozenIsReachedAtOnceBehindAbandonedDials() throws IOException {
+        var node = keep(new EchoNode("north", credentials.ofNode("north"), north, false));
+        Security operator = credentials.ofOperator();
+        assertThat(ask(operator, north, "a")).isEqualTo("north [OPERATOR] a");
+        node.freezer.acquireUninterruptibly();
+        try {
+            for (int i = 0; i < 3000; i++) {
+                try (var dial = new Socket(north.host(), north.port())) {
+                    dial.getOutputStream().write(22); // The first byte of a handshake.
+                }
+            }
+        } finally {
+            node.freezer.release();
+        }
+        long wokeNs = System.nanoTime();
+
+        assertThat(ask(operator, north, "b")).isEqualTo("north [OPERATOR] b");
+
+        // At the pace of handshakes they would take 3 s.
+        assertThat(Duration.ofNanos(System.nanoTime() - wokeNs)).isLessThan(Duration.ofMillis(1500));
     }
 
     private static Security with(boolean tls, Security security) {

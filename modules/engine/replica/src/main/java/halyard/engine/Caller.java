@@ -89,6 +89,11 @@ final class Caller implements LinkHandler {
         return closed || peer != null;
     }
 
+    /** Whether a gateway is keeping this link up. */
+    boolean isLiveGateway() {
+        return maxSilenceNs == MAX_SILENCE_AFTER_PING_NS && link.isFrom(Role.GATEWAY);
+    }
+
     /** The journal offset that a peer will need once it has the checkpoint that it is copying. */
     long neededFrom() {
         return checkpoint.journalOffset();

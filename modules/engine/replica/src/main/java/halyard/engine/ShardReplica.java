@@ -220,10 +220,13 @@ public final class ShardReplica implements Duty {
         long deadline = space.isFull() ? Long.MAX_VALUE : Math.min(checkpoints.work(nowNs), catchup.work(nowNs));
         long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * statusIntervalNs);
         long neededByPeers = replication.neededByPeersFrom();
+        int gateways = 0;
         for (int i = 0; i < callers.size(); i++) {
             deadline = callers.get(i).work(nowNs, ownPauseNs) ? nowNs : deadline;
             neededByPeers = Math.min(neededByPeers, callers.get(i).neededFrom());
+            gateways += callers.get(i).isLiveGateway() ? 1 : 0;
         }
+        replication.setGateways(gateways);
         ReplicaSettings settings = parts.settings();
         long replayFrom = checkpoints.journalOffset();
         long keepFrom = Math.max(

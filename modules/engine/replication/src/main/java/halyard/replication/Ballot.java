@@ -98,6 +98,7 @@ final class Ballot {
 
     void describe(StatusEncoder status, Peer to) {
         status.voteCampaign(isCastFor(to) ? campaign : 0)
+                .voteOwed(StatusSender.flag(!cast && candidate == to))
                 .voteEnd(end.offset())
                 .voteChecksum(end.checksum())
                 .voteEpoch(end.epoch())

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>When only West can vote, a <i>proposal</i> saves a round trip. The candidate leads at once, but keeps the new
  * entries off its own disk and shows them only to West. West takes them only if it promises and its own journal is no
  * better, which is the election, counted there.
+ *
+ * <p>Waiting for a disk is no reason to give up, since the next try would need the same disk again.
  */
 final class Campaign {
     private static final long NEVER = Long.MAX_VALUE;
@@ -73,7 +75,7 @@ final class Campaign {
     }
 
     /** Ends a proposal that has been answered. */
-    void settleProposal(Peer voter, long nowNs) {
+    void settleProposal(Peer voter) {
         if (voter.follows(self.epoch) && voter.said.synced() >= self.startRecordEnd) {
             journal.release();
             self.proposedTo = null;
@@ -81,7 +83,7 @@ final class Campaign {
         } else if (hasVoted(peers[0]) || hasVoted(peers[1])) {
             // Gateways have sent attempts in this epoch, and only a later one tells them that those are dead.
             loop.log("withdraws its proposal of epoch " + self.epoch + ": a voter may have a better journal");
-            stand(null, nowNs);
+            stand(null);
         }
     }
 
@@ -99,10 +101,10 @@ final class Campaign {
         if (predecessor == null && (nowNs < notBeforeNs || nowNs - agreedSinceNs < precedence.delayNs(nowNs))) {
             return;
         }
-        stand(predecessor, nowNs);
+        stand(predecessor);
     }
 
-    private void stand(@Nullable Peer predecessor, long nowNs) {
+    private void stand(@Nullable Peer predecessor) {
         int epoch = nextOwnEpoch();
         self.promise(epoch);
         intake.want(Stream.NONE, null);
@@ -112,7 +114,6 @@ final class Campaign {
         self.pinned = predecessor != null && predecessor.said.pinned() == Bool.YES;
         self.successor = Standing.NO_SITE;
         asked = false;
-        giveUpNs = nowNs + timeouts.patienceNs();
         loop.log("asks for epoch " + epoch + (predecessor == null ? "" : ", handed over by " + predecessor.site));
     }
 
@@ -150,7 +151,9 @@ final class Campaign {
             if (!peer.heardWithin(nowNs, timeouts.takeoverNs())) {
                 continue;
             }
-            if (peer.isTakingOver() || peer.said.journalStart() > journal.knownFinal()) {
+            if (peer.isTakingOver()
+                    || precedence.awaitsRival(peer, nowNs)
+                    || peer.said.journalStart() > journal.knownFinal()) {
                 return false;
             }
             if (peer.said.silenceNs() >= timeouts.pollNs()) {
@@ -206,9 +209,28 @@ final class Campaign {
             self.role = Role.FETCHING;
             self.startRecordEnd = 0;
             giveUpNs = nowNs + timeouts.patienceNs();
+        } else if (!asked || expectsQuorum(nowNs)) {
+            giveUpNs = nowNs + timeouts.patienceNs();
         } else if (nowNs >= giveUpNs) {
             giveUp(nowNs, "too few promises");
         }
+    }
+
+    /** Whether votes that wait only for their disks will be enough, and a new request would not bring another. */
+    private boolean expectsQuorum(long nowNs) {
+        int voters = 0;
+        int sound = 0;
+        for (Peer peer : peers) {
+            if (peer.said.promised() != self.epoch || !peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+                continue;
+            }
+            if (!peer.owesVote() && !hasVoted(peer)) {
+                return false;
+            }
+            voters |= 1 << peer.site.ordinal();
+            sound += peer.isSound() ? 1 : 0;
+        }
+        return isQuorum(voters, sound) && (peers[0].owesVote() || peers[1].owesVote());
     }
 
     /** Not after a long silence: behind a cut link the primary may be well, and would never hear of it. */
@@ -274,7 +296,8 @@ final class Campaign {
             logElection();
             return true;
         }
-        if (intake.received() != lastReceived) {
+        boolean awaitsOwnDisk = !journal.isDurable() && !precedence.holdsPeersBack(nowNs);
+        if (intake.received() != lastReceived || awaitsOwnDisk) {
             lastReceived = intake.received();
             giveUpNs = nowNs + timeouts.patienceNs();
         } else if (nowNs >= giveUpNs) {

@@ -68,7 +68,7 @@ final class Leadership {
 
     /** Whether a new entry can be expected to become final soon. */
     boolean isConfirmed(long nowNs) {
-        return hasBackupInReach(nowNs) && nowNs - finalMovedNs < timeouts.patienceNs();
+        return hasBackupInReach(nowNs) && nowNs - finalMovedNs < timeouts.stalledNs();
     }
 
     /** Whether new orders would fill a disk that finality can't do without. Then even cancels would stop. */
@@ -135,11 +135,15 @@ final class Leadership {
         return nowNs - hadRoomNs > timeouts.patienceNs();
     }
 
+    /** Measured against the disks that would take its place: a matcher is replaced by one peer, and a disk by both. */
     private boolean isStuck(long nowNs) {
-        return nowNs - ownWorkMovedNs > timeouts.patienceNs();
+        long first = peers[0].said.diskWaitNs();
+        long second = peers[1].said.diskWaitNs();
+        long theirsNs = self.matched < journal.synced() ? Math.min(first, second) : Math.max(first, second);
+        return nowNs - ownWorkMovedNs > timeouts.patienceNs() + Timeouts.diskStepNs(theirsNs);
     }
 
-    /** A peer that could take over at once, or null. One with room on disk goes first, then the home or nearest. */
+    /** A peer that could take over at once, or null. Room on disk counts first, then being ready, then home. */
     @Nullable
     Peer fittest(long nowNs) {
         Peer best = null;
@@ -152,7 +156,19 @@ final class Leadership {
     }
 
     private boolean isPreferred(Peer peer, Peer other) {
-        return peer.isDiskLow() == other.isDiskLow() ? peer.site == home : other.isDiskLow();
+        if (peer.isDiskLow() != other.isDiskLow()) {
+            return other.isDiskLow();
+        }
+        return isReady(peer) == isReady(other) ? peer.site == home : isReady(peer);
+    }
+
+    /** Whether a handover would hardly be felt: its disk is prompt, and as many gateways reach it as reach this one. */
+    private boolean isReady(Peer peer) {
+        return !isSlow(peer) && peer.said.gateways() >= self.gateways;
+    }
+
+    private boolean isSlow(Peer peer) {
+        return peer.said.diskWaitNs() > timeouts.slowDiskNs();
     }
 
     /** Whether a backup answers, and lacks no more than it can take in one go. */
@@ -176,7 +192,7 @@ final class Leadership {
     /** Each return that didn't last doubles the wait for the next, so a sick home site can't make the shard flap. */
     private @Nullable Peer betterPlaced(long nowNs) {
         Peer best = self.site == home || self.pinned ? null : fittest(nowNs);
-        if (best == null || best.isDiskLow() || (best.site != home && self.site != Site.WEST)) {
+        if (best == null || best.isDiskLow() || !isReady(best) || (best.site != home && self.site != Site.WEST)) {
             if (!isHomeAnswering(nowNs)) {
                 homeWellSinceNs = NEVER;
             }
@@ -196,7 +212,10 @@ final class Leadership {
 
     private boolean isHomeAnswering(long nowNs) {
         for (Peer peer : peers) {
-            if ((peer.site == home || self.site == Site.WEST) && isAnswering(peer, nowNs) && !peer.isDiskLow()) {
+            if ((peer.site == home || self.site == Site.WEST)
+                    && isAnswering(peer, nowNs)
+                    && !peer.isDiskLow()
+                    && !isSlow(peer)) {
                 return true;
             }
         }

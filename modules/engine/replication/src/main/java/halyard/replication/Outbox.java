@@ -68,6 +68,7 @@ final class Outbox {
             StatusEncoder fields = status.begin(nowNs, shownRole())
                     .proposedAfterEpoch(
                             peer == self.proposedTo ? self.journal.tip().epoch() : 0)
+                    .preparing(StatusSender.flag(self.role == Role.CANDIDATE && !campaign.hasAsked()))
                     .relaxed(StatusSender.flag(spared))
                     .wanted(intake.wantedFrom(peer))
                     .rewinds(intake.rewinds());

@@ -79,6 +79,14 @@ final class Peer {
         return said.role() == Role.CANDIDATE || said.role() == Role.FETCHING;
     }
 
+    boolean isPreparing() {
+        return said.preparingRaw() != 0;
+    }
+
+    boolean owesVote() {
+        return said.voteOwedRaw() != 0;
+    }
+
     /** An empty or damaged folder, which vouches for nothing. */
     boolean isIncomplete() {
         return said.incomplete() == Bool.YES;

@@ -7,11 +7,11 @@ import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.PeerHelloDecoder;
 import halyard.replication.sbe.PeerHelloEncoder;
 import halyard.runtime.Address;
+import halyard.runtime.Dials;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.venue.Venue;
-import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,18 +80,15 @@ final class PeerLinks {
         }
     }
 
-    private record Dial(Link link, long beganNs) {}
-
     /** All connections to one peer. */
     private final class Line {
         final Peer peer;
-        /** Oldest first. TCP repeats a lost opening only after a second, so new dials overlap the unanswered ones. */
-        private final ArrayDeque<Dial> dials = new ArrayDeque<>();
+        private final Dials dials = new Dials(
+                () -> connect(new Connection(LaneOrder.LINK, null)), timeouts.redialNs(), timeouts.deadLinkNs());
 
         LaneOrder order = newOrder();
         long activeNs = -Timeouts.FOREVER_NS;
         private long nonce;
-        private long nextDialNs;
         private long nextLaneUseNs;
 
         Line(Peer peer) {
@@ -110,7 +107,9 @@ final class PeerLinks {
         void work(long nowNs) {
             peer.lanes.watch(peer.said.parcelsTaken(), parcels, timeouts.takeoverNs(), nowNs);
             if (peer.link == null) {
-                dial(nowNs);
+                if (site.compareTo(peer.site) < 0) {
+                    dials.work(nowNs);
+                }
             } else if (Math.max(nowNs - activeNs, order.stalledNs(nowNs)) > timeouts.deadLinkNs()
                     || peer.lanes.stalledNs(nowNs) > 2 * timeouts.deadLinkNs()) {
                 replace(null, 0);
@@ -124,16 +123,14 @@ final class PeerLinks {
             if (peer.link != null) {
                 peer.link.close();
             }
-            while (!dials.isEmpty()) {
-                dials.remove().link.close();
-            }
+            dials.closeAll();
             peer.lanes.close();
             peer.lanes = new Lanes();
             peer.link = link;
             order = newOrder();
             nonce = linkNonce;
             activeNs = loop.nanoTime();
-            nextDialNs = activeNs + timeouts.redialNs();
+            dials.dialNextAt(activeNs + timeouts.redialNs());
             nextLaneUseNs = activeNs + timeouts.settleNs();
             listener.onLinkChanged(peer);
         }
@@ -142,23 +139,13 @@ final class PeerLinks {
             return new LaneOrder(parcels, frame -> listener.onFrame(peer, frame));
         }
 
-        private void dial(long nowNs) {
-            if (!dials.isEmpty() && nowNs - dials.element().beganNs > timeouts.deadLinkNs()) {
-                dials.remove().link.close();
-            }
-            if (nowNs >= nextDialNs && site.compareTo(peer.site) < 0) {
-                nextDialNs = nowNs + timeouts.redialNs();
-                dials.add(new Dial(connect(new Connection(LaneOrder.LINK, null)), nowNs));
-            }
-        }
-
         private Link connect(Connection connection) {
             Address address = venue.route(site, venue.replicaAddress(shard, peer.site));
             return loop.connect(address, parcels.maxLength(), connection);
         }
 
         private void onDialled(Link link) {
-            dials.removeIf(dial -> dial.link == link);
+            dials.remove(link);
             replace(link, loop.random().nextLong());
             for (int lane = 1; peer.site == Site.WEST && lane <= Lanes.COUNT; lane++) {
                 peer.lanes.add(lane, connect(new Connection(lane, peer.lanes)));
@@ -223,7 +210,7 @@ final class PeerLinks {
                 if (bundle == peer.lanes) {
                     replace(null, 0);
                 } else {
-                    dials.removeIf(dial -> dial.link == link);
+                    dials.remove(link);
                 }
             }
         }

@@ -57,6 +57,9 @@ final class Precedence {
         if (self.site == Site.WEST || (self.recovering && (peers[0].isSound() || peers[1].isSound()))) {
             return timeouts.lastResortNs();
         }
+        if (holdsPeersBack(nowNs)) {
+            return timeouts.patienceNs();
+        }
         for (Peer peer : peers) {
             if (peer.heardWithin(nowNs, timeouts.takeoverNs()) && self.isFarBehind(peer)) {
                 return timeouts.patienceNs();
@@ -72,6 +75,29 @@ final class Precedence {
         }
         // West's longer tail is on its way, and would allow a proposal.
         return peers[1].follows(self.epoch) && peers[1].said.journalEnd() > journal.end() ? timeouts.heartbeatNs() : 0;
+    }
+
+    /**
+     * Whether a peer that is syncing its own promise is left to finish. Outbidding it starts the wait again, so that is
+     * only for a pair that can do without its disk.
+     */
+    boolean awaitsRival(Peer rival, long nowNs) {
+        Peer third = peers[0] == rival ? peers[1] : peers[0];
+        return rival.isPreparing()
+                && !(self.isSound()
+                        && canVote(third, nowNs)
+                        && timeouts.holdsBack(rival.said.diskWaitNs(), self.disk.waitNs(), third.said.diskWaitNs()));
+    }
+
+    /** Whether the peers could elect one of themselves, and much sooner than this replica's disk allows. */
+    boolean holdsPeersBack(long nowNs) {
+        return canVote(peers[0], nowNs)
+                && canVote(peers[1], nowNs)
+                && timeouts.holdsBack(self.disk.waitNs(), peers[0].said.diskWaitNs(), peers[1].said.diskWaitNs());
+    }
+
+    private boolean canVote(Peer peer, long nowNs) {
+        return peer.isSound() && peer.heardWithin(nowNs, timeouts.takeoverNs());
     }
 
     /** A named successor goes before all, and its request may have to come from West. */

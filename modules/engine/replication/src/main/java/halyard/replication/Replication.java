@@ -48,7 +48,7 @@ public final class Replication {
         this.loop = loop;
         this.journal = journal;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
-        self = new Standing(site, loop.random().nextLong() | 1, journal);
+        self = new Standing(site, loop.random().nextLong() | 1, journal, timeouts);
         peers = new Peer[] {new Peer(site.nearest()), new Peer(site == Site.WEST ? Site.NORTH : Site.WEST)};
         intake = new Intake(self);
         ballot = new Ballot(self, timeouts, loop);
@@ -112,6 +112,11 @@ public final class Replication {
     /** Whether it rests or has diverged. */
     public boolean standsAside() {
         return resting || self.diverged;
+    }
+
+    /** Tells the peers too, so that the shard isn't moved out of the gateways' reach. */
+    public void setGateways(int linked) {
+        self.gateways = linked;
     }
 
     /** Whether it leads, and must keep what is left of the disks for cancels. */
@@ -250,6 +255,7 @@ public final class Replication {
     public void decide(long nowNs, long matchedOffset) {
         self.matched = matchedOffset;
         excuseOwnPause(nowNs);
+        self.disk.watch(nowNs, self.proposedTo != null);
         if (standsAside()) {
             return;
         }
@@ -257,7 +263,7 @@ public final class Replication {
         self.capacities.hear(peers, self.recovering, nowNs - timeouts.unansweredNs());
         chronicle.watchPeers(nowNs, backing.followed());
         if (self.proposedTo != null) {
-            campaign.settleProposal(self.proposedTo, nowNs);
+            campaign.settleProposal(self.proposedTo);
         }
         if (isPrimary()) {
             lead(nowNs);
@@ -295,6 +301,7 @@ public final class Replication {
         } else if (!journal.isDurable()) {
             deadline = nextRelaxedSyncNs;
         }
+        self.disk.watch(nowNs, self.proposedTo != null);
         long silenceNs = self.silenceNs(nowNs);
         if (silenceNs >= timeouts.heartbeatNs() * 3 / 2 && silenceNs < timeouts.takeoverNs() * 2) {
             deadline = Math.min(deadline, nowNs + timeouts.takeoverNs() / 60); // A takeover may be due any moment.
@@ -308,6 +315,7 @@ public final class Replication {
         lastTurnNs = nowNs;
         if (pauseNs > 0) {
             self.leaderHeardNs = Math.min(nowNs, self.leaderHeardNs + Math.min(pauseNs, timeouts.patienceNs()));
+            self.disk.excuse(pauseNs);
             links.excuse(Math.min(pauseNs, timeouts.patienceNs()));
             leadership.excuse(Math.min(pauseNs, timeouts.patienceNs()));
         }

@@ -19,6 +19,7 @@ final class Standing {
 
     final Parcels parcels;
     final Capacities capacities;
+    final DiskPace disk;
 
     Role role = Role.BACKUP;
     /** The epoch that it follows, asks for or leads. */
@@ -29,6 +30,9 @@ final class Standing {
     boolean diverged;
 
     boolean diskLow;
+    /** How many have a link to this replica. */
+    int gateways;
+
     long startRecordEnd;
     long campaign;
     /** How far the matcher has come. */
@@ -49,11 +53,12 @@ final class Standing {
     /** The operator's word that earlier eras may be taken. */
     int leastEra;
 
-    Standing(Site site, long nonce, Journal journal) {
+    Standing(Site site, long nonce, Journal journal, Timeouts timeouts) {
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;
         capacities = new Capacities(site);
+        disk = new DiskPace(journal, timeouts);
         farBehindBytes = (journal.memory() - Disk.BLOCK_SIZE) / 4;
         // Large parcels let the disk read the next stretch while the last is being packed.
         parcels = new Parcels(

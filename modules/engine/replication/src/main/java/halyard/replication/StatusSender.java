@@ -86,6 +86,8 @@ final class StatusSender {
                 .received(received)
                 .appendLimit(self.journal.appendLimit())
                 .matched(matched)
+                .diskWaitNs(self.disk.waitNs())
+                .gateways(self.gateways)
                 .parcelsTaken(peer.parcelsTaken)
                 .markPosition(marks.position())
                 .markDigest(marks.digest());

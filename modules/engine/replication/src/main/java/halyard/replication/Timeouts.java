@@ -23,9 +23,29 @@ public record Timeouts(long takeoverNs) {
         return takeoverNs * 3;
     }
 
-    /** How long a campaign, a fetch, a disk or finality may go without progress. */
+    /** How long a campaign, a fetch or a primary's own work may go without progress that no slow disk explains. */
     public long patienceNs() {
         return takeoverNs * 4;
+    }
+
+    /** How long finality may stand still. An order that joined a longer wait could not be acked in time. */
+    long stalledNs() {
+        return takeoverNs * 8;
+    }
+
+    /** A handover to a disk this slow would stop acks for longer than a site's loss does. */
+    long slowDiskNs() {
+        return takeoverNs * 2;
+    }
+
+    /** The most that a step takes on a disk with this wait: the write under way and its own, each of state and batches. */
+    static long diskStepNs(long diskWaitNs) {
+        return diskWaitNs * 4;
+    }
+
+    /** Whether a pair of replicas would do clearly better without a third. Never true of two of the three at once. */
+    boolean holdsBack(long diskWaitNs, long secondWaitNs, long thirdWaitNs) {
+        return diskWaitNs > takeoverNs + diskStepNs(Math.max(secondWaitNs, thirdWaitNs));
     }
 
     /** How long West, or a recovering replica, leaves the first try to the others. */

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** Something rare that runs should reach. The totals show whether the seeds test what they are meant to. */
 public enum Milestone {
     TAKEOVER("epochs begun", "leads epoch"),
+    CAMPAIGN("campaigns begun", "asks for epoch"),
     FAILED_CAMPAIGN("campaigns given up", "gives up epoch"),
     PROPOSAL("epochs proposed to West", "proposes epoch"),
     WITHDRAWN_PROPOSAL("proposals withdrawn", "withdraws its proposal"),
@@ -18,6 +19,8 @@ public enum Milestone {
     HISTORY_REPAIR("history blocks repaired from a peer", "repairs its history"),
     OVERRIDE("operator's overrides", null),
     TWO_EMPTY_DISKS("halts on two empty disks", null),
+    SLOW_DISKS("spells of slow disks", null),
+    LONG_FREEZE("long freezes", null),
     AIMED_FAULT("faults aimed at a step of the protocol", null),
     OVERLOAD_REJECT("overload rejects", null),
     DISK_FULL_REJECT("rejects for a nearly full disk", null),

@@ -68,6 +68,7 @@ public final class Simulation {
             venue.awaitAllServing();
         }
         tradeUnderFaults();
+        perhapsEndureALastingFault();
         if (random.nextInt(6) == 0) {
             overrideAHalt();
         } else {
@@ -139,6 +140,18 @@ public final class Simulation {
         }
     }
 
+    private void perhapsEndureALastingFault() {
+        var faults = new LastingFaults(venue, this::requireAcks);
+        switch ((int) (world.seed() % 7)) {
+            case 0 -> faults.slowDisks();
+            case 1 -> faults.longFreeze();
+            default -> {
+                return;
+            }
+        }
+        venue.settle();
+    }
+
     private void loseOneSite() {
         Site lost = venue.anySite();
         switch (random.nextInt(3)) {
@@ -185,11 +198,15 @@ public final class Simulation {
     }
 
     private void requireAcksWithout(Site lost, long limitNs) {
-        SimulatedClient client = venue.clients.get(lost.nearest().ordinal());
+        requireAcks("acks without " + lost, lost.nearest(), limitNs);
+    }
+
+    private void requireAcks(String what, Site from, long limitNs) {
+        SimulatedClient client = venue.clients.get(from.ordinal());
         var tags = new LongArrayList();
         for (int instrument = 1; instrument <= venue.venue.shardCount(); instrument++) {
             tags.addLong(client.submit(trading.newOrder(instrument), false));
         }
-        venue.await("acks without " + lost, limitNs, () -> tags.stream().allMatch(tag -> client.answerTo(tag) != null));
+        venue.await(what, limitNs, () -> tags.stream().allMatch(tag -> client.answerTo(tag) != null));
     }
 }

@@ -153,6 +153,21 @@ final class AvailabilityTest extends Scenario {
     }
 
     @Test
+    void aShardReturnsHomeOnlyOnceTheGatewaysReachIt() {
+        north.loop().pause();
+        trade(south, 1);
+        block(west, north);
+        world.runFor(2 * SECOND);
+
+        north.loop().resume();
+        world.runFor(10 * SECOND);
+        assertThat(south.isIn(Phase.PRIMARY)).isTrue();
+
+        network.heal();
+        runUntil("the return", 2 * SECOND, () -> north.isIn(Phase.PRIMARY));
+    }
+
+    @Test
     void aHomeThatFailsWheneverItLeadsWaitsLongerEachTime() {
         long lastWaitNs = 0;
         for (int round = 0; round < 3; round++) {

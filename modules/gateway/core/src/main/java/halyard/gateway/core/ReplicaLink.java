@@ -7,6 +7,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.Dials;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ReplicaFrames;
@@ -50,7 +51,7 @@ final class ReplicaLink implements LinkHandler {
     private final Context context;
     private final AwakeClock clock;
     private final Shard shard;
-    private final Address address;
+    private final Dials dials;
     private final RepeatedGroup repeated = new RepeatedGroup();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
@@ -59,7 +60,6 @@ final class ReplicaLink implements LinkHandler {
     private final FairRateDecoder fairRate = new FairRateDecoder();
     private final RepeatDecoder repeat = new RepeatDecoder();
     private @Nullable Link link;
-    private long connectAtNs;
     private long heardNs;
     private long pingedNs;
     private long repeatedAttempt = -1;
@@ -71,7 +71,11 @@ final class ReplicaLink implements LinkHandler {
         this.shard = shard;
         this.site = site;
         requests = new ReplicaRequests(shard.interests);
-        address = context.venue().route(context.site(), context.venue().replicaAddress(shard.index, site));
+        Address address = context.venue().route(context.site(), context.venue().replicaAddress(shard.index, site));
+        dials = new Dials(
+                () -> context.loop().connect(address, MAX_FRAME_LENGTH, this),
+                2 * clock.timeoutNs(),
+                8 * clock.timeoutNs());
     }
 
     /** A status comes every third of a timeout, so this leaves room for a pause of a whole one. */
@@ -94,10 +98,7 @@ final class ReplicaLink implements LinkHandler {
 
     void work() {
         if (link == null) {
-            if (clock.nowNs() >= connectAtNs) {
-                heardNs = clock.nowNs();
-                link = context.loop().connect(address, MAX_FRAME_LENGTH, this);
-            }
+            dials.work(clock.nowNs());
         } else if (clock.since(heardNs) > 5 * clock.timeoutNs()) {
             drop(SILENT);
         } else if (requests.isOpen() && clock.since(pingedNs) > 500_000_000) {
@@ -118,8 +119,12 @@ final class ReplicaLink implements LinkHandler {
         filterVersion = 0;
         phase = Phase.RECOVERING;
         repeatedAttempt = -1;
-        connectAtNs = clock.nowNs() + clock.timeoutNs() / 2;
+        dialSoon();
         shard.onReplicaChanged(this);
+    }
+
+    private void dialSoon() {
+        dials.dialNextAt(clock.nowNs() + clock.timeoutNs() / 2);
     }
 
     /** While a site is away, each new dial fails in one of these ways. Only the first is worth a line. */
@@ -128,6 +133,7 @@ final class ReplicaLink implements LinkHandler {
     }
 
     void close() {
+        dials.closeAll();
         if (link != null) {
             link.close();
         }
@@ -137,7 +143,9 @@ final class ReplicaLink implements LinkHandler {
 
     @Override
     public void onOpen(Link opened) {
-        if (opened.equals(link)) {
+        if (dials.remove(opened)) {
+            dials.closeAll();
+            link = opened;
             heardNs = clock.nowNs();
             requests.use(opened);
             requests.hello(context.venue(), shard.index);
@@ -148,6 +156,8 @@ final class ReplicaLink implements LinkHandler {
     public void onClosed(Link closed) {
         if (closed.equals(link)) {
             drop(CLOSED);
+        } else if (dials.remove(closed)) {
+            dialSoon();
         }
     }
 

@@ -1,0 +1,53 @@
+package halyard.replication;
+
+import halyard.journal.Journal;
+
+/** How long this replica's disk keeps it waiting. The peers hear of it, and so can tell a slow replica from a lost one. */
+final class DiskPace {
+    private static final long IDLE = Long.MAX_VALUE;
+
+    private final Journal journal;
+    private final Timeouts timeouts;
+    private long waitingSinceNs = IDLE;
+    private long lastSynced;
+    private long lastWaitNs;
+    private long peakWaitNs;
+    private long peakEndsNs;
+    private long waitNs;
+
+    DiskPace(Journal journal, Timeouts timeouts) {
+        this.journal = journal;
+        this.timeouts = timeouts;
+    }
+
+    /** The longest of the present wait, the last one and any recent one. */
+    long waitNs() {
+        return waitNs;
+    }
+
+    /** {@code holding} says that the journal's end is kept off the disk on purpose. */
+    void watch(long nowNs, boolean holding) {
+        boolean waiting = holding ? !journal.state().isDurable() : !journal.isDurable();
+        if (waitingSinceNs != IDLE && (!waiting || journal.synced() != lastSynced)) {
+            lastWaitNs = nowNs - waitingSinceNs;
+            waitingSinceNs = IDLE;
+            if (lastWaitNs >= peakWaitNs || nowNs >= peakEndsNs) {
+                peakWaitNs = lastWaitNs;
+                peakEndsNs = nowNs + timeouts.settleNs() / 2;
+            }
+        }
+        lastSynced = journal.synced();
+        waitNs = nowNs < peakEndsNs ? peakWaitNs : lastWaitNs;
+        if (waiting) {
+            waitingSinceNs = Math.min(waitingSinceNs, nowNs);
+            waitNs = Math.max(waitNs, nowNs - waitingSinceNs);
+        }
+    }
+
+    /** Time in which this replica didn't run says nothing about its disk. */
+    void excuse(long pauseNs) {
+        if (waitingSinceNs != IDLE) {
+            waitingSinceNs += pauseNs;
+        }
+    }
+}
