@@ -43,8 +43,10 @@ public final class ClientId {
 
     /** Returns false, leaving the ID empty, if the text is no ID. */
     public boolean setText(String text) {
-        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        return setText(new UnsafeBuffer(bytes), 0, bytes.length);
+        byte[] bytes = text.getBytes(StandardCharsets.US_ASCII);
+        // The encoder writes '?' for what it can't encode, which would make two texts one ID.
+        boolean exact = text.equals(new String(bytes, StandardCharsets.US_ASCII));
+        return setText(new UnsafeBuffer(bytes), 0, exact ? bytes.length : 0);
     }
 
     /** Returns false, leaving the ID empty, if the text is no ID. */

@@ -90,6 +90,18 @@ class BadInputTest extends VenueTest {
                 .refuses(400, "no instrument");
     }
 
+    @Test
+    void anIdThatIsNotAsciiIsNeverTakenForAnother() throws IOException {
+        north.place(104, "I4", "x-?", "buy", "1", "1");
+        String overlongQuestionMark = "\u00c0\u00bf";
+        try (var socket = new RawSocket(north.address())) {
+            for (String last : List.of("\\ud800", "\\udc01", overlongQuestionMark, "\u00e0\u0080\u00bf")) {
+                socket.write(RawSocket.post("/v1/orders", order(104, "I4", "x-" + last, "buy", "1", "1")));
+                assertThat(socket.response()).startsWith("HTTP/1.1 400");
+            }
+        }
+    }
+
     private String damage(String text) {
         var damaged = new StringBuilder(text);
         for (int edits = 1 + random.nextInt(3); edits > 0; edits--) {

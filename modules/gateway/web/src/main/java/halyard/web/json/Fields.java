@@ -5,7 +5,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fields {
     private static final int MAX_NAME_LENGTH = 64;
+    private static final String NOT_UTF_8 = "JSON must be in UTF-8";
     // Strangers choose the names, and the parser keeps a table of those that it has seen.
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -44,6 +48,10 @@ public final class Fields {
     private Fields() {}
 
     public static Fields ofJson(byte[] json) {
+        // The parser would read an overlong sequence as an ASCII character, and so take one ID for another.
+        if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(json), StandardCharsets.UTF_8)) {
+            throw new BadRequest(NOT_UTF_8);
+        }
         try (JsonParser parser = FACTORY.createParser(json)) {
             parser.nextToken();
             Fields fields = readObject(parser, true);
@@ -54,7 +62,7 @@ public final class Fields {
         } catch (JsonProcessingException e) {
             throw new BadRequest("this is not JSON: " + e.getOriginalMessage());
         } catch (IOException | IndexOutOfBoundsException | IllegalStateException e) {
-            throw new BadRequest("JSON must be in UTF-8");
+            throw new BadRequest(NOT_UTF_8);
         }
     }
 
