@@ -72,6 +72,44 @@ test("a visitor sees a live book, and nothing more", async () => {
   assert.equal(await page.locator("#shards-panel").isVisible(), false);
 });
 
+test("the page says so when its first request is slow, and then comes alive", async () => {
+  await page.route("**/api/addresses", () => {});
+  await page.reload({ waitUntil: "commit" });
+  await sees("#headline", "Trying again");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await seesTheBookMove();
+  await sees("#headline", "Public market data");
+});
+
+test("a symbol that is typed during an outage never gets the last one's prices", async () => {
+  const first = await page.inputValue("#symbol");
+  await sees("#bids td", /\d/);
+  await page.route(/\/(readyz|v1\/.*)$/, (route) => route.abort());
+  await sees("#book-note", "Not live");
+  await page.fill("#symbol", "I0002");
+  await sees("#book-note", "Not live");
+  assert.equal(await page.locator("#bids tr, #asks tr, #trades tr").count(), 0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.fill("#symbol", first);
+  await seesTheBookMove();
+});
+
+test("an answer that comes after the symbol has changed is dropped", async () => {
+  const first = await page.inputValue("#symbol");
+  /** @type {import("playwright-core").Route[]} */
+  const held = [];
+  await page.route(/\/v1\/depth/, (route) => void held.push(route));
+  await page.waitForRequest(/\/v1\/depth/);
+  await page.fill("#symbol", "I0002");
+  const nextAsked = page.waitForRequest(/\/v1\/depth\?instrument=I0002/);
+  await Promise.all(held.splice(0).map((route) => route.continue()));
+  await nextAsked;
+  assert.equal(await page.locator("#bids tr, #asks tr, #trades tr").count(), 0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.fill("#symbol", first);
+  await seesTheBookMove();
+});
+
 test("an operator sees the sites, the primaries and the traffic", async () => {
   const buffer = Buffer.from(`\ufeff${key}\r\n`);
   await page.setInputFiles("#key-file", { name: "operator.key", mimeType: "text/plain", buffer });

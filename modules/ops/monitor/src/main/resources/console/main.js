@@ -1,4 +1,4 @@
-import { AnyOf, get, isWrongKey } from "./api.js";
+import { AnyOf, PERIOD_MS, get, isWrongKey } from "./api.js";
 import { byId, typedById } from "./dom.js";
 import { showMarket } from "./market.js";
 import { showVenue } from "./operator.js";
@@ -10,12 +10,27 @@ const KEY_ITEM = "operator-key";
 const KEY_SHAPE = /^[\x20-\x7e]{1,4096}$/;
 const WRONG_KEY = "That is not an operator's key for this venue.";
 
-/** @type {Addresses} */
-const addresses = await get("api/addresses");
+const addresses = await awaitAddresses();
 const consoles = [...new Set([addresses.self, ...addresses.consoles].map(reachable))];
 const keyField = typedById("key", HTMLInputElement);
 const keyFile = typedById("key-file", HTMLInputElement);
 let session = new AbortController();
+
+/** @returns {Promise<Addresses>} */
+async function awaitAddresses() {
+  const headline = byId("headline");
+  const usual = headline.textContent;
+  for (;;) {
+    try {
+      const answer = await get("api/addresses");
+      headline.textContent = usual;
+      return answer;
+    } catch {
+      headline.textContent = "This gateway doesn't answer. Trying again.";
+      await new Promise((resolve) => setTimeout(resolve, PERIOD_MS));
+    }
+  }
+}
 
 /**
  * The gateway that served the page may have been reached through a tunnel, and then only so.

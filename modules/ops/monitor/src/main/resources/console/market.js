@@ -19,8 +19,9 @@ export function showMarket(markets) {
   /** @type {string[]} */
   let symbols = [];
   let listIsDue = true;
-  let shown = "";
   field.addEventListener("focus", () => (listIsDue = true));
+  // At once, since no gateway may be there to answer about the new symbol.
+  field.addEventListener("input", () => ["bids", "asks", "trades", "trades-note", "book-note"].forEach((id) => show(byId(id), [])));
 
   /** @param {string} url */
   async function readList(url) {
@@ -29,28 +30,33 @@ export function showMarket(markets) {
     const wasEmpty = symbols.length === 0;
     symbols = instruments.map(({ instrument }) => instrument);
     show(byId("symbols"), symbols.map((symbol) => html("option", "", symbol)));
-    field.value ||= wasEmpty ? (symbols[0] ?? "") : "";
+    if (wasEmpty && field.value === "") {
+      field.value = symbols[0] ?? "";
+    }
     listIsDue = false;
   }
 
   /** @param {string} url */
   async function readBook(url) {
     const typed = field.value.trim();
-    const symbol = symbols.find((each) => each.toLowerCase() === typed.toLowerCase()) ?? "";
-    if (symbol !== shown) {
-      ["bids", "asks", "trades", "trades-note"].forEach((id) => show(byId(id), []));
-      shown = symbol;
-    }
-    if (symbol === "") {
+    const isStillWanted = () => field.value.trim() === typed;
+    const symbol = symbols.includes(typed) ? typed : symbols.find((each) => each.toLowerCase() === typed.toLowerCase());
+    if (symbol === undefined) {
       showNote(typed === "" ? "Type a symbol." : "There is no such instrument.");
       return;
     }
     const query = `?instrument=${encodeURIComponent(symbol)}`;
     /** @type {Depth} */
     const depth = await get(`${url}/v1/depth${query}&levels=${ROWS}`);
+    if (!isStillWanted()) {
+      return;
+    }
     showDepth(depth);
     /** @type {Trades} */
     const { trades } = await get(`${url}/v1/trades${query}&limit=${ROWS}`);
+    if (!isStillWanted()) {
+      return;
+    }
     show(byId("trades"), trades.map(tradeRow));
     show(byId("trades-note"), [trades.length === 0 ? `none yet seen in ${symbol}` : `in ${symbol}, newest first`]);
   }
