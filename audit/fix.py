@@ -17,7 +17,6 @@ Fields = dict[int, str]
 _HEAD = re.compile(rb"8=FIX\.4\.4\x019=(\d+)\x01")
 _LONGEST_HEAD, _TRAILER = 20, 7
 _TIMES_IN_FORCE: dict[int, Fields] = {Tif.GTC: {59: "1"}, Tif.IOC: {59: "3"}, Tif.FOK: {59: "4"}, Tif.POST: {18: "6"}}
-_IN_DOUBT = ("IN_DOUBT", "CONNECTION_LOST")
 
 
 def frame(fields: Fields) -> bytes:
@@ -74,7 +73,7 @@ def report_in(told: Fields) -> FixReport:
 def refusal_in(told: Fields, request: int) -> object:
     if 20020 not in told:
         return wire.Invalid(request, told[58])
-    if told[20020] in _IN_DOUBT:
+    if told[20020] == "IN_DOUBT":
         return wire.Unknown(request)
     site = SITES.index(told[20022].lower()) if 20022 in told else len(SITES)
     return wire.Reject(request, int(told[20021]), Cause[told[20020]], site)

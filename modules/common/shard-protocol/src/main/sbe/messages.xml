@@ -39,6 +39,7 @@
     <field name="shard" id="3" type="int32"/>
   </sbe:message>
   <sbe:message name="Ping" id="2" description="Sent twice a second. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
+    <field name="sentNs" id="1" type="int64" sinceVersion="2" description="The sender's own clock, so that a held-up attempt shows on a link that was idle."/>
   </sbe:message>
   <sbe:message name="Submit" id="3" description="One attempt. It ends in the event stream, in a Reject, in a Repeat, or with its epoch.">
     <field name="attempt" id="1" type="int64" description="Echoed in Reject and Repeat."/>

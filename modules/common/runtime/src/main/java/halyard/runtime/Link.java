@@ -15,6 +15,14 @@ public interface Link {
         return true;
     }
 
+    /**
+     * On an accepted link, the frame being delivered came no earlier than this, on the loop's clock. Where no input
+     * can wait unseen, it is the end of time.
+     */
+    default long inputSinceNs() {
+        return Long.MAX_VALUE;
+    }
+
     /** Room for the next frame, from offset 0. Valid until {@link #commit} or any other call on this link. */
     MutableDirectBuffer claim(int maxLength);
 

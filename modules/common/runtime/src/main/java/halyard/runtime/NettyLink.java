@@ -37,6 +37,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private State state = State.CONNECTING;
     private @Nullable SocketChannel channel;
     private @Nullable LinkHandler handler;
+    private @Nullable InputClock inputClock;
     private Set<Role> roles = Set.of();
     private boolean awaitsFlush;
     private boolean backlogWasSeen;
@@ -55,6 +56,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     NettyLink accept(SocketChannel accepted, Function<Link, LinkHandler> acceptor) {
         attach(accepted);
+        inputClock = InputClock.of(accepted);
         // The channel can't be written to before it is registered, which is done when it becomes active.
         handler = new Accepting(acceptor);
         return this;
@@ -81,6 +83,11 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     @Override
     public boolean isFrom(Role role) {
         return roles.contains(role);
+    }
+
+    @Override
+    public long inputSinceNs() {
+        return Objects.requireNonNull(inputClock).sinceNs();
     }
 
     @Override

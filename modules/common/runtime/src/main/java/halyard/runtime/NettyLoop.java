@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** The real {@link Loop}: one thread that drives a Netty event loop by hand. */
 public final class NettyLoop implements Loop, AutoCloseable {
     private static final long ORIGIN_NS = Math.min(0, System.nanoTime());
-    private static final long MAX_SLEEP_NS = TimeUnit.HOURS.toNanos(1);
+    /** Only a poll shows that a socket is empty, so two sleeps are the slack in each {@link InputClock}. */
+    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long WALL_CLOCK_REFRESH_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LIVELINESS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int LIVELY_TURNS = 50;
@@ -54,6 +56,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private boolean muted;
     private boolean logsLongTurns;
     private long beatNs;
+    private long polls;
+    private long pollNs;
+    private long previousPollNs;
     private long periodEndNs;
     private int busyTurns;
     private boolean wasLively;
@@ -258,6 +263,20 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return running;
     }
 
+    /** How often the loop has begun to ask which sockets have news. */
+    long polls() {
+        return polls;
+    }
+
+    /** When the latest poll began. */
+    long pollNs() {
+        return pollNs;
+    }
+
+    long previousPollNs() {
+        return previousPollNs;
+    }
+
     /** Runs a callback from inside Netty, which would log its exception and carry on. */
     void guard(Runnable callback) {
         try {
@@ -295,13 +314,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
         long spinUntilNs = 0;
         while (running && !closing) {
             long nowNs = nanoTime();
-            boolean polls = nowNs >= deadlineNs || nowNs < spinUntilNs;
-            int handled = polls ? events.runNow() : events.run(Math.min(deadlineNs - nowNs, MAX_SLEEP_NS));
+            polls++;
+            previousPollNs = pollNs;
+            pollNs = nowNs;
+            boolean hurries = nowNs >= deadlineNs || nowNs < spinUntilNs;
+            int handled = hurries ? events.runNow() : events.run(Math.min(deadlineNs - nowNs, MAX_SLEEP_NS));
             boolean hasWork = (woken.get() && woken.getAndSet(false)) || handled > 0;
             if (hasWork || nanoTime() >= deadlineNs) {
                 long beganNs = nanoTime();
                 deadlineNs = finishTurn(duty);
-                long tookNs = nanoTime() - (polls ? nowNs : beganNs);
+                long tookNs = nanoTime() - (hurries ? nowNs : beganNs);
                 if (tookNs > LONG_TURN_NS && logsLongTurns) {
                     log("took " + TimeUnit.NANOSECONDS.toMillis(tookNs) + " ms over one turn");
                 }
@@ -312,7 +334,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             }
             if (hasWork && spinNs > 0 && isLively(nowNs)) {
                 spinUntilNs = nanoTime() + spinNs;
-            } else if (!hasWork && spinNs > 0 && polls) {
+            } else if (!hasWork && spinNs > 0 && hurries) {
                 Thread.yield(); // The scheduler may have put a worker behind this thread.
             }
         }

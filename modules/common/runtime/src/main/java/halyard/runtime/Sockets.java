@@ -64,7 +64,7 @@ public final class Sockets {
     void listen(Address address, long acceptGapNs, Consumer<SocketChannel> setUp) {
         ServerSocketChannel server = transport.newServerSocket();
         server.config().setReuseAddress(true).setBacklog(ACCEPT_BACKLOG).setAllocator(allocator());
-        server.pipeline().addLast(new Acceptor(address, acceptGapNs, setUp));
+        server.pipeline().addLast(new InputClock(loop, loop.nanoTime()), new Acceptor(address, acceptGapNs, setUp));
         events.register(server);
         // On the loop's own thread, binding is over when the call returns.
         Throwable cause = server.bind(resolve(address)).cause();
@@ -181,6 +181,9 @@ public final class Sockets {
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             var channel = (SocketChannel) accepted;
+            // Its input may have waited with it in the listener's backlog.
+            long emptyNs = InputClock.of(context.channel()).sinceNs();
+            channel.pipeline().addLast(new InputClock(loop, emptyNs));
             if (gapNs == 0) {
                 adopt(channel, setUp);
             } else if (Transport.hasHungUp(channel)) {

@@ -265,7 +265,10 @@ final class Caller implements LinkHandler {
 
     private void serve(DirectBuffer frame, int length) {
         switch (header.templateId()) {
-            case PingDecoder.TEMPLATE_ID -> maxSilenceNs = MAX_SILENCE_AFTER_PING_NS;
+            case PingDecoder.TEMPLATE_ID -> {
+                maxSilenceNs = MAX_SILENCE_AFTER_PING_NS;
+                transit.measure(open(new PingDecoder(), frame).sentNs(), heardNs);
+            }
             case FollowDecoder.TEMPLATE_ID -> {
                 events.follow(open(new FollowDecoder(), frame).historyOffset());
                 queries.watchRules();

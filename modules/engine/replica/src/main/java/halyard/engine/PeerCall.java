@@ -67,7 +67,10 @@ abstract class PeerCall implements LinkHandler {
         } else if (link.isOpen() && !ended) {
             if (nowNs >= pingNs) {
                 pingNs = nowNs + PING_INTERVAL_NS;
-                send(new PingEncoder().wrapAndApplyHeader(claim(), 0, header).limit());
+                send(new PingEncoder()
+                        .wrapAndApplyHeader(claim(), 0, header)
+                        .sentNs(nowNs)
+                        .limit());
             }
             proceed(nowNs);
         }

@@ -11,6 +11,11 @@ final class TransitClock {
     private long quickest;
     private long quickestAtNs = -1;
 
+    /** Without this, the first attempt on a link, or the first for a long time, would be its own measure. */
+    void measure(long sentNs, long nowNs) {
+        unhinderedArrival(sentNs, nowNs);
+    }
+
     long unhinderedArrival(long sentNs, long nowNs) {
         long trip = nowNs - sentNs;
         long allowed = quickest + ((nowNs - quickestAtNs) >> CREEP_SHIFT);

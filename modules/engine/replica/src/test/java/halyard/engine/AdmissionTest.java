@@ -156,6 +156,17 @@ class AdmissionTest {
     }
 
     @Test
+    void aPingShowsThatEvenALinksFirstOrderWasHeldUp() {
+        link.ping();
+        link.delayNs = 1100 * MS;
+        send(1);
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == 1);
+
+        assertThat(link.matched).isEmpty();
+    }
+
+    @Test
     void anOrderThatOutlivesItsDeadlineInTheQueueIsRejected() {
         IntStream.range(0, 3000).forEach(unused -> send(1));
         link.lifeNs = MS;

@@ -30,6 +30,7 @@ import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
+import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
@@ -128,6 +129,13 @@ final class ShardLink implements LinkHandler {
         send(frame -> new FollowEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .historyOffset(0)
+                .limit());
+    }
+
+    void ping() {
+        send(frame -> new PingEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .sentNs(loop.nanoTime())
                 .limit());
     }
 

@@ -253,6 +253,8 @@ class AnswersTest {
             FakeLoop paused = i % 2 == 0 ? north.loop : venue.gateway;
             paused.pause();
             venue.run(i % 4 == 3 ? 3000 : 80);
+            // Without a deadline, a gateway that wakes can't tell that the order is new.
+            client.deadlineNs = i % 4 == 3 ? venue.gateway.nanoTime() + 1000 * TestVenue.MS : 0;
             client.submit(sell("early" + i, 1, 100));
             venue.run(1);
             paused.resume();

@@ -43,6 +43,19 @@ class DeadlinesTest {
     }
 
     @Test
+    void withoutADeadlineAnOrderThatLayInAFrozenGatewaysSocketIsRejected() {
+        venue.gateway.pause();
+        client.submit(order);
+        venue.run(1100);
+        venue.gateway.resume();
+        venue.run(500);
+        client.submit(sell("b", 1, 100));
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("reject 1 OVERLOAD", "b RESTED #1");
+    }
+
+    @Test
     void heartbeatsKeepTheClockCurrent() {
         venue.run(3000);
 

@@ -6,8 +6,10 @@ import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Outbox;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
+import halyard.gateway.core.Expiry;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
+import halyard.runtime.InputClock;
 import halyard.runtime.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -26,23 +28,25 @@ final class Connection extends ByteToMessageDecoder {
     private static final int MAX_BYTES_BEHIND_LOGON = 256 << 10;
     private static final int READ_BYTES = 32 << 10;
     private static final int READS_A_TURN = 3;
-    private static final long BEHIND_LIMIT_NS = 300_000_000;
 
     final long acceptedNs;
     final Outbox outbox;
 
     private final FixServer server;
     private final SocketChannel channel;
+    private final InputClock inputClock;
     private @Nullable Sender sender;
     private @Nullable FixSession session;
     private int garbledBytes;
-    private int bytesThisTurn;
-    private long behindSinceNs = Long.MAX_VALUE;
+    /** Of the bytes that wait for the Logon's answer. */
+    private long heldSinceNs = Long.MAX_VALUE;
+
     private boolean closed;
 
     Connection(FixServer server, SocketChannel channel) {
         this.server = server;
         this.channel = channel;
+        inputClock = InputClock.of(channel);
         acceptedNs = server.loop.nanoTime();
         outbox = new Outbox(channel, server::flushSoon);
         // A loud client gets no more of a turn than this.
@@ -55,9 +59,9 @@ final class Connection extends ByteToMessageDecoder {
         return Objects.requireNonNull(sender);
     }
 
-    /** Whether its requests have been piling up in the socket, where they would wait unseen and unanswered. */
-    boolean isOverloading() {
-        return server.isSaturated() && server.loop.nanoTime() - behindSinceNs > BEHIND_LIMIT_NS;
+    /** Until when an order that is being read now may be sequenced. */
+    long expiryNs() {
+        return Expiry.ofInputSince(Math.min(heldSinceNs, inputClock.sinceNs()));
     }
 
     /** Reads what came behind the Logon, which has now been answered. */
@@ -98,26 +102,14 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-        bytesThisTurn += ((ByteBuf) bytes).readableBytes();
-        super.channelRead(context, bytes);
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-        boolean usedEveryRead = bytesThisTurn > (READS_A_TURN - 1) * READ_BYTES;
-        behindSinceNs = usedEveryRead ? Math.min(behindSinceNs, server.loop.nanoTime()) : Long.MAX_VALUE;
-        bytesThisTurn = 0;
-        super.channelReadComplete(context);
-    }
-
-    @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> nothing) {
         try {
             boolean more = true;
             while (more && !closed && !isLoggingOn()) {
                 more = readMessage(input);
             }
+            heldSinceNs =
+                    isLoggingOn() && input.isReadable() ? Math.min(heldSinceNs, inputClock.sinceNs()) : Long.MAX_VALUE;
             if (isLoggingOn() && input.readableBytes() > MAX_BYTES_BEHIND_LOGON) {
                 logOut("too much came before the Logon was answered");
             }

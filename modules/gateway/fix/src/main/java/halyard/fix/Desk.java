@@ -55,8 +55,9 @@ final class Desk extends QuietClient {
             refusals.unsupported(message, number, "a drop copy takes no requests");
             return;
         }
-        if (seat.connection().isOverloading() && mayBeShed(message)) {
-            refusals.retry(message, number, RejectCause.OVERLOAD, "the gateway is overloaded");
+        // The core would reject it too, but a socket that is behind must be read out quickly.
+        if (seat.server().loop.nanoTime() >= seat.connection().expiryNs() && mayBeShed(message)) {
+            refusals.retry(message, number, RejectCause.OVERLOAD, "it may have waited too long to be read");
             return;
         }
         try {

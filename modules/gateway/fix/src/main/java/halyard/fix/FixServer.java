@@ -30,9 +30,6 @@ final class FixServer implements Duty {
     /** Longer than any takeover. */
     private static final long CUT_OFF_NS = 2_500_000_000L;
 
-    /** With shorter turns, even a full socket is read out soon enough. */
-    private static final long SATURATED_TURN_NS = 25_000_000;
-
     private static final long TICK_NS = 100_000_000;
     private static final long POLL_NS = 1_000_000;
 
@@ -55,8 +52,6 @@ final class FixServer implements Duty {
     private boolean withdrawn;
     private long reachedNs;
     private long nextTickNs;
-    private long turnEndNs;
-    private boolean saturated;
 
     FixServer(Host host, NettyLoop loop, Address address) {
         this.host = host;
@@ -80,10 +75,6 @@ final class FixServer implements Duty {
         return members.size() < MAX_SESSIONS && members.add(connection);
     }
 
-    boolean isSaturated() {
-        return saturated;
-    }
-
     void forget(Connection connection) {
         strangers.remove(connection);
         members.remove(connection);
@@ -100,8 +91,6 @@ final class FixServer implements Duty {
 
     @Override
     public long work(long nowNs) {
-        saturated = nowNs - turnEndNs > SATURATED_TURN_NS;
-        turnEndNs = nowNs;
         long dueNs = cores.work(nowNs);
         if (nowNs >= nextTickNs) {
             nextTickNs = nowNs + TICK_NS;

@@ -96,6 +96,11 @@ record Logon(
         return dropCopy ? DROP_COPY : ORDERS;
     }
 
+    /** Whether the request with this number and type may have changed something over an earlier connection. */
+    boolean follows(long requestNumber, char type) {
+        return requestNumber < number && type != MsgType.STATUS_REQUEST;
+    }
+
     private static long graceMs(FIXMessage message, boolean dropCopy) {
         if (!Fields.has(message, Tag.CANCEL_ON_DISCONNECT_MS)) {
             return 0;

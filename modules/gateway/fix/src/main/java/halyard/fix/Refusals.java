@@ -108,12 +108,13 @@ final class Refusals {
     void retry(FIXMessage message, long number, RejectCause cause, String why) {
         Draft out = business(number, MsgType.of(message), NOT_AVAILABLE)
                 .put(Tag.BUSINESS_REJECT_REF_ID, Fields.required(message, Tag.CL_ORD_ID));
-        putRetry(out, cause.name(), RETRY_AFTER_MS, why);
+        putReject(out, number, MsgType.of(message), cause, RETRY_AFTER_MS, why);
         sender.send();
     }
 
     void retry(Request request, RejectCause cause, int afterMs, @Nullable Site trySite) {
-        Draft out = retry(request, cause.name(), afterMs, "this attempt was not sequenced");
+        Draft out = business(request, NOT_AVAILABLE);
+        putReject(out, request.number, request.type, cause, afterMs, "this attempt was not sequenced");
         if (trySite != null) {
             out.put(Tag.TRY_SITE, trySite.name());
         }
@@ -121,12 +122,7 @@ final class Refusals {
     }
 
     void inDoubt(Request request) {
-        retry(request, "IN_DOUBT", 0, "its fate was not learned in time, and a report may still come");
-        sender.send();
-    }
-
-    void lostWithConnection(Request request) {
-        retry(request, "CONNECTION_LOST", 0, "it was sent before this logon, and has not been sequenced");
+        putDoubt(business(request, NOT_AVAILABLE), 0);
         sender.send();
     }
 
@@ -161,12 +157,21 @@ final class Refusals {
         return out.putChar(Tag.ORD_STATUS, problem.status).put(Tag.ACCOUNT, Fields.required(message, Tag.ACCOUNT));
     }
 
-    private Draft retry(Request request, String cause, int afterMs, String what) {
-        return putRetry(business(request, NOT_AVAILABLE), cause, afterMs, what);
+    /** What was sent before this logon may have been sequenced, or may still be on its way over the old connection. */
+    private void putReject(Draft out, long number, char type, RejectCause cause, int afterMs, String why) {
+        if (seat.logon().follows(number, type)) {
+            putDoubt(out, afterMs);
+        } else {
+            putRetry(out, cause.name(), afterMs, why);
+        }
     }
 
-    private static Draft putRetry(Draft out, String cause, int afterMs, String what) {
-        return out.put(Tag.TEXT, what + "; it is safe to send it again with the same ClOrdID")
+    private static void putDoubt(Draft out, int afterMs) {
+        putRetry(out, "IN_DOUBT", afterMs, "its fate is not known, and a report may still come");
+    }
+
+    private static void putRetry(Draft out, String cause, int afterMs, String what) {
+        out.put(Tag.TEXT, what + "; it is safe to send it again with the same ClOrdID")
                 .put(Tag.RETRY_CAUSE, cause)
                 .put(Tag.RETRY_AFTER_MS, afterMs);
     }

@@ -29,6 +29,8 @@ final class Request {
 
     boolean resubmission;
     long arrivedNs;
+    /** On the loop's own clock. */
+    long expiresNs;
 
     /** The unanswered request whose ID it names, and whose order is therefore its own. */
     @Nullable

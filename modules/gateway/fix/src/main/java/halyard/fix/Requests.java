@@ -90,6 +90,7 @@ final class Requests {
             return;
         }
         request.arrivedNs = seat.core().awakeNs();
+        request.expiresNs = seat.connection().expiryNs();
         byNumber.put(request.number, request);
         if (isFromBeforeLogon(request) && request.isAction()) {
             lookUp(request);
@@ -209,7 +210,7 @@ final class Requests {
 
     /** It may have had a reject that the client has acted on, so it is never sequenced now. */
     private boolean isFromBeforeLogon(Request request) {
-        return request.number < seat.logon().number() && request.type != MsgType.STATUS_REQUEST;
+        return seat.logon().follows(request.number, request.type);
     }
 
     private void resolve(Request request, ClientId namedId) {
@@ -275,10 +276,7 @@ final class Requests {
         if (request.failure != null) {
             take(request.number);
             refusals.retry(request, request.failure, Refusals.RETRY_AFTER_MS, null);
-        } else if (request.missing && isFromBeforeLogon(request)) {
-            take(request.number);
-            refusals.lostWithConnection(request);
-        } else if (request.massCancel != null && isFromBeforeLogon(request)) {
+        } else if ((request.missing || request.massCancel != null) && isFromBeforeLogon(request)) {
             take(request.number);
             refusals.inDoubt(request);
         } else if (request.massCancel != null) {
@@ -286,7 +284,7 @@ final class Requests {
         } else if (request.type == MsgType.STATUS_REQUEST) {
             session.queryOrder(request.number, action.account, action.instrument, action.refId);
         } else {
-            session.submit(request.number, action, request.resubmission, Long.MAX_VALUE);
+            session.submit(request.number, action, request.resubmission, request.expiresNs);
         }
     }
 

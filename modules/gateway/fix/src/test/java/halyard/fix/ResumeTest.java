@@ -91,7 +91,7 @@ class ResumeTest extends SharedVenue {
             again.send("35=4|43=Y|123=Y|36=2");
             again.ask(order("arrived", 1, symbol, "buy", "1", "5") + "|43=Y").has("97=Y|17=" + ack.get(17));
             again.send(order("lost", 1, symbol, "buy", "1", "5") + "|43=Y");
-            again.next().has("35=j|380=4|379=lost|20020=CONNECTION_LOST");
+            again.next().has("35=j|380=4|379=lost|20020=IN_DOUBT");
             again.send("35=4|43=Y|123=Y|36=5");
             again.ask(order("lost", 1, symbol, "buy", "1", "5")).has("150=0|97=|20002=2");
         }

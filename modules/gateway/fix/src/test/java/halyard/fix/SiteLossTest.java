@@ -41,7 +41,7 @@ class SiteLossTest {
 
             client.await("150=F|11=moved").has("14=1.0|151=2.0|6=6.00");
             client.await("150=F|11=unanswered").has("39=2|97=Y");
-            client.await("35=j|379=undelivered").has("380=4|20020=CONNECTION_LOST");
+            client.await("35=j|379=undelivered").has("380=4|20020=IN_DOUBT");
             client.send(order("undelivered", 1, other, "buy", "2", "5"));
             client.await("150=F|11=undelivered").has("39=2");
             client.send("35=F|11=done|41=moved|1=1|54=1|55=" + symbol);

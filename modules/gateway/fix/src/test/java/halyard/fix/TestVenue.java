@@ -144,14 +144,20 @@ final class TestVenue implements AutoCloseable {
 
     /** Stops every engine's threads until the result is completed. */
     CompletableFuture<Boolean> freezeEngines() throws InterruptedException {
+        return freeze(engines.values().stream().flatMap(List::stream).toList());
+    }
+
+    CompletableFuture<Boolean> freezeGateway(Site site) throws InterruptedException {
+        return freeze(List.of(Objects.requireNonNull(gateways.get(site))));
+    }
+
+    private static CompletableFuture<Boolean> freeze(List<NettyLoop> loops) throws InterruptedException {
         var thaw = new CompletableFuture<Boolean>();
-        var frozen = new CountDownLatch(SHARDS * engines.size());
-        engines.values().stream()
-                .flatMap(List::stream)
-                .forEach(loop -> loop.execute(() -> {
-                    frozen.countDown();
-                    thaw.completeOnTimeout(false, 20, TimeUnit.SECONDS).join();
-                }));
+        var frozen = new CountDownLatch(loops.size());
+        loops.forEach(loop -> loop.execute(() -> {
+            frozen.countDown();
+            thaw.completeOnTimeout(false, 20, TimeUnit.SECONDS).join();
+        }));
         frozen.await();
         return thaw;
     }

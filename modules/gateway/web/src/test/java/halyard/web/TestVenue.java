@@ -51,6 +51,7 @@ final class TestVenue implements AutoCloseable {
     private final Venue venue;
     private final List<NettyLoop> loops = new ArrayList<>();
     private final Map<Site, List<NettyLoop>> replicas = new EnumMap<>(Site.class);
+    private final Map<Site, NettyLoop> servers = new EnumMap<>(Site.class);
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private CompletableFuture<Boolean> thawed = new CompletableFuture<>();
 
@@ -68,6 +69,7 @@ final class TestVenue implements AutoCloseable {
         for (GatewayNode node : venue.gateways()) {
             newLoop().start(on -> new Gateway(venue, node, on, GatewaySettings.DEFAULT));
             NettyLoop loop = newLoop();
+            servers.put(node.site(), loop);
             var host = new Host(node.name(), node.site(), watch, failures::add);
             loop.start(on -> new WebServer(host, loop, address(node.site()), limits));
         }
@@ -112,16 +114,22 @@ final class TestVenue implements AutoCloseable {
     /** Stops these sites' replicas in their tracks, until {@link #thaw}. */
     void freeze(Site... sites) {
         for (Site site : sites) {
-            for (NettyLoop loop : Objects.requireNonNull(replicas.get(site))) {
-                var frozen = new CompletableFuture<Boolean>();
-                CompletableFuture<Boolean> until = thawed;
-                loop.execute(() -> {
-                    frozen.complete(true);
-                    until.join();
-                });
-                frozen.join();
-            }
+            Objects.requireNonNull(replicas.get(site)).forEach(this::freeze);
         }
+    }
+
+    void freezeServer(Site site) {
+        freeze(Objects.requireNonNull(servers.get(site)));
+    }
+
+    private void freeze(NettyLoop loop) {
+        var frozen = new CompletableFuture<Boolean>();
+        CompletableFuture<Boolean> until = thawed;
+        loop.execute(() -> {
+            frozen.complete(true);
+            until.join();
+        });
+        frozen.join();
     }
 
     void thaw() {

@@ -29,6 +29,7 @@ final class FakeLink extends Inlet implements Link {
     private @Nullable FakeLink peer;
     private State state = State.CONNECTING;
     private int backlog;
+    private long inputSinceNs;
     private boolean flushesAtEndOfTurn;
     private boolean waitsForRoom;
 
@@ -61,6 +62,11 @@ final class FakeLink extends Inlet implements Link {
     @Override
     public boolean isOpen() {
         return state == State.OPEN;
+    }
+
+    @Override
+    public long inputSinceNs() {
+        return inputSinceNs;
     }
 
     @Override
@@ -217,6 +223,7 @@ final class FakeLink extends Inlet implements Link {
 
     private void receive(Packet packet) {
         if (state == State.CONNECTING || state == State.OPEN) {
+            inputSinceNs = received.isEmpty() ? loop.nanoTime() : inputSinceNs;
             received.add(packet);
             loop.post(this);
         }

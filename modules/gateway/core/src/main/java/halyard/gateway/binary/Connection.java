@@ -5,6 +5,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.Client;
 import halyard.gateway.core.Cursor;
 import halyard.gateway.core.EndCause;
+import halyard.gateway.core.Expiry;
 import halyard.gateway.core.FeedUpdate;
 import halyard.gateway.core.Login;
 import halyard.gateway.core.OwnFill;
@@ -49,6 +50,10 @@ final class Connection implements LinkHandler, Client {
 
     long silenceNs() {
         return server.core.awakeNs() - heardNs;
+    }
+
+    long defaultExpiryNs() {
+        return Expiry.ofInputSince(link.inputSinceNs());
     }
 
     void close(CloseCode cause, String reason) {

@@ -164,7 +164,7 @@ final class RequestReader {
             readId(refId, action.refId);
         }
         long deadlineNs = hasDeadlines() ? submit.deadlineNs() : 0;
-        long expiresNs = deadlineNs == 0 ? Long.MAX_VALUE : Math.max(0, deadlineNs);
+        long expiresNs = deadlineNs == 0 ? connection.defaultExpiryNs() : Math.max(0, deadlineNs);
         session.submit(submit.request(), action, submit.resubmission() == Bool.YES, expiresNs);
     }
 

@@ -102,9 +102,13 @@ final class ReplicaLink implements LinkHandler {
         } else if (clock.since(heardNs) > 5 * clock.timeoutNs()) {
             drop(SILENT);
         } else if (requests.isOpen() && clock.since(pingedNs) > 500_000_000) {
-            pingedNs = clock.nowNs();
-            requests.ping();
+            ping();
         }
+    }
+
+    private void ping() {
+        pingedNs = clock.nowNs();
+        requests.ping(context.loop().nanoTime());
     }
 
     /** Gives the link up. Another is tried soon. */
@@ -149,6 +153,7 @@ final class ReplicaLink implements LinkHandler {
             heardNs = clock.nowNs();
             requests.use(opened);
             requests.hello(context.venue(), shard.index);
+            ping(); // By it, the replica can tell whether the first attempt was held up.
         }
     }
 

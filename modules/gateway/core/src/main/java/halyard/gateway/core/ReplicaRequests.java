@@ -68,8 +68,8 @@ final class ReplicaRequests {
                 .limit());
     }
 
-    void ping() {
-        commit(ping.wrapAndApplyHeader(claim(ROOM), 0, header).limit());
+    void ping(long sentNs) {
+        commit(ping.wrapAndApplyHeader(claim(ROOM), 0, header).sentNs(sentNs).limit());
     }
 
     void submit(Attempt attempt, long sentNs) {

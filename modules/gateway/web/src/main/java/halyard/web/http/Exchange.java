@@ -22,6 +22,7 @@ final class Exchange implements Reply {
 
     final HttpConnection connection;
     final HttpRequest request;
+    final long expiresNs;
     final HttpHeaders headers = HEADERS.newHeaders();
     HttpResponseStatus status = HttpResponseStatus.OK;
     byte @Nullable [] answer;
@@ -35,6 +36,7 @@ final class Exchange implements Reply {
     Exchange(HttpConnection connection, HttpRequest request) {
         this.connection = connection;
         this.request = request;
+        expiresNs = connection.peer.expiryNs();
         endsConnection = !HttpUtil.isKeepAlive(request);
     }
 

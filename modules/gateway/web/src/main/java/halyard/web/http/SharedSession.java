@@ -89,7 +89,7 @@ final class SharedSession extends QuietClient {
         var waiter = new Waiter(nextRequest(), exchange, new ScopedId(attempt.action()), attempt.instrument(), usedNs);
         waiters.put(waiter.request, waiter);
         byId.computeIfAbsent(waiter.id, id -> new ArrayList<>(1)).add(waiter);
-        session.submit(waiter.request, attempt.action(), attempt.resubmission(), Long.MAX_VALUE);
+        session.submit(waiter.request, attempt.action(), attempt.resubmission(), exchange.expiresNs);
     }
 
     void massCancel(Exchange exchange, MassCancel cancel) {

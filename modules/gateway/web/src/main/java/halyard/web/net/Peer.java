@@ -1,5 +1,7 @@
 package halyard.web.net;
 
+import halyard.gateway.core.Expiry;
+import halyard.runtime.InputClock;
 import halyard.runtime.Sockets;
 import halyard.venue.Firm;
 import io.netty.buffer.ByteBuf;
@@ -44,6 +46,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     private final Peers peers;
     private final SocketChannel channel;
+    private final InputClock inputClock;
     private @Nullable Protocol protocol;
     /** Bytes that have yet to enter the pipeline. */
     private @Nullable ByteBuf gathered;
@@ -59,6 +62,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     Peer(Peers peers, SocketChannel channel) {
         this.peers = peers;
         this.channel = channel;
+        inputClock = InputClock.of(channel);
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(LOW_MARK, HIGH_MARK));
         heardNs = peers.nowNs();
         drainedNs = heardNs;
@@ -93,6 +97,11 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     public long silenceNs() {
         return peers.nowNs() - heardNs;
+    }
+
+    /** Until when an order that is being read now may be sequenced. */
+    public long expiryNs() {
+        return Expiry.ofInputSince(inputClock.sinceNs());
     }
 
     public void markDue() {

@@ -33,12 +33,15 @@ final class SocketConnection implements Peer.Protocol {
     private static final byte LENGTH_IN_SHORT = 126;
     private static final byte LENGTH_IN_LONG = 127;
 
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Early(byte[] json, long expiresNs) {}
+
     final Peer peer;
 
     private final SocketServer server;
     private final ByteBuffer head = ByteBuffer.allocate(2 + Long.BYTES);
     /** What was read along with the logon, while the core is still being built. Nothing more is read meanwhile. */
-    private final List<byte[]> early = new ArrayList<>();
+    private final List<Early> early = new ArrayList<>();
 
     private boolean loggingOn;
     private @Nullable SocketSession session;
@@ -113,9 +116,9 @@ final class SocketConnection implements Peer.Protocol {
 
     private void onText(byte[] json) {
         if (session != null) {
-            session.onRequest(json);
+            session.onRequest(json, peer.expiryNs());
         } else if (loggingOn) {
-            early.add(json);
+            early.add(new Early(json, peer.expiryNs()));
         } else {
             try {
                 startLogon(Fields.ofJson(json));
@@ -155,7 +158,9 @@ final class SocketConnection implements Peer.Protocol {
                 .integer("session", logon.session()));
         peer.markHeard();
         session = new SocketSession(server, this, core, login, logon);
-        early.forEach(session::onRequest);
+        for (Early each : early) {
+            session.onRequest(each.json, each.expiresNs);
+        }
         early.clear();
         peer.channel().config().setAutoRead(true);
     }

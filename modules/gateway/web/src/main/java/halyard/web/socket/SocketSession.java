@@ -63,13 +63,13 @@ final class SocketSession implements Client {
         session.close();
     }
 
-    void onRequest(byte[] json) {
+    void onRequest(byte[] json, long expiresNs) {
         long request = NO_REQUEST;
         try {
             Fields fields = Fields.ofJson(json);
             request = fields.number(Field.REQUEST, 0, Long.MAX_VALUE, NO_REQUEST);
             if (connection.peer.isOpen()) {
-                dispatch(fields.text(Field.TYPE), request, fields);
+                dispatch(fields.text(Field.TYPE), request, fields, expiresNs);
             }
         } catch (BadRequest e) {
             e.tell(new Answer(request));
@@ -188,12 +188,12 @@ final class SocketSession implements Client {
         connection.close(closing, reason);
     }
 
-    private void dispatch(String type, long request, Fields fields) {
+    private void dispatch(String type, long request, Fields fields, long expiresNs) {
         switch (type) {
-            case "new" -> submit(ActionKind.NEW, request, fields);
-            case "cancel" -> submit(ActionKind.CANCEL, request, fields);
-            case "reduce" -> submit(ActionKind.REDUCE, request, fields);
-            case "replace" -> submit(ActionKind.REPLACE, request, fields);
+            case "new" -> submit(ActionKind.NEW, request, fields, expiresNs);
+            case "cancel" -> submit(ActionKind.CANCEL, request, fields, expiresNs);
+            case "reduce" -> submit(ActionKind.REDUCE, request, fields, expiresNs);
+            case "replace" -> submit(ActionKind.REPLACE, request, fields, expiresNs);
             case "mass_cancel" -> {
                 MassCancel cancel = Requests.massCancel(fields, core);
                 fields.requireAllRead();
@@ -228,10 +228,10 @@ final class SocketSession implements Client {
         }
     }
 
-    private void submit(ActionKind kind, long request, Fields fields) {
+    private void submit(ActionKind kind, long request, Fields fields, long expiresNs) {
         Requests.Attempt attempt = Requests.attempt(kind, fields, core);
         fields.requireAllRead();
-        session.submit(request, attempt.action(), attempt.resubmission(), Long.MAX_VALUE);
+        session.submit(request, attempt.action(), attempt.resubmission(), expiresNs);
     }
 
     private void subscribe(long request, Fields fields) {

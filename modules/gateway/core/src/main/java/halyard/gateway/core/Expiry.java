@@ -1,0 +1,14 @@
+package halyard.gateway.core;
+
+/** Until when an order may be sequenced, on the loop's clock, if its client gives no deadline. */
+public final class Expiry {
+    /** Half of the promised 2 seconds. The rest is for the way to the gateway and the way back. */
+    private static final long LIFE_NS = 1_000_000_000;
+
+    private Expiry() {}
+
+    /** For input that came no earlier than that. */
+    public static long ofInputSince(long sinceNs) {
+        return Math.min(sinceNs, Long.MAX_VALUE - LIFE_NS) + LIFE_NS;
+    }
+}
