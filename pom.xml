@@ -34,6 +34,7 @@
     <module>modules/gateway/fix</module>
     <module>modules/ops/monitor</module>
     <module>modules/ops/inspect</module>
+    <module>modules/lab/dialects</module>
     <module>modules/lab/testbed</module>
     <module>modules/lab/simulator</module>
     <module>modules/lab/fuzz</module>

@@ -53,6 +53,11 @@
     </dependency>
     <dependency>
       <groupId>halyard</groupId>
+      <artifactId>halyard-dialects</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
       <artifactId>halyard-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>

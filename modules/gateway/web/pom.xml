@@ -18,8 +18,9 @@
     </dependency>
     <dependency>
       <groupId>halyard</groupId>
-      <artifactId>halyard-load</artifactId>
+      <artifactId>halyard-client</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -1,4 +1,4 @@
-package halyard.fix.load;
+package halyard.dialects.fix;
 
 import org.agrona.collections.LongArrayList;
 

@@ -1,4 +1,4 @@
-package halyard.fix.load;
+package halyard.dialects.fix;
 
 import halyard.load.dialect.Answers;
 import halyard.load.dialect.Conversation;

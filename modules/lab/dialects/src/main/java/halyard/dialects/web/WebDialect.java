@@ -1,4 +1,4 @@
-package halyard.web.load;
+package halyard.dialects.web;
 
 import halyard.load.dialect.Dialect;
 import halyard.venue.Service;

@@ -1,4 +1,4 @@
-package halyard.web.load;
+package halyard.dialects.web;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;

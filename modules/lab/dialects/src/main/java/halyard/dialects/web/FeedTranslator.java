@@ -1,9 +1,9 @@
-package halyard.web.load;
+package halyard.dialects.web;
 
-import static halyard.web.load.Translator.choice;
-import static halyard.web.load.Translator.integer;
-import static halyard.web.load.Translator.steps;
-import static halyard.web.load.Translator.wide;
+import static halyard.dialects.web.Translator.choice;
+import static halyard.dialects.web.Translator.integer;
+import static halyard.dialects.web.Translator.steps;
+import static halyard.dialects.web.Translator.wide;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.clientprotocol.sbe.Bool;
