@@ -91,6 +91,7 @@ test("a symbol that is typed during an outage never gets the last one's prices",
   assert.equal(await page.locator("#bids tr, #asks tr, #trades tr").count(), 0);
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.fill("#symbol", first);
+  await page.locator("#symbol").blur();
   await seesTheBookMove();
 });
 
@@ -107,6 +108,7 @@ test("an answer that comes after the symbol has changed is dropped", async () =>
   assert.equal(await page.locator("#bids tr, #asks tr, #trades tr").count(), 0);
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.fill("#symbol", first);
+  await page.locator("#symbol").blur();
   await seesTheBookMove();
 });
 
