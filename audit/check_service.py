@@ -24,7 +24,10 @@ def _without(start: float, end: float, excuses: Iterable[tuple[str, float, float
 
 
 def waits(evidence: Evidence) -> Iterator[tuple[float, Attempt]]:
-    """How long each attempt waited on an open connection, while both its gateway and the audit could run."""
+    """How long each caller waited for an answer or a broken connection, while both its gateway and the audit could run.
+
+    An attempt is noted when it is submitted, so a wait for a pooled connection or in a socket counts.
+    """
     stalls, pauses = evidence.spans("stall"), evidence.spans("paused")
     for attempt in evidence.every_attempt():
         connection = evidence.connections[attempt.sent.connection]
@@ -48,6 +51,20 @@ def answers_in_time(evidence: Evidence) -> Violations:
         if wait > LIMIT_S:
             where = f"{evidence.connections[attempt.sent.connection].gateway}, {evidence.during(attempt.sent.time)}"
             yield Promise.ANSWERED, f"{attempt.sent} ({where}) waited {wait:.2f} s for {attempt.answer or 'nothing'}"
+
+
+def enters_in_time(evidence: Evidence) -> Violations:
+    """An order that stands behind an action first submitted 2 s after it has entered late, whatever any clock says."""
+    stalls = evidence.spans("stall")
+    for actions in evidence.shards.values():
+        not_before = 0.0
+        for action in actions:
+            attempts = evidence.attempts.get(key_of(action.ack), ())
+            causes = [a.sent.time for a in attempts if not a.refused and a.sent.time <= action.public_at]
+            if causes and action.ack.kind in (Kind.NEW, Kind.REPLACE) and not_before > max(causes):
+                if (late := _without(max(causes), not_before, stalls)) > LIMIT_S:
+                    yield Promise.TIMELY, f"{action.seen} entered the market over {late:.2f} s after its submission"
+            not_before = max(not_before, min(causes, default=0.0))
 
 
 def keeps_trading(evidence: Evidence) -> Violations:
@@ -145,6 +162,6 @@ def runs_soundly(evidence: Evidence) -> Violations:
 
 
 CHECKS = (
-    answers_in_time, keeps_trading, refuses_rightly, cancels_come_first, overload_spares_the_quiet, judges_cursors,
-    runs_soundly,
+    answers_in_time, enters_in_time, keeps_trading, refuses_rightly, cancels_come_first, overload_spares_the_quiet,
+    judges_cursors, runs_soundly,
 )

@@ -154,7 +154,9 @@ class Cluster:
             report = json.loads((self._background_folder / "report.json").read_text())
         except OSError:
             raise ClusterError("the background load wrote no report; see background/load.log") from None
-        names = ("seconds", "offered", "acked", "rejected", "unresolved", "invalid", "faulty_streams", "ended")
+        names = (
+            "seconds", "offered", "acked", "rejected", "abandoned", "unresolved", "invalid", "faulty_streams", "ended",
+        )
         summary = ", ".join(f"{name} {report[name]}" for name in names)
         if report["acked"] == 0 or report["unresolved"] or report["invalid"] or report["faulty_streams"]:
             raise ClusterError(f"the background load failed: {summary}")

@@ -23,6 +23,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [machines](machines.md) | The event filter, what separate machines showed, and what bounds the largest venue. |
 | [overload](overload.md) | Holding a spike, and shedding past it. |
 | [late-orders](late-orders.md) | An expiry time for each order, and how long input has lain in a socket. |
+| [clients](clients.md) | Why the client libraries have no queue, and how a late order is proved. |
 | [defences](defences.md) | What each scenario shows when its defence is taken out. |
 | [latency](latency.md) | Where an ack's time goes. |
 | [runtime](runtime.md) | The loop, the disk, and the least that an ack can cost. |

@@ -9,9 +9,9 @@ from audit import record
 from audit.evidence import Promise
 from audit.record import Entry, Flood, Span, Trial, Trouble
 from audit.verdict import judge
-from audit.wire import Cause, Close, Closing, Invalid, Kind, Outcome, Reject, Status
+from audit.wire import Cause, Close, Closing, Invalid, Kind, Outcome, Reject, Status, Unknown
 
-from .story import SELL, story
+from .story import BUY, SELL, story
 
 _BOUGHT = ("bought", "north bought", "south bought", "west bought")
 
@@ -143,6 +143,14 @@ class CheckTest(StoryTest):
     def test_silent_queuing(self) -> None:
         self.delay_from("bought", 2.1)
         self.assertLessEqual({Promise.ANSWERED, Promise.AVAILABLE}, self.broken())
+
+    def test_an_order_that_entered_late(self) -> None:
+        self.add(self.story["sell"].time - 0.002, BUY._replace(request=50), 2)
+        self.add(self.story["sell"].time - 0.001, Unknown(50), 2)
+        self.drop("bad buy", "invalid", "buy", "reject", "retry")
+        self.assertEqual(self.broken(), set())
+        self.delay_from("sell", 2.1)
+        self.assertIn(Promise.TIMELY, self.broken())
 
     def test_only_its_own_gateways_pause_excuses_a_late_answer(self) -> None:
         self.delay_from("bought", 2.1)

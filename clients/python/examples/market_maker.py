@@ -1,6 +1,7 @@
 """Keeps a bid and an ask in one book, leaning against its inventory. Its key is in HALYARD_KEY.
 
-It has no code for failover: the client moves to another gateway, resends what was unanswered and resumes the fills.
+The client moves to another gateway and resumes the fills by itself. All that failover asks of this program is to quote
+again after a reject, and to cancel a quote whose fate is unknown.
 """
 
 import argparse
@@ -14,14 +15,14 @@ import uuid
 from dataclasses import dataclass
 from decimal import Decimal, InvalidOperation
 
-from halyard import Ack, Client, Fill, HalyardError, Instrument, Side
+from halyard import Ack, Client, Fill, HalyardError, Instrument, Rejected, Side, Unanswered
 
 SIDES: tuple[Side, Side] = ("buy", "sell")
 # The venue pulls the quotes if this program stays away for longer. A failover takes far less.
 GRACE_MS = 5000
 # In multiples of the size. Past it, only the side that brings the inventory back is quoted.
 MAX_INVENTORY = 10
-REFUSED_PAUSE_S = 1
+REFUSED_PAUSE_S = 0.25
 
 log = logging.getLogger("maker")
 
@@ -69,7 +70,15 @@ class MarketMaker:
         return price if price > 0 and direction * lean < MAX_INVENTORY else None
 
     async def refresh(self, client: Client, book: Instrument, side: Side) -> bool:
-        """Returns False if the quote was turned down, as in a halt."""
+        """Returns False if the quote was turned down, as in a halt or a takeover."""
+        try:
+            return await self.requote(client, book, side)
+        except (Rejected, Unanswered) as setback:
+            log.info("quote %s: %s", side, setback)
+            self.quotes[side].stale = True  # A cancel settles it, whether or not it was sequenced.
+            return False
+
+    async def requote(self, client: Client, book: Instrument, side: Side) -> bool:
         price, quote = self.price(book, side), self.quotes.get(side)
         if quote and (quote.stale or quote.price != price):
             if (await client.cancel(self.account, book.instrument, quote.client_id)).outcome == "refused_halted":
@@ -118,7 +127,6 @@ async def main(arguments: argparse.Namespace) -> None:
         ca_file=arguments.ca_file,
         on_report=maker.on_report,
         cancel_on_disconnect_ms=GRACE_MS,
-        patience_s=60,
     ) as client:
         book = await client.instrument(arguments.instrument)
         # A run that crashed a moment ago may have left quotes, which this logon would keep alive.

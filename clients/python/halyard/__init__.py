@@ -1,7 +1,7 @@
 """A client for the Halyard matching venue. See docs/python.md."""
 
 from .client import Client
-from .errors import HalyardError, Invalid, Refused, Unanswered
+from .errors import HalyardError, Invalid, Refused, Rejected, Unanswered
 from .messages import (
     Ack,
     BookOrder,
@@ -33,6 +33,7 @@ __all__ = [
     "OpenOrder",
     "OrderStatus",
     "Refused",
+    "Rejected",
     "Side",
     "Snapshot",
     "TimeInForce",

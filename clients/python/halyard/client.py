@@ -6,7 +6,7 @@ import json
 import os
 import ssl
 import uuid
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import Callable, Sequence
 from decimal import Decimal
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -29,16 +29,19 @@ from .messages import (
 )
 from .session import Session
 from .streams import Cursor, Feed
+from .submission import Submission
 from .websocket import Endpoint
 
 # Not float, which can't hold most prices.
 Amount = Decimal | int | str
 
 _T = TypeVar("_T")
+# A shard that is down must not hold up the rest.
+_CURSOR_WAIT_S = 1
 
 
 class Client:
-    """One session of one firm. Use it with `async with`. It moves between gateways and retries by itself."""
+    """One session of one firm. Use it with `async with`. It moves between gateways by itself."""
 
     def __init__(
         self,
@@ -50,7 +53,9 @@ class Client:
         on_report: Callable[[Ack | Fill], object] = lambda report: None,
         resume_from: str | None = None,
         cancel_on_disconnect_ms: int | None = None,
-        patience_s: float = 10,
+        patience_s: float = 1.9,
+        query_patience_s: float = 10,
+        retry_rejected: bool = False,
         silence_s: float = 0.5,
     ) -> None:
         if isinstance(gateways, str) or not gateways:
@@ -60,6 +65,8 @@ class Client:
         tls = ssl.create_default_context(cadata=Path(ca_file).read_text("utf-8-sig") if ca_file else None)
         self._session = Session(endpoints, tls, logon, silence_s, _guarded(on_report))
         self._patience_s = patience_s
+        self._query_patience_s = query_patience_s
+        self._retry_rejected = retry_rejected
         self._listing: dict[str, Instrument] = {}
         if resume_from:
             saved = json.loads(resume_from)
@@ -69,7 +76,7 @@ class Client:
     async def __aenter__(self) -> "Client":
         self._task = asyncio.create_task(self._session.run())
         try:
-            await self.instruments()
+            await self._await_cursors({listed.shard for listed in await self.instruments()})
         except BaseException:
             await self.__aexit__()
             raise
@@ -166,30 +173,32 @@ class Client:
         """For a program that only listens. Raises Refused once the client has stopped."""
         await self._session.wait_until(lambda: False)
 
+    async def _await_cursors(self, shards: set[int]) -> None:
+        """Orders for a shard are rejected until its cursor has come."""
+        if self._session.logon["session"]:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_CURSOR_WAIT_S):
+                    await self._session.wait_until(lambda: shards <= self._session.reports.cursors.keys())
+
     async def _act(self, kind: str, account: int, symbol: str, client_id: str | None, terms: Json) -> Ack:
-        client_id = _id_or_fresh(client_id)
-        shard = (await self.instrument(symbol)).shard
-        request = {"type": kind, "account": account, "instrument": symbol, "client_id": client_id, **terms}
-        async with self._patience(client_id):
-            # Without a cursor, a broken connection could lose the action's reports for good.
-            await self._session.wait_until(lambda: shard in self._session.reports.cursors)
-            ack = await self._session.ask(request, (int(account), symbol.upper(), client_id))
-        assert isinstance(ack, Ack)
-        return ack
-
-    async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:
-        async with self._patience(str(fields["client_id"]) if kind == "mass_cancel" else None):
-            parts = await self._session.ask({"type": kind, **fields})
-        assert isinstance(parts, list)
-        return parts
-
-    @contextlib.asynccontextmanager
-    async def _patience(self, client_id: str | None) -> AsyncIterator[None]:
+        if not self._session.logon["session"]:
+            raise Invalid("only a client with a session can send actions")
+        request = {"type": kind, "account": account, "instrument": symbol, "client_id": _id_or_fresh(client_id)}
+        submission = Submission(self._session, request | terms, self._patience_s, self._retry_rejected)
         try:
             async with asyncio.timeout(self._patience_s):
-                yield
+                return await submission.run((await self.instrument(symbol)).shard)
         except TimeoutError:
-            raise Unanswered(f"no answer in {self._patience_s} s ({self._session.last_problem})", client_id) from None
+            raise submission.failure() from None
+
+    async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:
+        client_id = str(fields["client_id"]) if kind == "mass_cancel" else None
+        patience_s = self._patience_s if client_id else self._query_patience_s
+        try:
+            async with asyncio.timeout(patience_s):
+                return await self._session.ask({"type": kind, **fields})
+        except TimeoutError:
+            raise Unanswered(f"no answer in {patience_s} s ({self._session.last_problem})", client_id) from None
 
 
 def _id_or_fresh(client_id: str | None) -> str:

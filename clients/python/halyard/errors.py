@@ -9,6 +9,16 @@ class Invalid(HalyardError):
     """The request is malformed or not permitted."""
 
 
+class Rejected(HalyardError):
+    """This call's action was not sequenced. Send it again, with the same ID, if it is still wanted."""
+
+    def __init__(self, cause: str, client_id: str, retry_after_s: float = 0) -> None:
+        super().__init__(f"rejected ({cause}); it may be sent again")
+        self.cause = cause
+        self.client_id = client_id
+        self.retry_after_s = retry_after_s
+
+
 class Unanswered(HalyardError):
     """No final answer came in time. An action may still have been sequenced: send it again with the same ID."""
 

@@ -1,13 +1,14 @@
-"""One session, kept logged on at whichever gateway works. It sends each request until it has a final answer."""
+"""One session, kept logged on at whichever gateway works. It matches answers to requests."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import logging
 import random
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from .errors import Invalid, Refused
@@ -21,7 +22,7 @@ _LOGON_LIMIT_S = 2.0
 _PING_INTERVAL_S = 0.25
 # Longer than a takeover, which no other gateway would get through sooner.
 _CUT_OFF_LIMIT_S = 1.0
-_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.01, 0.5
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.01, 0.25
 _FINAL_CAUSES = ("bad_key", "bad_cursor", "superseded", "malformed")
 
 # Account, instrument in upper case, and client ID.
@@ -29,13 +30,28 @@ ActionName = tuple[int, str, str]
 Answer = Ack | list[Json]
 
 
+@dataclass(frozen=True)
+class Setback:
+    """An attempt that ended without a final answer. It was rejected, or without a cause it is in doubt."""
+
+    cause: str | None = None
+    retry_after_s: float = 0
+
+
+def pauses() -> Iterator[float]:
+    """How long to wait before each attempt after the first."""
+    pause_s = _FIRST_PAUSE_S
+    while True:
+        yield pause_s * random.uniform(0.5, 1)
+        pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+
+
 @dataclass(eq=False)
 class _Attempt:
     parts: list[Json] = field(default_factory=list)
-    # The answer, or how many seconds to wait before the next attempt.
-    outcome: asyncio.Future[Answer | float] = field(default_factory=asyncio.Future)
+    outcome: asyncio.Future[Answer | Setback] = field(default_factory=asyncio.Future)
 
-    def settle(self, outcome: Answer | float | Exception) -> None:
+    def settle(self, outcome: Answer | Setback | Exception) -> None:
         if self.outcome.done():
             return
         if isinstance(outcome, Exception):
@@ -69,6 +85,7 @@ class Session:
         self._feed_request = ""
         self._feed_started = False
         self._reached_at = 0.0
+        self._clock_offset_ns: int | None = None  # The gateway's clock less this machine's.
 
     async def run(self) -> None:
         """Ends when it is cancelled or refused, or when a listener raises."""
@@ -97,30 +114,56 @@ class Session:
             await self._changed.wait()
         raise self._failure
 
-    async def ask(self, request: Json, name: ActionName | None = None) -> Answer:
-        pause_s = _FIRST_PAUSE_S
+    def socket_for(self, shard: int) -> WebSocket | None:
+        """Without a cursor, a broken connection could lose an action's reports for good."""
+        if self._failure:
+            raise self._failure
+        return self._socket if shard in self.reports.cursors else None
+
+    def deadline_fields(self, deadline_ns: int) -> Json:
+        """What an order needs so that it is not sequenced after a time of time.monotonic_ns."""
+        offset_ns = self._clock_offset_ns
+        return {} if offset_ns is None else {"deadline_ns": str(max(1, deadline_ns + offset_ns))}
+
+    async def ask(self, request: Json) -> list[Json]:
+        """Sends a request that is safe to repeat, until it is answered."""
+        pause = pauses()
         while True:
-            socket = await self.wait_until(lambda: True)
-            outcome = await self._attempt(socket, request, name)
-            if not isinstance(outcome, float):
+            outcome = await self.attempt(await self.wait_until(lambda: True), request)
+            if not isinstance(outcome, Setback):
+                assert isinstance(outcome, list)
                 return outcome
-            await asyncio.sleep(max(outcome, pause_s * random.uniform(0.5, 1)))
-            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+            await asyncio.sleep(max(outcome.retry_after_s, next(pause)))
+
+    async def await_ack(self, name: ActionName, limit_s: float | None) -> Ack | None:
+        """Sends nothing. The report stream may bring the ack of an attempt in doubt."""
+        with self._listening(name) as attempt:
+            await asyncio.wait([attempt.outcome], timeout=limit_s)
+            outcome = attempt.outcome.result() if attempt.outcome.done() else None
+            return outcome if isinstance(outcome, Ack) else None
 
     def follow(self, feed: Feed) -> None:
         self._feed = feed
         self._subscribe()
 
-    async def _attempt(self, socket: WebSocket, request: Json, name: ActionName | None) -> Answer | float:
+    async def attempt(self, socket: WebSocket, request: Json, name: ActionName | None = None) -> Answer | Setback:
         number = str(next(self._numbers))
-        attempt = self._attempts[number] = _Attempt()
+        with self._listening(name) as attempt:
+            self._attempts[number] = attempt
+            try:
+                socket.send(json.dumps({**request, "request": number}))
+                return await attempt.outcome
+            finally:
+                del self._attempts[number]
+
+    @contextlib.contextmanager
+    def _listening(self, name: ActionName | None) -> Iterator[_Attempt]:
+        attempt = _Attempt()
         if name:
             self._by_name.setdefault(name, []).append(attempt)
         try:
-            socket.send(json.dumps({**request, "request": number}))
-            return await attempt.outcome
+            yield attempt
         finally:
-            del self._attempts[number]
             if name:
                 self._by_name[name].remove(attempt)
                 if not self._by_name[name]:
@@ -135,6 +178,8 @@ class Session:
             while True:
                 async with asyncio.timeout(self._silence_s if self._socket else _LOGON_LIMIT_S):
                     message = json.loads(await socket.receive())
+                if "clock_ns" in message:
+                    self._clock_offset_ns = int(message["clock_ns"]) - time.monotonic_ns()
                 if message["type"] == "logon_accepted":
                     _log.info("connected to %s in %s", gateway, message["site"])
                     self._on_accepted(socket, message)
@@ -145,9 +190,9 @@ class Session:
                     socket.send('{"type":"ping"}')
         finally:
             socket.close()
-            self._socket = None
+            self._socket = self._clock_offset_ns = None
             for attempt in self._attempts.values():
-                attempt.settle(0.0)
+                attempt.settle(Setback())
 
     def _on_accepted(self, socket: WebSocket, message: Json) -> None:
         self.logon["venue_id"] = message["venue_id"]
@@ -191,7 +236,8 @@ class Session:
                 attempt.settle(Invalid(message["reason"]))
             case "reject" | "unknown":
                 self.last_problem = message.get("cause", "no answer from the primary")
-                attempt.settle(message.get("retry_after_ms", 0) / 1000)
+                cause = message["cause"] if message["type"] == "reject" else None
+                attempt.settle(Setback(cause, message.get("retry_after_ms", 0) / 1000))
                 if message.get("try_site"):
                     raise ConnectionError(f"it is cut off from a primary that {message['try_site']} can reach")
             case _:

@@ -56,6 +56,9 @@ class WebSocket:
     def send(self, text: str) -> None:
         self._write(_TEXT, text.encode())
 
+    def unsent_bytes(self) -> int:
+        return self._writer.transport.get_write_buffer_size()
+
     async def receive(self) -> bytes:
         message = b""
         while True:

@@ -34,7 +34,7 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         asyncio.get_running_loop().set_debug(False)
 
     def client(self, firm: int, session: int, **options: Any) -> Client:
-        options = {"ca_file": self.cluster.ca_file, "patience_s": 30, **options}
+        options = {"ca_file": self.cluster.ca_file, "patience_s": 30, "retry_rejected": True, **options}
         return Client(self.cluster.gateways, self.cluster.key(firm), session, **options)
 
     async def test_actions_and_queries(self) -> None:
@@ -71,7 +71,7 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(Refused, "no firm has this key"):
             await Client(self.cluster.gateways, "wrong", ca_file=self.cluster.ca_file).__aenter__()
         with self.assertRaisesRegex(Unanswered, "CERTIFICATE_VERIFY_FAILED"):
-            await self.client(1, 3, ca_file=None, patience_s=1).__aenter__()
+            await self.client(1, 3, ca_file=None, query_patience_s=1).__aenter__()
         with self.assertRaisesRegex(ValueError, "in the clear"):
             Client(["http://gateway.invalid:1"], "key")
 

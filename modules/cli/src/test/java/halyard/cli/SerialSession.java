@@ -70,7 +70,7 @@ final class SerialSession implements ClientListener, Duty {
 
     @Override
     public long work(long nowNs) {
-        if (!allSent && client.outstanding() == 0) {
+        if (!allSent && client.isReady() && client.outstanding() == 0) {
             allSent = !flow.next(row);
             if (!allSent) {
                 row.action.instrument += instrumentShift;

@@ -10,7 +10,7 @@ public interface AttemptObserver {
     /** An attempt was sent. A submission's attempts count from 1. */
     default void onAttempt(long tag, Action action, int attempt, boolean resubmission) {}
 
-    /** An attempt that the client itself refused, because its gateway is full, has had no {@link #onAttempt}. */
+    /** An attempt that the client itself refused, for want of a gateway, has had no {@link #onAttempt}. */
     default void onReject(long tag, Action action, int attempt, RejectCause cause) {}
 
     default void onInvalid(long tag, Action action, int attempt, String reason) {}

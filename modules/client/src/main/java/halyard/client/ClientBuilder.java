@@ -28,7 +28,7 @@ public final class ClientBuilder {
     private String key = "";
     private int session;
     private int window = ClientSettings.DEFAULT_WINDOW;
-    private Retries retries = Retries.ALL;
+    private Retries retries = Retries.IN_DOUBT;
     private long patienceNs = ClientSettings.DEFAULT_PATIENCE_NS;
     private long silenceNs = ClientSettings.DEFAULT_SILENCE_NS;
     private Cursors cursors = Cursors.NONE;
@@ -79,7 +79,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** How long after its submission a request may still be sent. The default is 30 seconds. */
+    /** How soon an action ends, as unknown if need be. No order enters the market later. The default is 1.9 seconds. */
     public ClientBuilder patience(Duration patience) {
         patienceNs = TimeUnit.NANOSECONDS.convert(patience);
         return this;

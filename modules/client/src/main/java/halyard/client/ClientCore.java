@@ -19,12 +19,14 @@ import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
+import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * thread too. Many cores may share a loop. It makes no garbage for an action, a report or a feed update.
  */
 public final class ClientCore implements Duty {
+    private static final long NOW = Long.MAX_VALUE;
+
+    private final Loop loop;
     private final ClientSettings settings;
     private final ClientListener listener;
     private final Submissions submissions;
@@ -53,28 +58,39 @@ public final class ClientCore implements Duty {
     }
 
     public ClientCore(Loop loop, ClientSettings settings, ClientListener listener, AttemptObserver observer) {
+        this.loop = loop;
         this.settings = settings;
         this.listener = listener;
-        // Without a cursor, a broken connection could lose the action's reports for good.
-        submissions = new Submissions(loop, settings, listener, observer, shard -> reportPosition(shard) >= 0);
+        submissions = new Submissions(loop, settings, listener, observer, this::hasCursorFor);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
-        queries = new Queries(loop, settings.patienceNs(), () -> --lastRequest);
+        queries = new Queries(loop, settings, () -> --lastRequest);
         finder = new GatewayFinder(loop, settings, reports::cursors, new Session());
     }
 
     /**
-     * Submits a copy of an action whose ID is new. The listener later hears its final answer, with {@code tag}.
+     * Submits a copy of an action whose ID is new. The listener later hears how it ended, with {@code tag}, and
+     * never inside this call. Until the client {@linkplain #isReady is ready}, that may be a reject.
      *
      * @return false, and nothing is sent, if the window is full
      * @throws IllegalArgumentException if the action is malformed
      */
     public boolean submit(Action action, long tag) {
-        return submit(action, tag, false);
+        return submit(action, tag, false, NOW, NOW);
     }
 
     /** Like {@link #submit}, for an ID that may have been used before, so that no gateway sheds it unseen. */
     public boolean resubmit(Action action, long tag) {
-        return submit(action, tag, true);
+        return submit(action, tag, true, NOW, NOW);
+    }
+
+    /**
+     * Submits an action again after a failure. An order then can't enter the market later than its first submission could.
+     *
+     * @param inDoubt whether any earlier submission ended as unknown
+     * @param firstNs the loop's time when it was first wanted
+     */
+    public boolean retry(Action action, long tag, boolean inDoubt, long firstNs) {
+        return submit(action, tag, inDoubt, NOW, firstNs);
     }
 
     /**
@@ -85,7 +101,6 @@ public final class ClientCore implements Duty {
     public void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
         requireOpen();
         requireNo(cancel.problem());
-        submissions.releaseHeld();
         queries.massCancel(cancel, reply);
     }
 
@@ -151,9 +166,9 @@ public final class ClientCore implements Duty {
         return connection == null ? null : connection.gateway;
     }
 
-    /** Whether the gateway's last heartbeat said that it reaches every shard. */
+    /** Whether the gateway's last heartbeat said that it reaches every shard, and orders can be sent to each. */
     public boolean isReady() {
-        return connection != null && connection.reach() >= connection.listing().shardCount();
+        return connection != null && connection.reach() >= connection.listing().shardCount() && hasEveryCursor();
     }
 
     /** Why the last connection or dial ended. */
@@ -164,11 +179,6 @@ public final class ClientCore implements Duty {
     /** Submissions without a final answer. */
     public int outstanding() {
         return submissions.size();
-    }
-
-    /** How many submissions could not be sent at once, for want of a gateway or of room there, or behind a retry. */
-    public long heldBack() {
-        return submissions.heldBack();
     }
 
     /** Takes the memory for this many outstanding actions now, rather than in the middle of a burst. */
@@ -197,16 +207,27 @@ public final class ClientCore implements Duty {
             return Long.MAX_VALUE;
         }
         long dueNs = finder.work(nowNs);
-        if (connection != null) {
-            dueNs = Math.min(dueNs, connection.awaitAnswer(submissions.oldestSentNs(), nowNs));
-        }
         return Math.min(dueNs, Math.min(submissions.work(nowNs), queries.work(nowNs)));
     }
 
-    private boolean submit(Action action, long tag, boolean reused) {
+    boolean hasEveryCursor() {
+        return listing != null
+                && (settings.session() == 0
+                        || IntStream.range(0, listing.shardCount()).allMatch(shard -> reportPosition(shard) >= 0));
+    }
+
+    /** The patience counts from {@code submittedNs}, and an order's life from {@code firstNs}. */
+    boolean submit(Action action, long tag, boolean reused, long submittedNs, long firstNs) {
         requireOpen();
         requireNo(settings.session() == 0 ? "session 0 can't submit actions" : action.problem());
-        return submissions.submit(action, tag, reused);
+        long nowNs = loop.nanoTime();
+        long deadlineNs = Math.min(firstNs, nowNs) + settings.orderLifeNs();
+        return submissions.submit(action, tag, reused, Math.min(submittedNs, nowNs), deadlineNs, nowNs);
+    }
+
+    /** Without a cursor, a broken connection could lose an action's reports for good. */
+    private boolean hasCursorFor(int instrument) {
+        return listing != null && reportPosition(Sharding.shardOf(instrument, listing.shardCount())) >= 0;
     }
 
     private static void requireNo(@Nullable String problem) {
@@ -268,7 +289,6 @@ public final class ClientCore implements Duty {
                     return;
                 }
                 reports.layOut(latest);
-                submissions.layOut(latest);
             } else if (listing.venueId() != latest.venueId()) {
                 accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
                 return;
@@ -341,7 +361,7 @@ public final class ClientCore implements Duty {
             if (reject.request() < 0) {
                 queries.onReject(reject.request(), cause, retryAfterNs);
             } else {
-                submissions.onReject(reject.request(), cause, retryAfterNs);
+                submissions.onReject(reject.request(), cause, reject.retryAfterMs());
             }
         }
 

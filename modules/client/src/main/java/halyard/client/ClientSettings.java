@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param session the session's durable name within the firm; with 0 there are only queries and the feed
  * @param window the most actions without a final answer; cancels may take an eighth more
- * @param patienceNs how long after its submission an action or query may still be sent
+ * @param patienceNs how long after its submission an action or mass cancel has ended, as unknown if need be
  * @param silenceNs the silence after which a gateway counts as lost
  * @param cursors where the report stream resumes
  */
@@ -24,14 +24,20 @@ public record ClientSettings(
         long silenceNs,
         Cursors cursors) {
 
-    /** 650 ms of the whole venue's peak. Memory is taken only as the window fills. */
-    public static final int DEFAULT_WINDOW = 1 << 18;
+    /** A third of a second at 200,000 actions a second. Memory is taken only as the window fills. */
+    public static final int DEFAULT_WINDOW = 1 << 16;
 
     public static final int MAX_WINDOW = 1 << 22;
     /** A patience that never runs out. */
     public static final long FOREVER = Long.MAX_VALUE / 4;
 
-    static final long DEFAULT_PATIENCE_NS = 30_000_000_000L;
+    /** The promised 2 seconds, less some slack for a busy thread. */
+    public static final long DEFAULT_PATIENCE_NS = 1_900_000_000L;
+
+    /** What an order that is sequenced at its deadline may need for its ack. */
+    private static final long LAST_LEG_NS = 400_000_000;
+
+    private static final long LEAST_QUERY_PATIENCE_NS = 30_000_000_000L;
     static final long DEFAULT_SILENCE_NS = 300_000_000;
     private static final long HEARTBEAT_NS = 100_000_000;
     private static final int MAX_KEY_LENGTH = 1024;
@@ -55,7 +61,7 @@ public record ClientSettings(
                 key,
                 session,
                 DEFAULT_WINDOW,
-                Retries.ALL,
+                Retries.IN_DOUBT,
                 DEFAULT_PATIENCE_NS,
                 DEFAULT_SILENCE_NS,
                 Cursors.NONE);
@@ -79,6 +85,16 @@ public record ClientSettings(
 
     public ClientSettings withCursors(Cursors cursors) {
         return new ClientSettings(gateways, home, key, session, window, retries, patienceNs, silenceNs, cursors);
+    }
+
+    /** How long after its submission a new order or replace may still be sequenced: 1.5 s by default. */
+    public long orderLifeNs() {
+        return patienceNs - Math.min(LAST_LEG_NS, patienceNs / 4);
+    }
+
+    /** A late answer to a query does no harm, and a long list takes its time. */
+    long queryPatienceNs() {
+        return Math.max(patienceNs, LEAST_QUERY_PATIENCE_NS);
     }
 
     /** 0 for the home site, 1 for the nearest and 2 for the last. */

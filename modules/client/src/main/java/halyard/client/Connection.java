@@ -49,7 +49,7 @@ final class Connection implements LinkHandler {
 
     private static final long LOGON_TIMEOUT_NS = 2_000_000_000L;
     /** The protocol promises each attempt an answer within this. */
-    private static final long ANSWER_LIMIT_NS = 2_000_000_000L;
+    static final long ANSWER_LIMIT_NS = 2_000_000_000L;
 
     private static final long PING_INTERVAL_NS = 250_000_000;
     /** A silence is believed only after one more look, in case it was this process that stood still. */
@@ -58,6 +58,7 @@ final class Connection implements LinkHandler {
     final GatewayAddress gateway;
     final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
+    private final Loop loop;
     private final ClientSettings logon;
     private final Owner owner;
     private final Link link;
@@ -77,9 +78,13 @@ final class Connection implements LinkHandler {
     private long punctualSinceNs;
 
     private long unheardNs;
+    private boolean keepsDeadlines;
+    /** The gateway's clock less the loop's. A reading that came late makes it smaller, and so deadlines earlier. */
+    private long clockOffsetNs;
 
     /** Starts to connect, and will log on with the key, session and cursors of {@code logon}. */
     Connection(Loop loop, GatewayAddress gateway, ClientSettings logon, Owner owner) {
+        this.loop = loop;
         this.gateway = gateway;
         this.logon = logon;
         this.owner = owner;
@@ -106,7 +111,13 @@ final class Connection implements LinkHandler {
         link.commit(length);
     }
 
-    void submit(long request, Action action, boolean resubmission) {
+    /** Whether the gateway's version of the protocol has them. */
+    boolean keepsDeadlines() {
+        return keepsDeadlines;
+    }
+
+    /** The deadline is in the loop's time, or {@link Long#MAX_VALUE} for none. */
+    void submit(long request, Action action, boolean resubmission, long actionDeadlineNs) {
         MutableDirectBuffer frame = claim(0);
         submit.wrapAndApplyHeader(frame, 0, header)
                 .request(request)
@@ -118,7 +129,7 @@ final class Connection implements LinkHandler {
                 .side(SideCode.get((short) action.side.ordinal()))
                 .timeInForce(TimeInForceCode.get((short) action.timeInForce.ordinal()))
                 .resubmission(Wire.bool(resubmission))
-                .deadlineNs(0);
+                .deadlineNs(actionDeadlineNs == Long.MAX_VALUE ? 0 : inGatewayTime(actionDeadlineNs));
         if (!action.hasRef()) {
             action.refId.clear();
         }
@@ -127,17 +138,13 @@ final class Connection implements LinkHandler {
 
     /**
      * Ends the connection once an attempt's answer is late, which tells its sender that it is in doubt. After a pause
-     * of this process, what has piled up is read first. Returns when to ask again.
+     * of this process, what has piled up is read first.
      */
-    long awaitAnswer(long sentNs, long nowNs) {
-        if (sentNs == Long.MAX_VALUE) {
-            return Long.MAX_VALUE;
-        }
+    void requireAnswer(long sentNs, long nowNs) {
         long limitNs = Math.max(sentNs + ANSWER_LIMIT_NS, Math.max(sentNs, punctualSinceNs) + logon.silenceNs());
         if (nowNs >= limitNs) {
             end(Disconnect.Cause.SILENT, "the gateway left an attempt unanswered for 2 seconds");
         }
-        return limitNs;
     }
 
     long work(long nowNs) {
@@ -258,12 +265,25 @@ final class Connection implements LinkHandler {
     private void readHeartbeat(DirectBuffer frame) {
         reach = 0;
         unheardNs = heartbeat.wrapAndApplyHeader(frame, 0, headerIn).silenceMs() * 1_000_000L;
+        readClock(heartbeat.clockNs());
         for (var shard : heartbeat.shards()) {
             reach += shard.reachableRaw() != 0 ? 1 : 0;
         }
     }
 
+    private void readClock(long clockNs) {
+        keepsDeadlines = clockNs != HeartbeatDecoder.clockNsNullValue();
+        clockOffsetNs = keepsDeadlines ? clockNs - loop.nanoTime() : 0;
+    }
+
+    /** Never 0, which would mean no deadline. */
+    private long inGatewayTime(long loopNs) {
+        long gatewayNs = loopNs + clockOffsetNs;
+        return gatewayNs == 0 ? -1 : gatewayNs;
+    }
+
     private void onAccepted(LogonAcceptedDecoder in) {
+        readClock(in.clockNs());
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");
         }

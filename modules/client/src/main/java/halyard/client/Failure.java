@@ -1,16 +1,15 @@
 package halyard.client;
 
 import halyard.orders.RejectCause;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Why an action ended without an ack, or a query without an answer.
  *
  * @param cause the last retryable reject's cause, for {@link Kind#REJECTED}
+ * @param retryAfterMs how long that reject asked the caller to wait before sending it again
  */
-public record Failure(Kind kind, @Nullable RejectCause cause, String reason) {
+public record Failure(Kind kind, @Nullable RejectCause cause, String reason, int retryAfterMs) {
     /** What the caller may conclude. */
     public enum Kind {
         /** Not sequenced by this submission. It may be submitted again. */
@@ -24,13 +23,18 @@ public record Failure(Kind kind, @Nullable RejectCause cause, String reason) {
     static final Failure IN_DOUBT =
             new Failure(Kind.UNKNOWN, null, "the action may have been sequenced: resubmit its ID, or cancel it");
 
-    // Made once, because an overloaded venue rejects at the rate of the order path.
-    private static final List<Failure> REJECTS = Arrays.stream(RejectCause.values())
-            .map(cause -> new Failure(Kind.REJECTED, cause, "rejected (" + cause + "); it may be sent again"))
-            .toList();
+    static final Failure NO_GATEWAY = rejected(RejectCause.UNREACHABLE, 0);
+
+    public Failure(Kind kind, @Nullable RejectCause cause, String reason) {
+        this(kind, cause, reason, 0);
+    }
 
     static Failure rejected(RejectCause cause) {
-        return REJECTS.get(cause.ordinal());
+        return rejected(cause, 0);
+    }
+
+    static Failure rejected(RejectCause cause, int retryAfterMs) {
+        return new Failure(Kind.REJECTED, cause, "rejected (" + cause + "); it may be sent again", retryAfterMs);
     }
 
     static Failure invalid(String reason) {

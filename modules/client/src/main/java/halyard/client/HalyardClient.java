@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class HalyardClient implements AutoCloseable {
     private static final Failure CLOSED =
             new Failure(Failure.Kind.REJECTED, RejectCause.UNREACHABLE, "the client is closed");
+    private static final long CURSOR_WAIT_NS = 1_000_000_000;
+    private static final long POLL_NS = 1_000_000;
 
     private final ClientSettings settings;
     private final @Nullable Consumer<Execution> onFill;
@@ -169,6 +172,11 @@ public final class HalyardClient implements AutoCloseable {
             stop(new Failure(Failure.Kind.REJECTED, RejectCause.UNREACHABLE, problem));
             throw new HalyardException(Objects.requireNonNull(stopped));
         }
+        // Orders for a shard are rejected until its cursor has come. One that is down must not hold up the rest.
+        long limitNs = System.nanoTime() + CURSOR_WAIT_NS;
+        while (stopped == null && !ask(core::hasEveryCursor) && System.nanoTime() - limitNs < 0) {
+            LockSupport.parkNanos(POLL_NS);
+        }
     }
 
     private CompletableFuture<Receipt> submit(Request request, boolean reused) {
@@ -176,8 +184,9 @@ public final class HalyardClient implements AutoCloseable {
             throw new IllegalStateException("only a client with a session can submit; set one in the builder");
         }
         Action action = request.toAction(listing());
+        long submittedNs = loop.nanoTime();
         return call(Submissions.limitFor(action.kind, settings.window()), (Call<Receipt> call) -> {
-            if (!(reused ? core.resubmit(action, call.tag) : core.submit(action, call.tag))) {
+            if (!core.submit(action, call.tag, reused, submittedNs, submittedNs)) {
                 call.onFailure(windowFull);
             }
         });

@@ -27,15 +27,15 @@ final class Queries {
     private static final long RETRY_NS = 20_000_000;
 
     private final Loop loop;
-    private final long patienceNs;
+    private final ClientSettings settings;
     private final LongSupplier requests;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final List<Query<?>> open = new ArrayList<>();
     private @Nullable Connection connection;
 
-    Queries(Loop loop, long patienceNs, LongSupplier requests) {
+    Queries(Loop loop, ClientSettings settings, LongSupplier requests) {
         this.loop = loop;
-        this.patienceNs = patienceNs;
+        this.settings = settings;
         this.requests = requests;
     }
 
@@ -50,6 +50,7 @@ final class Queries {
     /** It leaves at once, so that it stays ahead of the orders that are submitted after it. */
     void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
         var query = new MassCancelQuery(cancel, reply);
+        query.expiryNs = loop.nanoTime() + settings.patienceNs();
         if (start(query) && connection != null) {
             send(query, connection);
         }
@@ -196,7 +197,7 @@ final class Queries {
         final int account;
         final int instrument;
         final Reply<T> reply;
-        final long expiryNs = loop.nanoTime() + patienceNs;
+        long expiryNs = loop.nanoTime() + settings.queryPatienceNs();
         /** 0 while it waits to be sent. */
         long request;
 

@@ -1,11 +1,17 @@
 package halyard.client;
 
-/** Which actions the client sends again by itself. It always uses the same ID. */
+import halyard.orders.ActionKind;
+
+/** Which actions the client sends again by itself, within its patience. It always uses the same ID. */
 public enum Retries {
-    /** Those that were rejected, and those in doubt. */
+    /** Those in doubt, and all that were rejected. The caller hears of a reject only when the patience ends. */
     ALL,
-    /** Only those in doubt. A reject of any other goes to the caller. */
+    /** Those in doubt, and rejected cancels. Any other reject goes to the caller at once. The default. */
     IN_DOUBT,
-    /** None. An action in doubt fails as unknown unless the report stream soon brings its ack. */
-    NONE
+    /** None. An action in doubt fails as unknown unless the report stream brings its ack in time. */
+    NONE;
+
+    boolean resendsRejected(ActionKind kind) {
+        return this == ALL || (this == IN_DOUBT && kind == ActionKind.CANCEL);
+    }
 }

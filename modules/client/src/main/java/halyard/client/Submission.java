@@ -2,17 +2,18 @@ package halyard.client;
 
 import halyard.orders.Action;
 import halyard.orders.ClientId;
-import halyard.orders.RejectCause;
 import org.jspecify.annotations.Nullable;
 
-/** One submitted action, from {@code submit} to its final answer. Pooled. */
+/** One submitted action, from {@code submit} until its caller and its last attempt both have their answers. Pooled. */
 final class Submission {
     enum State {
         /** In the pool, or answered and not yet dropped from a queue. */
         DONE,
         IN_FLIGHT,
-        /** In a queue, to be sent or to run out of time. */
-        WAITING
+        /** In a queue, to be sent again or given back. */
+        QUEUED,
+        /** In doubt, and not to be sent again. Only the report stream can settle it. */
+        LISTENING
     }
 
     final int slot;
@@ -26,29 +27,33 @@ final class Submission {
     /** The latest attempt's request number. */
     long request;
 
-    long expiryNs;
+    long submittedNs;
+    /** After this it must not enter the market. */
+    long deadlineNs;
+
+    long sentNs;
     long notBeforeNs;
+    /** Those that the client rejected itself count too. */
     int attempts;
-    int setbacks;
+
+    boolean wasSent;
     /** An attempt of this submission may have been sequenced. No later reject changes that. */
     boolean inDoubt;
     /** Some other submission may have used the ID. */
     boolean reused;
-    /** Later actions of its account and instrument must queue behind it. */
+    /** No later action of its account and instrument, a cancel apart, may pass it. */
     boolean blocks;
-    /** Whether its attempt in flight came out of a {@link Lane}. */
-    boolean hasTurn;
+    /** Its caller has been told that its fate is unknown. It keeps its place in the window until the gateway answers. */
+    boolean overdue;
 
-    /** An action that was never sent counts as unable to reach the venue. */
-    RejectCause lastCause = RejectCause.UNREACHABLE;
+    /** What its caller hears if it ends now and is not in doubt. */
+    Failure lastReject = Failure.NO_GATEWAY;
 
+    /** In the table's bucket. */
     @Nullable
     Submission next;
 
-    // Its attempt in flight, in the SendWindow. While it is held for room there, the time is that of its submission.
-    long sentNs;
-    long sentNumber;
-
+    // Among the open ones, in the session's order.
     @Nullable
     Submission older;
 

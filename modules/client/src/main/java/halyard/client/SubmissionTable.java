@@ -2,7 +2,6 @@ package halyard.client;
 
 import halyard.orders.Action;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
@@ -19,6 +18,8 @@ final class SubmissionTable {
     private final IntArrayList free = new IntArrayList();
 
     private @Nullable Submission[] buckets = new Submission[16];
+    private @Nullable Submission oldest;
+    private @Nullable Submission newest;
     private int size;
     private long requestCount;
 
@@ -57,6 +58,14 @@ final class SubmissionTable {
             }
         }
         link(submission);
+        submission.older = newest;
+        submission.newer = null;
+        if (newest == null) {
+            oldest = submission;
+        } else {
+            newest.newer = submission;
+        }
+        newest = submission;
         return submission;
     }
 
@@ -64,15 +73,15 @@ final class SubmissionTable {
     @Nullable
     Submission answeredBy(Ack ack, long lastSerial) {
         long hash = ack.clientId.quickHash(seed, ack.account, ack.instrument);
-        Submission oldest = null;
+        Submission first = null;
         for (Submission other = buckets[bucketOf(hash)]; other != null; other = other.next) {
-            if (other.attempts > 0
-                    && other.serial <= (oldest == null ? lastSerial : oldest.serial)
+            if (other.wasSent
+                    && other.serial <= (first == null ? lastSerial : first.serial)
                     && other.hasId(hash, ack.account, ack.instrument, ack.clientId)) {
-                oldest = other;
+                first = other;
             }
         }
-        return oldest;
+        return first;
     }
 
     /** A positive number that no other attempt of this client has. */
@@ -91,12 +100,18 @@ final class SubmissionTable {
                 : null;
     }
 
-    /** Those in a state, in the session's order. */
-    List<Submission> inState(Submission.State state) {
-        return slots.stream()
-                .filter(submission -> submission.state == state)
-                .sorted(Comparator.comparingLong(submission -> submission.serial))
-                .toList();
+    @Nullable
+    Submission oldest() {
+        return oldest;
+    }
+
+    /** A copy of the open ones, in the session's order. */
+    List<Submission> all() {
+        var all = new ArrayList<Submission>(size);
+        for (Submission submission = oldest; submission != null; submission = submission.newer) {
+            all.add(submission);
+        }
+        return all;
     }
 
     void close(Submission submission) {
@@ -109,6 +124,16 @@ final class SubmissionTable {
                 before = Objects.requireNonNull(before.next);
             }
             before.next = submission.next;
+        }
+        if (submission.older == null) {
+            oldest = submission.newer;
+        } else {
+            submission.older.newer = submission.newer;
+        }
+        if (submission.newer == null) {
+            newest = submission.older;
+        } else {
+            submission.newer.older = submission.older;
         }
         submission.state = Submission.State.DONE;
         size--;

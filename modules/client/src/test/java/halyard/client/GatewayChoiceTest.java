@@ -66,7 +66,7 @@ class GatewayChoiceTest {
         scene.north.onAttempt = attempt -> scene.north.reject(attempt.request(), 20, SiteCode.WEST);
         scene.west.onAttempt = scene.west::ack;
         scene.north.reachable[0] = false;
-        scene.start().order("a");
+        scene.start(settings -> settings.withRetries(Retries.ALL)).order("a");
         scene.run(300);
 
         assertThat(scene.visits).containsExactly(NORTH, WEST);

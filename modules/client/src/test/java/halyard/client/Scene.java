@@ -5,6 +5,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -24,6 +25,7 @@ final class Scene implements ClientListener {
     final List<String> reports = new ArrayList<>();
     final List<Site> visits = new ArrayList<>();
     final List<Disconnect.Cause> disconnects = new ArrayList<>();
+    Loop loop;
     ClientCore client;
     String refusal;
     Runnable onAnswer = () -> {};
@@ -35,7 +37,7 @@ final class Scene implements ClientListener {
         for (Site site : List.of(Site.WEST, Site.SOUTH, Site.NORTH)) {
             var address = new Address(site.toString(), 1);
             ScriptedGateway gateway = List.of(north, south, west).get(site.ordinal());
-            world.newLoop(site.toString(), site.ordinal()).start(loop -> gateway.listen(loop, address));
+            world.newLoop(site.toString(), site.ordinal()).start(own -> gateway.listen(own, address));
             world.network().setDelay(CLIENT_ZONE, site.ordinal(), 100_000, 0);
             gateways.add(new GatewayAddress(site, address));
         }
@@ -51,7 +53,11 @@ final class Scene implements ClientListener {
 
     Scene start(UnaryOperator<ClientSettings> change, AttemptObserver observer) {
         ClientSettings settings = change.apply(ClientSettings.of(gateways, Site.NORTH, ScriptedGateway.KEY, 1));
-        world.newLoop("client", CLIENT_ZONE).start(loop -> client = new ClientCore(loop, settings, this, observer));
+        world.newLoop("client", CLIENT_ZONE).start(started -> {
+            loop = started;
+            client = new ClientCore(loop, settings, this, observer);
+            return client;
+        });
         run(10);
         return this;
     }

@@ -59,7 +59,8 @@ final class ScriptedGateway implements Duty {
             int instrument,
             KindCode kind,
             String clientId,
-            boolean resubmission) {}
+            boolean resubmission,
+            long deadlineNs) {}
 
     final List<Attempt> attempts = new ArrayList<>();
     /** The cursors of each logon but a probe's, as "shard:position:number". */
@@ -304,7 +305,8 @@ final class ScriptedGateway implements Duty {
     private void heartbeat(Link link) {
         var out = new HeartbeatEncoder()
                 .wrapAndApplyHeader(link.claim(256), 0, header)
-                .silenceMs(0);
+                .silenceMs(0)
+                .clockNs(loop.nanoTime());
         var shards = out.shardsCount(
                 (int) Arrays.stream(positions).filter(position -> position >= 0).count());
         for (int shard = 0; shard < SHARDS; shard++) {
@@ -336,7 +338,8 @@ final class ScriptedGateway implements Duty {
                             in.instrument(),
                             in.kind(),
                             in.clientId(),
-                            in.resubmission() == Bool.YES));
+                            in.resubmission() == Bool.YES,
+                            in.deadlineNs()));
                     onAttempt.accept(last());
                 }
                 case SubscribeDecoder.TEMPLATE_ID ->
@@ -408,6 +411,7 @@ final class ScriptedGateway implements Duty {
             link.commit(listing.limit());
             link.commit(new LogonAcceptedEncoder()
                     .wrapAndApplyHeader(link.claim(256), 0, header)
+                    .clockNs(loop.nanoTime())
                     .venueId(VENUE_ID)
                     .firstAccount(1)
                     .lastAccount(1_000_000)

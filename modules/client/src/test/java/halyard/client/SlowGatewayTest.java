@@ -1,18 +1,12 @@
 package halyard.client;
 
-import static halyard.orders.ActionKind.CANCEL;
 import static halyard.orders.ActionKind.NEW;
-import static halyard.orders.ActionKind.REDUCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.ScriptedGateway.Attempt;
 import halyard.orders.Action;
-import halyard.orders.ClientId;
-import halyard.orders.MassCancel;
-import halyard.orders.MassCancelResult;
 import halyard.orders.Site;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** North's gateway acks only so many attempts a millisecond, and the rest wait as they would in its socket. */
@@ -23,7 +17,6 @@ class SlowGatewayTest {
     private final ArrayDeque<Attempt> unread = new ArrayDeque<>();
     private int acksEachMs;
     private long distanceMs;
-    private long longestWaitMs;
     private int count;
 
     SlowGatewayTest() {
@@ -31,136 +24,49 @@ class SlowGatewayTest {
     }
 
     @Test
-    void whatTheGatewayCannotTakeIsRejectedByTheClient() {
-        scene.start(settings -> settings.withRetries(Retries.IN_DOUBT));
-        acksEachMs = 2;
-
-        send(5000, 20);
-
-        assertThat(longestWaitMs).isLessThan(1000);
-        assertThat(ends("acked")).as("the gateway is never idle").isGreaterThan(9900);
-        assertThat(scene.client.outstanding()).as("half a second's worth").isLessThan(10_000);
-        send(1000, 0);
-        assertThat(ends("acked") + ends("REJECTED")).isEqualTo(count);
-        assertThat(scene.north.attempts).as("no rejected order was sent").hasSize(ends("acked"));
-        assertThat(scene.disconnects).isEmpty();
-    }
-
-    @Test
-    void theWindowFollowsAGatewayThatSlowsDown() {
-        scene.start(settings -> settings.withRetries(Retries.IN_DOUBT));
-
-        for (acksEachMs = 32; acksEachMs >= 1; acksEachMs /= 2) {
-            send(1000, 30);
-        }
-
-        assertThat(longestWaitMs).isLessThan(1000);
-        assertThat(scene.disconnects).isEmpty();
-    }
-
-    @Test
-    void withRetriesEveryOrderIsSentInItsTurn() {
+    void everyCallerHasAnAnswerWithinTwoSecondsHoweverSlowTheGatewayIs() {
         scene.start();
         acksEachMs = 2;
 
-        send(1000, 20);
-        send(9500, 0);
+        send(1, 20_000);
+        send(1998, 0);
 
-        assertThat(longestWaitMs).isLessThan(1000);
-        assertThat(ends("acked")).isEqualTo(count);
-        assertThat(scene.north.attemptedIds().stream().map(Integer::valueOf))
-                .isSorted()
-                .hasSize(count);
+        assertThat(ends("acked")).isGreaterThan(3700);
+        assertThat(ends("acked") + ends("UNKNOWN")).isEqualTo(count);
+        assertThat(scene.client.outstanding()).isZero();
     }
 
     @Test
-    void cancelsReducesAndResubmissionsAreNotRejectedWithTheOrders() {
-        scene.start(settings -> settings.withRetries(Retries.IN_DOUBT));
-        acksEachMs = 4;
+    void anAttemptKeepsItsPlaceInTheWindowUntilTheGatewayAnswers() {
+        scene.start(settings -> settings.withWindow(10).withPatienceNs(500 * MS));
+        send(1, 10);
+        send(600, 0);
+        assertThat(ends("UNKNOWN")).isEqualTo(10);
+        assertThat(scene.order("more")).isFalse();
 
-        for (int ms = 0; ms < 3000; ms++) {
-            scene.submit(Scene.action(CANCEL, 1, 1, "cancel" + ms));
-            scene.submit(Scene.action(REDUCE, 1, 1, "reduce" + ms));
-            scene.client.resubmit(Scene.action(NEW, 2, 1, "again" + ms), 0);
-            send(1, 20);
-        }
-        send(2000, 0);
+        acksEachMs = 10;
+        send(2, 0);
 
-        assertThat(ends("REJECTED")).isPositive();
-        for (String stem : List.of("cancel", "reduce", "again")) {
-            assertThat(scene.answers.stream().filter(answer -> answer.contains(stem)))
-                    .hasSize(3000)
-                    .allMatch(answer -> answer.endsWith("acked"));
-        }
+        assertThat(scene.order("more")).isTrue();
+        assertThat(scene.answers).hasSize(10);
+        assertThat(scene.reports).hasSize(10);
     }
 
     @Test
-    void aMassCancelDoesNotPassHeldOrders() {
-        fillTheWindow();
-
-        scene.client.massCancel(MassCancel.ofAccount(1, 0, ClientId.of("all")), new Reply<>() {
-            @Override
-            public void onAnswer(MassCancelResult answer) {}
-
-            @Override
-            public void onFailure(Failure failure) {}
-        });
-        scene.run(1);
-
-        assertThat(scene.north.attempts).hasSize(count);
-    }
-
-    @Test
-    void anOrderDoesNotPassAHeldCancel() {
-        scene.start();
-        send(1, 200);
-        send(200, 0);
-        scene.submit(Scene.action(CANCEL, 1, 1, "held"));
-        assertThat(scene.client.heldBack()).isEqualTo(1);
-        unread.forEach(scene.north::ack);
-        unread.clear();
-        scene.onAnswer = () -> {
-            if (scene.answers.size() == 200) {
-                scene.submit(Scene.action(NEW, 1, 1, "later"));
-            }
-        };
-
-        scene.run(5);
-
-        assertThat(scene.north.attemptedIds()).endsWith("held", "later");
-    }
-
-    @Test
-    void aBurstIsNotHeldHoweverFarTheVenueIs() {
+    void aSessionCarries200000ActionsASecondOverA70MsRoundTrip() {
         scene.start();
         acksEachMs = Integer.MAX_VALUE;
+        distanceMs = 70;
 
-        for (long farMs : List.of(3, 74, 144)) {
-            distanceMs = farMs;
-            send(2500, 1);
-            send(300, 50);
-            send(1, 10_000);
-            send(200, 0);
-        }
+        send(500, 200);
+        send(72, 0);
 
-        assertThat(scene.client.heldBack()).isZero();
-        assertThat(ends("acked")).isEqualTo(count);
-    }
-
-    @Test
-    void aFewSlowAnswersDoNotHoldABurstBack() {
-        scene.start();
-
-        send(1, 10);
-        send(500, 0);
-        send(1, 10_000);
-
-        assertThat(scene.north.attempts).hasSize(10_010);
+        assertThat(ends("acked")).isEqualTo(100_000);
     }
 
     @Test
     void aGatewayThatLeavesAnAttemptUnansweredForTwoSecondsIsLeft() {
-        scene.start();
+        scene.start(settings -> settings.withPatienceNs(5000 * MS));
         scene.south.onAttempt = scene.south::ack;
 
         send(1, 1);
@@ -173,12 +79,16 @@ class SlowGatewayTest {
         assertThat(scene.answers).containsExactly("1 1 acked");
     }
 
-    private void fillTheWindow() {
+    @Test
+    void itIsLeftThoughTheCallerHasAlreadyBeenToldUnknown() {
         scene.start();
-        send(1, 200);
-        send(200, 0);
-        send(1, 10);
-        assertThat(scene.north.attempts).hasSize(200);
+
+        send(1, 1);
+        scene.run(2020);
+
+        assertThat(scene.answers).containsExactly("1 1 UNKNOWN");
+        assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
+        assertThat(scene.south.attempts).isEmpty();
     }
 
     private void send(int ms, int eachMs) {
@@ -189,7 +99,6 @@ class SlowGatewayTest {
             }
             scene.run(1);
             for (int i = 0; i < acksEachMs && !unread.isEmpty() && waitMs(unread.getFirst()) >= distanceMs; i++) {
-                longestWaitMs = Math.max(longestWaitMs, waitMs(unread.getFirst()));
                 scene.north.ack(unread.remove());
             }
         }

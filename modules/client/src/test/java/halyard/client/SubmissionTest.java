@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SubmissionTest {
@@ -54,20 +55,25 @@ class SubmissionTest {
     void nothingGoesToAShardWithoutACursor() {
         north.positions[1] = -1;
         scene.start();
-        scene.submit(action(ActionKind.NEW, 1, 2, "held"));
+        scene.submit(action(ActionKind.NEW, 1, 2, "early"));
         scene.order("free");
         scene.run(200);
         assertThat(north.attemptedIds()).containsExactly("free");
 
+        assertThat(scene.answers).containsExactly("1 early REJECTED");
+        assertThat(scene.client.isReady()).isFalse();
+
         north.positions[1] = 40;
         scene.run(110);
+        scene.submit(action(ActionKind.NEW, 1, 2, "later"));
+        scene.run(1);
 
-        assertThat(north.attemptedIds()).containsExactly("free", "held");
+        assertThat(north.attemptedIds()).containsExactly("free", "later");
     }
 
     @Test
-    void aRejectIsRetriedAfterItsDelayAndIsNoResubmission() {
-        scene.start().order("a");
+    void aRejectedCancelIsRetriedAfterItsDelayAndIsNoResubmission() {
+        scene.start().submit(action(ActionKind.CANCEL, 1, 1, "a"));
         scene.run(1);
         north.reject(north.last().request(), 50, SiteCode.NONE);
         scene.run(49);
@@ -82,71 +88,122 @@ class SubmissionTest {
     @Test
     void anIdThatMayHaveBeenUsedIsAlwaysMarked() {
         north.onAttempt = north::reject;
-        scene.start().client.resubmit(action(ActionKind.NEW, 1, 1, "a"), 1);
+        scene.start(settings -> settings.withRetries(Retries.ALL))
+                .client
+                .resubmit(action(ActionKind.NEW, 1, 1, "a"), 1);
         scene.run(50);
 
         assertThat(north.attempts).hasSizeGreaterThan(1).allMatch(Attempt::resubmission);
     }
 
     @Test
-    void retriesKeepTheirOrderAndOnlyCancelsAndStrangersPassThem() {
-        scene.start().order("first");
-        scene.order("second");
+    void onlyCancelsAndStrangersPassAnActionInDoubt() {
+        scene.start().submit(action(ActionKind.REPLACE, 1, 1, "first"));
         scene.run(1);
-        north.reject(north.attempts.get(1).request(), 10, SiteCode.NONE);
-        north.reject(north.attempts.get(0).request(), 30, SiteCode.NONE);
+        north.unknown(north.last());
         scene.run(1);
         north.attempts.clear();
 
-        scene.submit(action(ActionKind.REPLACE, 1, 1, "replace"));
+        scene.submit(action(ActionKind.REPLACE, 1, 1, "second"));
         scene.submit(action(ActionKind.CANCEL, 1, 1, "cancel"));
         scene.submit(action(ActionKind.NEW, 2, 1, "stranger"));
         scene.run(100);
 
-        assertThat(north.attemptedIds()).containsExactly("cancel", "stranger", "first", "second", "replace");
+        assertThat(north.attemptedIds()).containsExactly("cancel", "stranger", "first");
+        assertThat(scene.answers).containsExactly("2 second REJECTED");
     }
 
     @Test
-    void aShardThatIsDownGetsProbesAndNoStorm() {
+    void byDefaultARejectGoesStraightToTheCaller() {
         north.onAttempt = north::reject;
+        scene.start().order("new");
+        scene.submit(action(ActionKind.REPLACE, 1, 1, "replace"));
+        scene.client.resubmit(action(ActionKind.NEW, 1, 1, "again"), 3);
+        scene.run(1);
+        assertThat(scene.answers).containsExactly("1 new REJECTED", "2 replace REJECTED", "3 again REJECTED");
+
+        scene.run(3000);
+
+        assertThat(north.attempts).hasSize(3);
+    }
+
+    @Test
+    void aCancelThatIsAlwaysRejectedComesBackWithinTwoSecondsAndMakesNoStorm() {
+        north.onAttempt = north::reject;
+        scene.start().submit(action(ActionKind.CANCEL, 1, 1, "c"));
+        scene.run(1999);
+
+        assertThat(scene.answers).containsExactly("1 c REJECTED");
+        assertThat(north.attempts).hasSizeBetween(10, 20);
+    }
+
+    @Test
+    void withoutAGatewayAnOrderIsRejectedAtOnceAndACancelWaits() {
+        List.of(north, scene.south, scene.west).forEach(gateway -> gateway.onAttempt = gateway::ack);
         scene.start();
-        IntStream.rangeClosed(1, 5000).forEach(account -> scene.submit(action(ActionKind.NEW, account, 1, "a")));
-        scene.run(2000);
-        assertThat(north.attempts.size() - 5000).isBetween(20, 2000);
+        Arrays.stream(Site.values()).forEach(scene::silence);
+        scene.run(400);
+        scene.order("order");
+        scene.submit(action(ActionKind.CANCEL, 1, 1, "cancel"));
+        assertThat(scene.answers).as("no callback inside submit").isEmpty();
+        scene.run(1);
+        assertThat(scene.answers).containsExactly("1 order REJECTED");
 
-        north.onAttempt = north::ack;
-        scene.run(150);
+        scene.world.network().heal();
+        scene.run(1400);
 
-        assertThat(scene.answers).hasSize(5000).allMatch(answer -> answer.endsWith("acked"));
+        assertThat(Stream.of(north, scene.south, scene.west).flatMap(gateway -> gateway.attemptedIds().stream()))
+                .containsExactly("cancel");
     }
 
     @Test
-    void anOutagesBacklogLeavesWithoutWaitingForAcks() {
-        north.onAttempt = north::reject;
-        scene.start();
-        IntStream.rangeClosed(1, 5000).forEach(account -> scene.submit(action(ActionKind.NEW, account, 1, "a")));
-        scene.run(200);
-        north.onAttempt = attempt -> {};
-        north.attempts.clear();
+    void anOrderInDoubtEndsAsUnknownWithinTwoSecondsAndIsNotSentAfterThat() {
+        scene.start().order("a");
+        scene.run(1);
+        Arrays.stream(Site.values()).forEach(scene::silence);
+        scene.run(1998);
+        assertThat(scene.answers).containsExactly("1 a UNKNOWN");
 
-        scene.run(64 + 50 + 5);
+        scene.world.network().heal();
+        scene.run(5000);
 
-        assertThat(north.attempts).hasSize(5000);
+        assertThat(scene.client.gateway()).isNotNull();
+        assertThat(Stream.of(north, scene.south, scene.west).flatMap(gateway -> gateway.attempts.stream()))
+                .hasSize(1);
     }
 
     @Test
-    void withoutRetriesARejectGoesToTheCaller() {
-        north.onAttempt = north::reject;
-        scene.start(settings -> settings.withRetries(Retries.IN_DOUBT)).order("a");
-        scene.run(200);
+    void everyAttemptAtAnOrderHasItsFirstDeadlineInTheGatewaysClock() {
+        north.onAttempt = north::unknown;
+        scene.start().order("a");
+        long submittedNs = north.nanoTime();
+        scene.run(1999);
 
-        assertThat(scene.answers).containsExactly("1 a REJECTED");
-        assertThat(north.attempts).hasSize(1);
+        assertThat(scene.answers).containsExactly("1 a UNKNOWN");
+        assertThat(north.attempts)
+                .hasSizeGreaterThan(5)
+                .allSatisfy(attempt ->
+                        assertThat(attempt.deadlineNs() - submittedNs).isBetween(1_490_000_000L, 1_510_000_000L));
+    }
+
+    @Test
+    void aRetryPastItsFirstDeadlineLeavesOnlyAsALookup() {
+        scene.start().run(2000);
+        long firstNs = scene.loop.nanoTime() - 1_600_000_000;
+
+        scene.client.retry(action(ActionKind.NEW, 1, 1, "rejected"), 1, false, firstNs);
+        scene.client.retry(action(ActionKind.NEW, 1, 1, "doubted"), 2, true, firstNs);
+        scene.run(1);
+
+        assertThat(scene.answers).containsExactly("1 rejected REJECTED");
+        assertThat(north.attemptedIds()).containsExactly("doubted");
+        assertThat(north.last().resubmission()).isTrue();
+        assertThat(north.last().deadlineNs()).isLessThan(north.last().atNs());
     }
 
     @Test
     void aLaterRejectSaysNothingOfAnAttemptInDoubt() {
-        scene.start(settings -> settings.withRetries(Retries.IN_DOUBT).withPatienceNs(500_000_000));
+        scene.start(settings -> settings.withPatienceNs(500_000_000));
         north.onAttempt = north::unknown;
         scene.order("a");
         scene.run(1);
@@ -164,7 +221,7 @@ class SubmissionTest {
 
     @Test
     void anOrderThatOutlivesItsPatienceIsNeverSentLate() {
-        scene.start(settings -> settings.withPatienceNs(500_000_000));
+        scene.start(settings -> settings.withRetries(Retries.ALL).withPatienceNs(500_000_000));
         Arrays.stream(Site.values()).forEach(scene::silence);
         scene.run(400);
         scene.order("a");
@@ -229,7 +286,7 @@ class SubmissionTest {
     void closingTellsWhatWasSentFromWhatWasNot() {
         north.positions[1] = -1;
         scene.start().order("sent");
-        scene.submit(action(ActionKind.NEW, 1, 2, "unsent"));
+        scene.submit(action(ActionKind.CANCEL, 1, 2, "unsent"));
         scene.order("bad");
         scene.run(1);
         north.invalid(north.last().request(), "not yours");
@@ -245,7 +302,7 @@ class SubmissionTest {
     @Test
     void theObserverSeesWhatTheListenerIsSpared() {
         var seen = new ArrayList<String>();
-        scene.start(settings -> settings, new AttemptObserver() {
+        scene.start(settings -> settings.withRetries(Retries.ALL), new AttemptObserver() {
             @Override
             public void onAttempt(long tag, Action action, int attempt, boolean resubmission) {
                 seen.add("attempt " + attempt + (resubmission ? " marked" : ""));
@@ -293,7 +350,7 @@ class SubmissionTest {
                 }
             };
         }
-        scene.start();
+        scene.start(settings -> settings.withRetries(Retries.ALL).withPatienceNs(ClientSettings.FOREVER));
         for (int i = 0; i < 20_000; i++) {
             ActionKind kind = ActionKind.values()[random.nextInt(4)];
             scene.submit(action(kind, 1 + random.nextInt(20), 1 + random.nextInt(3), "id" + random.nextInt(300)));

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * How to check.
  *
- * @param answerLimit how long an attempt may wait for its first answer, or for its connection to end
+ * @param answerLimit how long a caller may wait after submitting, and an attempt while its connection lasts
  * @param wholeHistory whether the record holds every attempt that the venue ever got, so that nothing in it can be put
  *     down to another client
  * @param threads with 1, the caller's thread does all the work

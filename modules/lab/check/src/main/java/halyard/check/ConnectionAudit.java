@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionAudit {
     /** What lasts from one of a client's connections to the next. Its streams belong to the latest that began them. */
     static final class Client {
+        final int number;
         final FeedAudit feed;
 
         @Nullable
@@ -46,7 +47,8 @@ final class ConnectionAudit {
         @Nullable
         ConnectionAudit subscribed;
 
-        Client(FeedAudit feed) {
+        Client(int number, FeedAudit feed) {
+            this.number = number;
             this.feed = feed;
         }
 
@@ -59,8 +61,8 @@ final class ConnectionAudit {
     }
 
     final AnswerAudit answers;
+    final Client client;
     private final Evidence evidence;
-    private final Client client;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final List<ReportAudit.Cursor> cursors = new ArrayList<>();
     private final Map<Long, FeedAudit.Request> subscriptions = new HashMap<>();

@@ -2,6 +2,7 @@ package halyard.check;
 
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.orders.ByteReader;
+import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -14,6 +15,7 @@ final class LaneAudit implements RecordSource.BlockHandler {
     private final Evidence evidence;
     private final IdAudit.Dealer ids;
     private final History.Dealer history;
+    private final CallerAudit callers;
     private final EpochAudit epochs = new EpochAudit();
     private final ByteReader in = new ByteReader();
     private final Coder coder = new Coder.Reading(in);
@@ -25,6 +27,7 @@ final class LaneAudit implements RecordSource.BlockHandler {
     private LaneAudit(Evidence evidence, int lane) {
         this.evidence = evidence;
         ids = new IdAudit.Dealer(evidence, lane);
+        callers = new CallerAudit(evidence);
         history = new History.Dealer(evidence);
     }
 
@@ -52,13 +55,21 @@ final class LaneAudit implements RecordSource.BlockHandler {
                 case FILL -> onFill(connection(number), in.readVarLong());
                 case UPDATE -> onUpdate(connection(number));
                 case FRAME -> onFrame(connection(number), block, length);
+                case SUBMITTED -> callers.onSubmitted(number, readId(), coder.flag(false), coder.number(0), now);
+                case ANSWERED -> callers.onAnswered(number, readId(), coder.flag(false), now);
             }
         }
     }
 
+    private ScopedId readId() {
+        var id = new ScopedId(coder.integer(0), coder.integer(0), new ClientId());
+        coder.id(id.id());
+        return id;
+    }
+
     private void onConnecting(int number, int clientNumber) {
         var client = clients.computeIfAbsent(
-                clientNumber, (int key) -> new ConnectionAudit.Client(new FeedAudit(evidence, history, key)));
+                clientNumber, (int key) -> new ConnectionAudit.Client(key, new FeedAudit(evidence, history, key)));
         connections.put(number, new ConnectionAudit(evidence, client, new AnswerAudit(evidence, ids)));
     }
 
@@ -74,6 +85,7 @@ final class LaneAudit implements RecordSource.BlockHandler {
         var ack = new SeenAck();
         if (read(connection, ack)) {
             connection.onAck(reportNumber, ack);
+            callers.onAck(connection.client.number, connection.shardOf(ack), ack);
             ids.ack(ack);
         }
     }
@@ -129,6 +141,7 @@ final class LaneAudit implements RecordSource.BlockHandler {
     private void finish() {
         connections.values().forEach(connection -> connection.answers.onEnd(now, "the record ended"));
         clients.values().forEach(ConnectionAudit.Client::finish);
+        callers.finish(now);
         evidence.epochs.addAll(epochs);
         ids.finish();
         history.finish();

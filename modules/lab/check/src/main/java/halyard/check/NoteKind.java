@@ -17,5 +17,9 @@ enum NoteKind {
     /** A {@link SeenUpdate}. */
     UPDATE,
     /** A length and a frame as it was on the wire: one of a rare kind, or a malformed one. */
-    FRAME
+    FRAME,
+    /** A caller submitted an action: its ID, whether that is new, and its age. A client's number stands for the connection's. */
+    SUBMITTED,
+    /** A caller heard how a submission ended: its ID, and whether as unknown. With a client's number too. */
+    ANSWERED
 }

@@ -12,6 +12,7 @@ import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
 import halyard.runtime.Loop;
 import org.agrona.DirectBuffer;
@@ -68,6 +69,19 @@ public final class Recorder {
 
     void onClosed(int connection) {
         begin(NoteKind.CLOSED, connection);
+    }
+
+    void onSubmitted(int client, Action submitted, boolean newId, long ageNs) {
+        begin(NoteKind.SUBMITTED, client);
+        noteId(submitted.account, submitted.instrument, submitted.clientId);
+        coder.flag(newId);
+        coder.number(ageNs / 1000);
+    }
+
+    void onAnswered(int client, int account, int instrument, ClientId id, boolean unknown) {
+        begin(NoteKind.ANSWERED, client);
+        noteId(account, instrument, id);
+        coder.flag(unknown);
     }
 
     /** Notes a frame that went either way. */
@@ -133,6 +147,12 @@ public final class Recorder {
             cursors.next();
         }
         return logon.limit();
+    }
+
+    private void noteId(int account, int instrument, ClientId id) {
+        coder.integer(account);
+        coder.integer(instrument);
+        coder.id(id);
     }
 
     private void note(Sighting sighting) {

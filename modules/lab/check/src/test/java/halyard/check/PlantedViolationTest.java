@@ -213,6 +213,45 @@ class PlantedViolationTest {
     }
 
     @Test
+    void aQueueInsideTheClient() {
+        Action order = order(1, "a1", Side.SELL, 100, 10);
+        venue.submitted(order);
+        venue.nowMicros += 2_600_000;
+        alice.attempt(order);
+        alice.reject();
+        assertBroken("had no answer for 2600 ms after submitting", Promise.ANSWERED);
+        venue.answered(order, false);
+        venue.nowMicros += 1_000_000;
+        venue.heartbeats();
+        assertBroken("had no answer for 2600 ms after submitting", Promise.ANSWERED);
+    }
+
+    @Test
+    void anOrderInDoubtThatEntersTheMarketLate() {
+        enterBehindAnOrderSubmittedAfter(2_100_000);
+        assertBroken("entered the market over 2 s after its submission", Promise.ANSWERED);
+    }
+
+    @Test
+    void anAckThatIsOnlySeenLateProvesNothing() {
+        enterBehindAnOrderSubmittedAfter(1_400_000);
+        assertBroken("no violation");
+    }
+
+    private void enterBehindAnOrderSubmittedAfter(long micros) {
+        Action first = order(1, "a1", Side.SELL, 100, 10);
+        Action second = order(1, "a2", Side.SELL, 100, 10);
+        venue.submitted(first);
+        venue.answered(first, true);
+        venue.nowMicros += micros;
+        venue.submitted(second);
+        venue.send(alice, second);
+        venue.answered(second, false);
+        venue.nowMicros += 1_000_000;
+        venue.send(alice, first);
+    }
+
+    @Test
     void aMalformedAttemptMustBeAnsweredToo() {
         alice.attempt(order(1, "a1", Side.SELL, -5, 10));
         venue.nowMicros += 2_600_000;

@@ -12,6 +12,7 @@ import halyard.orders.Sharding;
 import halyard.orders.Side;
 import halyard.referencebook.ReferenceBooks;
 import halyard.referencebook.RestingOrder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /** An honest venue that a test drives by hand. It leaves a list of frames, in which the test can plant a violation. */
@@ -45,8 +47,13 @@ final class ScriptedVenue {
         }
     }
 
+    record CallerNote(int frameIndex, long atMicros, Consumer<Recorder> write) {}
+
     final List<Frame> frames = new ArrayList<>();
     final Map<Integer, Long> sequences = new TreeMap<>();
+    /** What the first client's caller notes, each before the frame with its index. */
+    final List<CallerNote> callerNotes = new ArrayList<>();
+
     long nowMicros;
     int epoch = 1;
 
@@ -134,6 +141,18 @@ final class ScriptedVenue {
         books.set(setting);
     }
 
+    /** The first client's caller submits an action with a new ID. */
+    void submitted(Action action) {
+        callerNotes.add(new CallerNote(frames.size(), nowMicros, recorder -> recorder.onSubmitted(0, action, true, 0)));
+    }
+
+    void answered(Action action, boolean unknown) {
+        callerNotes.add(new CallerNote(
+                frames.size(),
+                nowMicros,
+                recorder -> recorder.onAnswered(0, action.account, action.instrument, action.clientId, unknown)));
+    }
+
     void heartbeats() {
         sessions.values().stream().filter(ScriptedClient::isConnected).forEach(ScriptedClient::heartbeat);
         subscribers.stream().filter(ScriptedClient::isConnected).forEach(ScriptedClient::heartbeat);
@@ -156,7 +175,13 @@ final class ScriptedVenue {
         List<Recorder> lanes =
                 List.of(record.recorderFor(world.newLoop("even", 0)), record.recorderFor(world.newLoop("odd", 0)));
         var numbers = new HashMap<Integer, Integer>();
-        for (Frame frame : frames) {
+        var notes = new ArrayDeque<>(callerNotes);
+        for (int i = 0; i < frames.size(); i++) {
+            while (!notes.isEmpty() && notes.getFirst().frameIndex == i) {
+                world.runFor(Math.max(0, notes.getFirst().atMicros * 1000 - world.nowNs()));
+                notes.remove().write.accept(lanes.get(0));
+            }
+            Frame frame = frames.get(i);
             world.runFor(Math.max(0, frame.atMicros * 1000 - world.nowNs()));
             Recorder recorder = lanes.get(frame.client % lanes.size());
             int connection = numbers.computeIfAbsent(frame.connection, unused -> recorder.onConnecting(frame.client));

@@ -7,6 +7,7 @@ import halyard.client.Cursors;
 import halyard.client.Failure;
 import halyard.client.GatewayAddress;
 import halyard.client.Reply;
+import halyard.client.Retries;
 import halyard.client.Subscription;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
@@ -29,6 +30,8 @@ final class BusyClient {
                         gateway.site(),
                         FuzzedVenue.KEY,
                         SESSION)
+                .withRetries(Retries.ALL)
+                .withPatienceNs(30_000_000_000L)
                 .withCursors(new Cursors(FuzzedVenue.VENUE.id(), List.of(new Cursors.Shard(0, 0, 0))));
         var core = new ClientCore(loop, settings, new ClientListener() {});
         core.subscribe(Subscription.WHOLE_VENUE, update -> {});

@@ -93,14 +93,6 @@ final class Fleet implements AutoCloseable {
                 || IntStream.range(0, positions.length).allMatch(shard -> client.position(shard) >= positions[shard]));
     }
 
-    long heldBack() {
-        return threads.stream()
-                .mapToLong(thread -> thread.ask(clients -> clients.stream()
-                        .mapToLong(client -> client.core().heldBack())
-                        .sum()))
-                .sum();
-    }
-
     String lastProblem() {
         return threads.get(0).ask(clients -> clients.get(0).core().lastProblem());
     }

@@ -10,12 +10,13 @@ import java.util.Map;
  * What a run saw. Latencies run from a row's scheduled time.
  *
  * @param rejected rows whose first attempt got a retryable reject
+ * @param abandoned rows that were rejected until they were given up; in the latencies they count as 2 s
  * @param unresolved rows that were sent and had no final answer at the end
  * @param invalid rows that a gateway refused as malformed or not permitted
  * @param retries attempts after a row's first
  * @param inDoubt attempts whose fate a broken connection or the gateway left open
  * @param cancelLatency of cancels from North and South
- * @param rejectLatency until a first attempt's reject, from North and South
+ * @param rejectLatency until the first reject that the client handed back, from North and South
  * @param sendLag until the generator gave the row to its client
  */
 public record LoadReport(
@@ -23,6 +24,7 @@ public record LoadReport(
         long offered,
         long acked,
         long rejected,
+        long abandoned,
         long unresolved,
         long invalid,
         long retries,
@@ -53,12 +55,10 @@ public record LoadReport(
      * How the run itself went.
      *
      * @param malformed rows that were not sent
-     * @param heldBack rows that their client could not send at once, for want of a gateway or behind a retry
      * @param faultyStreams connections that a client dropped for a gap or a malformed frame
      * @param caughtUp whether every recorded stream had reached the last ack at the end
      */
-    public record Health(
-            Ending ending, long malformed, long heldBack, long disconnects, long faultyStreams, boolean caughtUp) {}
+    public record Health(Ending ending, long malformed, long disconnects, long faultyStreams, boolean caughtUp) {}
 
     /** Sums up stretches of a run. */
     public interface Windows {

@@ -214,12 +214,7 @@ public final class LoadRun {
         long drainNs = ending == LoadReport.Ending.STALLED ? 0 : settings.patienceNs;
         boolean caughtUp = settings.record == null || await(() -> fleet.hasReached(last), drainNs);
         var health = new LoadReport.Health(
-                ending,
-                feeders.malformed(),
-                fleet.heldBack(),
-                troubles.disconnects.get(),
-                troubles.faultyStreams.get(),
-                caughtUp);
+                ending, feeders.malformed(), troubles.disconnects.get(), troubles.faultyStreams.get(), caughtUp);
         fleet.close();
         tally.catchUp(elapsedNs());
         return tally.report(endNs, health);

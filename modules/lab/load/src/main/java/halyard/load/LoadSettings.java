@@ -85,7 +85,7 @@ public final class LoadSettings {
         return this;
     }
 
-    /** Whether rejected and unknown actions are sent again. */
+    /** Whether rejected and unknown actions are sent again. A new order or replace is given up 1.5 s after its time. */
     public LoadSettings retry(boolean retry) {
         this.retry = retry;
         return this;
@@ -198,8 +198,7 @@ public final class LoadSettings {
 
     ClientSettings clientOf(Firm firm, Site site, int session) {
         ClientSettings client = ClientSettings.of(gateways(), site, keys.apply(firm), session)
-                .withRetries(retry ? Retries.ALL : Retries.NONE)
-                .withPatienceNs(ClientSettings.FOREVER);
+                .withRetries(retry ? Retries.IN_DOUBT : Retries.NONE);
         return silence == null ? client : client.withSilenceNs(silence.toNanos());
     }
 

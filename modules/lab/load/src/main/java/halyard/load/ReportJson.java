@@ -63,12 +63,12 @@ final class ReportJson {
                 .put("offered", report.offered())
                 .put("acked", report.acked())
                 .put("rejected", report.rejected())
+                .put("abandoned", report.abandoned())
                 .put("unresolved", report.unresolved())
                 .put("invalid", report.invalid())
                 .put("malformed", health.malformed())
                 .put("retries", report.retries())
                 .put("in_doubt", report.inDoubt())
-                .put("held_back", health.heldBack())
                 .put("disconnects", health.disconnects())
                 .put("faulty_streams", health.faultyStreams())
                 .put("longest_ack_gap_ms", report.longestAckGapMs());

@@ -96,6 +96,7 @@ public final class ReportMerge {
                 sum.path("offered").asLong(),
                 sum.path("acked").asLong(),
                 sum.path("rejected").asLong(),
+                sum.has("abandoned") ? sum.path("abandoned").asLong() : null,
                 sum.has("unresolved") ? sum.path("unresolved").asLong() : null,
                 sum.path("seconds").asDouble(),
                 sum.path("longest_ack_gap_ms").asDouble(),

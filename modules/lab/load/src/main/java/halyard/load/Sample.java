@@ -9,12 +9,16 @@ enum Sample {
     ACKED,
     /** The row's first attempt was rejected. The detail is the cause's ordinal. */
     FIRST_REJECT,
+    /** The first reject of a cancel that its client did not hide. */
+    CANCEL_GIVEN_BACK,
     /** An attempt after the first was sent. */
     RETRIED,
     /** An attempt was left in doubt. */
     DOUBTED,
     /** The row ends with a reject, because retries are off. */
     REJECTED,
+    /** The row was rejected until it was too late to send it. */
+    ABANDONED,
     INVALID,
     /** The row ends in doubt, because retries are off. */
     UNKNOWN;

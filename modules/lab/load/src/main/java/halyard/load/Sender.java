@@ -1,7 +1,9 @@
 package halyard.load;
 
+import halyard.check.CallerNotes;
 import halyard.client.Ack;
 import halyard.client.AttemptObserver;
+import halyard.client.Backoff;
 import halyard.client.ClientCore;
 import halyard.client.ClientSettings;
 import halyard.client.Failure;
@@ -21,14 +23,18 @@ import org.agrona.concurrent.ControlledMessageHandler;
 import org.agrona.concurrent.ringbuffer.RingBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One sending thread's work: submits each row at its time, and tells the tally what becomes of it. */
+/** One sending thread's work: submits each row at its time, retries it as a firm would, and tells the tally what becomes of it. */
 final class Sender implements Duty {
-    private static final long NOT_SENDING = Long.MAX_VALUE;
     /** In a burst, answers are still read between this many rows. */
     private static final int ROWS_PER_TURN = 512;
 
     private static final long IDLE_NS = 1_000_000;
+    /** By this long after its deadline, an order has been sequenced or never will be. */
+    private static final long LAST_LEG_NS = 500_000_000;
+
     private static final int MAX_WARNINGS = 10;
+    private static final Failure WINDOW_FULL =
+            new Failure(Failure.Kind.REJECTED, RejectCause.OVERLOAD, "the window is full");
 
     private final Loop loop;
     private final LoadSettings settings;
@@ -39,6 +45,7 @@ final class Sender implements Duty {
     private final ControlledMessageHandler onRow = this::onRow;
     private final ByteReader in = new ByteReader();
     private final Action action = new Action();
+    private final RetryQueue retries = new RetryQueue(this::onRetry);
     private final @Nullable RejectedOrders rejectedOrders;
     /** Over an interface without streams, a first ack comes as a repeat too. */
     private final boolean acksAreRepeats;
@@ -63,7 +70,7 @@ final class Sender implements Duty {
     }
 
     ClientCore addSeat(int seat, Loop clientLoop, ClientSettings client, Troubles troubles) {
-        var added = new Seat(clientLoop, client, troubles);
+        var added = new Seat(seat, clientLoop, client, troubles);
         seats.put(seat, added);
         return added.core;
     }
@@ -80,9 +87,11 @@ final class Sender implements Duty {
 
     @Override
     public long work(long nowNs) {
-        if (!sending) {
-            return NOT_SENDING;
-        }
+        long retryNs = retries.drain(nowNs, ROWS_PER_TURN);
+        return sending && !retries.isFull() ? Math.min(retryNs, sendDueRows(nowNs)) : retryNs;
+    }
+
+    private long sendDueRows(long nowNs) {
         if (nowNs < nextBeatNs) {
             return nextBeatNs;
         }
@@ -109,32 +118,60 @@ final class Sender implements Duty {
         }
         Seat seat = Objects.requireNonNull(seats.get(row.getInt(offset + Feeder.SEAT)));
         action.read(in.wrap(row, offset + Feeder.ACTION, length - Feeder.ACTION));
-        long tag = scheduledNs << 1 | (action.kind == ActionKind.CANCEL ? 1 : 0);
+        long tag = RowTag.of(scheduledNs, action.kind == ActionKind.CANCEL);
         if (rejectedOrders != null && rejectedOrders.makesMoot(action)) {
             seat.tell(Sample.SKIPPED, tag, action.instrument, 0);
             return ControlledMessageHandler.Action.CONTINUE;
         }
-        // A row that doesn't fit its window waits here, and the wait counts in its latency.
-        if ((settings.oneAtATime && outstanding > 0) || seat.core.isClosed() || !seat.core.submit(action, tag)) {
+        if ((settings.oneAtATime && outstanding > 0) || seat.core.isClosed()) {
             return ControlledMessageHandler.Action.ABORT;
         }
         outstanding++;
         seat.tell(Sample.OFFERED, tag, action.instrument, 0);
+        if (seat.core.submit(action, tag)) {
+            seat.notes.onSubmitted(action, true, 0);
+        } else {
+            seat.onWindowFull(tag, action);
+        }
         return ControlledMessageHandler.Action.CONTINUE;
+    }
+
+    private boolean onRetry(int number, long tag, Action row) {
+        Seat seat = Objects.requireNonNull(seats.get(number));
+        long nowNs = loop.nanoTime();
+        boolean inDoubt = RowTag.isInDoubt(tag);
+        if (!inDoubt && seat.isTooLate(tag, row, nowNs)) {
+            seat.end(Sample.ABANDONED, tag, row);
+            return true;
+        }
+        // Past its deadline a resubmission is only a lookup. The other interfaces can settle a doubt only by a new try.
+        long firstNs = inDoubt && settings.dialect != null ? nowNs : startNs + RowTag.scheduledNs(tag);
+        if (seat.core.isClosed() || !seat.core.retry(row, tag, inDoubt, firstNs)) {
+            return false;
+        }
+        seat.notes.onSubmitted(row, false, nowNs - firstNs);
+        return true;
     }
 
     private final class Seat extends Troubles.Listener implements AttemptObserver {
         final ClientCore core;
-        final byte site;
+        final CallerNotes notes;
+        private final int number;
+        private final byte site;
+        private final long orderLifeNs;
 
-        Seat(Loop clientLoop, ClientSettings client, Troubles troubles) {
+        Seat(int number, Loop clientLoop, ClientSettings client, Troubles troubles) {
             super(troubles);
+            this.number = number;
+            notes = CallerNotes.of(clientLoop);
+            orderLifeNs = client.orderLifeNs();
             site = (byte) client.home().ordinal();
             core = new ClientCore(clientLoop, client, this, this);
         }
 
         @Override
         public void onAcked(long tag, Ack ack) {
+            notes.onAnswered(ack.account, ack.instrument, ack.clientId, false);
             outstanding--;
             tell(
                     Sample.ACKED,
@@ -146,31 +183,68 @@ final class Sender implements Duty {
 
         @Override
         public void onFailed(long tag, Action failed, Failure failure) {
-            outstanding--;
-            Sample sample = switch (failure.kind()) {
-                case REJECTED -> Sample.REJECTED;
-                case INVALID -> Sample.INVALID;
-                case UNKNOWN -> Sample.UNKNOWN;
-            };
-            tell(sample, tag, failed.instrument, 0);
-            if (sample == Sample.REJECTED && rejectedOrders != null) {
-                rejectedOrders.add(failed);
+            notes.onAnswered(
+                    failed.account, failed.instrument, failed.clientId, failure.kind() == Failure.Kind.UNKNOWN);
+            retryOrEnd(tag, failed, failure);
+        }
+
+        void onWindowFull(long tag, Action refused) {
+            onReject(tag, refused, 1, RejectCause.OVERLOAD);
+            retryOrEnd(tag, refused, WINDOW_FULL);
+        }
+
+        private void retryOrEnd(long tag, Action failed, Failure failure) {
+            boolean unknown = failure.kind() == Failure.Kind.UNKNOWN;
+            if (failure.kind() == Failure.Kind.INVALID) {
+                end(Sample.INVALID, tag, failed);
+                if (warnings++ < MAX_WARNINGS) {
+                    settings.warnings.accept("the venue refused " + failed + ": " + failure.reason());
+                }
+                return;
             }
-            if (sample == Sample.INVALID && warnings++ < MAX_WARNINGS) {
-                settings.warnings.accept("the venue refused " + failed + ": " + failure.reason());
+            if (!unknown && RowTag.isCancel(tag) && RowTag.failures(tag) == 0) {
+                tell(Sample.CANCEL_GIVEN_BACK, tag, failed.instrument, 0);
+            }
+            if (!settings.retry) {
+                end(unknown ? Sample.UNKNOWN : Sample.REJECTED, tag, failed);
+                return;
+            }
+            long next = RowTag.afterFailure(tag, unknown);
+            long nowNs = loop.nanoTime();
+            long pauseNs = Backoff.afterNs(RowTag.failures(next), failure.retryAfterMs());
+            // OVERLOAD is the venue's answer to a resubmission past its deadline whose ID it doesn't have.
+            boolean hopeless = RowTag.isInDoubt(next)
+                    ? failure.cause() == RejectCause.OVERLOAD && isTooLate(tag, failed, nowNs - LAST_LEG_NS)
+                    : isTooLate(tag, failed, nowNs + pauseNs);
+            if (hopeless) {
+                end(Sample.ABANDONED, tag, failed);
+            } else {
+                retries.add(number, next, failed, nowNs, pauseNs);
+            }
+        }
+
+        boolean isTooLate(long tag, Action row, long atNs) {
+            return !row.kind.isUrgent() && atNs - startNs - RowTag.scheduledNs(tag) >= orderLifeNs;
+        }
+
+        void end(Sample sample, long tag, Action row) {
+            outstanding--;
+            tell(sample, tag, row.instrument, 0);
+            if (sample == Sample.REJECTED && rejectedOrders != null) {
+                rejectedOrders.add(row);
             }
         }
 
         @Override
         public void onAttempt(long tag, Action sent, int attempt, boolean resubmission) {
-            if (attempt > 1) {
+            if (attempt > 1 || RowTag.failures(tag) > 0) {
                 tell(Sample.RETRIED, tag, sent.instrument, 0);
             }
         }
 
         @Override
         public void onReject(long tag, Action rejected, int attempt, RejectCause cause) {
-            if (attempt == 1) {
+            if (attempt == 1 && RowTag.failures(tag) == 0) {
                 tell(Sample.FIRST_REJECT, tag, rejected.instrument, cause.ordinal());
             }
         }
@@ -191,12 +265,12 @@ final class Sender implements Duty {
             }
             MutableDirectBuffer out = samples.buffer();
             out.putLong(offset + Sample.NOW_NS, loop.nanoTime() - startNs);
-            out.putLong(offset + Sample.SCHEDULED_NS, tag >> 1);
+            out.putLong(offset + Sample.SCHEDULED_NS, RowTag.scheduledNs(tag));
             out.putLong(offset + Sample.DETAIL, detail);
             out.putLong(offset + Sample.SEQUENCED_NS, sequencedNs);
             out.putInt(offset + Sample.SHARD, Sharding.shardOf(instrument, settings.venue.shardCount()));
             out.putByte(offset + Sample.SITE, site);
-            out.putByte(offset + Sample.IS_CANCEL, (byte) (tag & 1));
+            out.putByte(offset + Sample.IS_CANCEL, (byte) (RowTag.isCancel(tag) ? 1 : 0));
             samples.commit(offset);
         }
     }

@@ -10,12 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The figures that a person reads at the end of a run.
  *
- * @param unresolved null where it isn't known
+ * @param unresolved null, like {@code abandoned}, where it isn't known
  */
 public record Summary(
         long offered,
         long acked,
         long rejected,
+        @Nullable Long abandoned,
         @Nullable Long unresolved,
         double seconds,
         double longestAckGapMs,
@@ -30,6 +31,7 @@ public record Summary(
                 report.offered(),
                 report.acked(),
                 report.rejected(),
+                report.abandoned(),
                 report.unresolved(),
                 report.elapsedNs() / 1e9,
                 report.longestAckGapMs(),
@@ -44,7 +46,9 @@ public record Summary(
                 offered,
                 acked,
                 rejected,
-                unresolved == null ? "" : String.format(Locale.ROOT, "  unresolved %,d", unresolved),
+                unresolved == null
+                        ? ""
+                        : String.format(Locale.ROOT, "  abandoned %,d  unresolved %,d", abandoned, unresolved),
                 seconds,
                 longestAckGapMs));
         lines.add(String.format(Locale.ROOT, "%-10s %12s %9s %9s %9s %9s", "ms", "rows", "p50", "p99", "p99.9", "max"));

@@ -15,6 +15,7 @@ final class Tally {
     private static final long STEP_NS = 250_000;
 
     private static final int DIGITS = 3;
+    private static final long ABANDONED_MICROS = 2_000_000;
 
     private final RingBuffer[] samples;
     private final ControlledMessageHandler onSample = this::onSample;
@@ -67,7 +68,7 @@ final class Tally {
         return count(Sample.OFFERED) - answered;
     }
 
-    /** For how long rows have been waiting without any of them getting its final answer. */
+    /** For how long rows have been waiting without any of them getting a final answer. Giving up is none. */
     synchronized long stalledNs(long nowNs) {
         return outstanding() == 0 ? 0 : nowNs - lastAnswerNs;
     }
@@ -101,6 +102,7 @@ final class Tally {
                 offered(),
                 count(Sample.ACKED),
                 count(Sample.FIRST_REJECT),
+                count(Sample.ABANDONED),
                 outstanding() + count(Sample.UNKNOWN),
                 count(Sample.INVALID),
                 count(Sample.RETRIED),
@@ -172,10 +174,14 @@ final class Tally {
                 slice.rejectedByShard.incrementAndGet(shard);
                 slice.cancelsRejected += isCancel ? 1 : 0;
                 rejectsByCause[(int) detail]++;
-                if (site != Site.WEST.ordinal()) {
-                    rejectLatency.recordValue(micros);
-                    slice.latencyOf(Timeline.REJECTS).recordValue(micros);
+                if (!isCancel) {
+                    onRejectSeen(slice, site, micros);
                 }
+            }
+            case CANCEL_GIVEN_BACK -> onRejectSeen(timeline.at(scheduledNs), site, micros);
+            case ABANDONED -> {
+                noteLatency(timeline.at(scheduledNs), site, false, ABANDONED_MICROS);
+                onEnded(shard, nowNs, 0);
             }
             case REJECTED, INVALID, UNKNOWN -> onAnswered(shard, nowNs, 0);
             case SKIPPED, RETRIED, DOUBTED -> {}
@@ -187,6 +193,17 @@ final class Tally {
     private void onAcked(Timeline.Slice slice, int site, boolean isCancel, long micros) {
         slice.acked++;
         slice.cancelsAcked += isCancel ? 1 : 0;
+        noteLatency(slice, site, isCancel, micros);
+    }
+
+    private void onRejectSeen(Timeline.Slice slice, int site, long micros) {
+        if (site != Site.WEST.ordinal()) {
+            rejectLatency.recordValue(micros);
+            slice.latencyOf(Timeline.REJECTS).recordValue(micros);
+        }
+    }
+
+    private void noteLatency(Timeline.Slice slice, int site, boolean isCancel, long micros) {
         slice.latencyOf(site).recordValue(micros);
         latencyBySite[site].recordValue(micros);
         if (site != Site.WEST.ordinal()) {
@@ -199,8 +216,12 @@ final class Tally {
     }
 
     private void onAnswered(int shard, long nowNs, long position) {
-        answered++;
         lastAnswerNs = nowNs;
+        onEnded(shard, nowNs, position);
+    }
+
+    private void onEnded(int shard, long nowNs, long position) {
+        answered++;
         timeline.at(nowNs).noteAckGap(gaps.onAnswered(shard, nowNs, position));
     }
 

@@ -11,7 +11,7 @@ import java.util.Map;
  * @param latency by the client's site
  * @param northAndSouth the latency of those two sites together
  * @param cancelLatency of cancels from North and South
- * @param rejectLatency until a first attempt's reject, from North and South
+ * @param rejectLatency until the first reject that the client handed back, from North and South
  * @param sendLag until the generator gave the row to its client
  * @param sinceSequencing from the time that the primary stamped on an action until its ack, in North and South
  * @param acksArrived the acks that came in this stretch, whenever their rows were scheduled

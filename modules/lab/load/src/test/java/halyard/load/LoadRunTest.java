@@ -190,7 +190,6 @@ class LoadRunTest {
                 .run(progress -> outstanding.add(progress.outstanding()));
 
         assertThat(report.acked()).isEqualTo(3000);
-        assertThat(report.health().heldBack()).isZero();
         assertThat(outstanding).allMatch(count -> count <= 1);
     }
 
@@ -242,8 +241,28 @@ class LoadRunTest {
                 .run(progress -> gatewayLoop.close());
 
         assertThat(report.health().ending()).isEqualTo(LoadReport.Ending.STALLED);
-        assertThat(report.unresolved()).isPositive().isEqualTo(report.offered() - report.acked());
+        assertThat(report.unresolved()).isPositive().isEqualTo(report.offered() - report.acked() - report.abandoned());
         assertThat(report.longestAckGapMs()).isGreaterThan(1000);
+    }
+
+    @Test
+    void ordersThatCannotEnterInTimeAreAbandonedAndCountAsTwoSeconds() throws IOException {
+        FlowSource flow = file("""
+                time_us,account,instrument,action,client_id,side,price,quantity,site
+                1000000,17,I0001,new,a-1,buy,100,5,north
+                1000000,17,I0001,new,a-2,buy,100,5,north
+                """);
+
+        LoadReport report = new LoadRun(settings, flow).run(progress -> gatewayLoop.close());
+
+        assertThat(report.health().ending()).isEqualTo(LoadReport.Ending.FINISHED);
+        assertThat(report.elapsedNs()).isLessThan(3_000_000_000L);
+        JsonNode json = new ObjectMapper().readTree(report.toJson());
+        assertThat(json.get("rejected").asLong()).isEqualTo(2);
+        assertThat(json.get("abandoned").asLong()).isEqualTo(2);
+        assertThat(json.get("unresolved").asLong()).isZero();
+        assertThat(json.at("/latency_ms/north/p50").asDouble()).isBetween(1998.0, 2002.0);
+        assertThat(json.at("/reject_latency_ms/max").asDouble()).isBetween(0.0, 500.0);
     }
 
     @Test

@@ -5,6 +5,7 @@ import halyard.fakeruntime.FakeLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Changes disks behind the replicas' backs. The design survives one bad disk in a shard at a time, so nothing is done
@@ -53,7 +54,9 @@ final class DiskTampering {
 
     void flipBitWhileDown(SimulatedReplica replica) {
         String folder = venue.world.random().nextBoolean() ? "journal/" : "";
-        replica.tamper(disk -> flipBitIn(replica, folder));
+        // Most of a journal's bytes are unused or lie before its checkpoint, so one flip is seldom noticed.
+        int flips = folder.isEmpty() ? 1 : venue.world.random().nextInt(1, 16);
+        replica.tamper(disk -> IntStream.range(0, flips).forEach(unused -> flipBitIn(replica, folder)));
     }
 
     void flipBitIn(SimulatedReplica replica, String folder) {

@@ -1,8 +1,10 @@
 package halyard.simulator;
 
+import halyard.check.CallerNotes;
 import halyard.check.RecordWriter;
 import halyard.client.Ack;
 import halyard.client.AttemptObserver;
+import halyard.client.Backoff;
 import halyard.client.BookSnapshot;
 import halyard.client.ClientCore;
 import halyard.client.ClientListener;
@@ -14,6 +16,7 @@ import halyard.client.FeedUpdate;
 import halyard.client.GatewayAddress;
 import halyard.client.Listing;
 import halyard.client.Reply;
+import halyard.client.Retries;
 import halyard.client.Subscription;
 import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
@@ -23,13 +26,18 @@ import halyard.orders.MassCancelResult;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A session on the real client library. All that it sends and sees goes into the venue's record. */
+/**
+ * A session on the real client library, with its default patience, and a caller that submits again what the library gives
+ * back. All that it submits, sends and sees goes into the venue's record.
+ */
 final class SimulatedClient implements ClientListener, AttemptObserver, FeedListener {
     /** What a submission ended in, and the world's time then. */
     record Answer(
@@ -37,6 +45,13 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
 
     /** An order that the venue cancelled. */
     record VenueCancel(long timeNs, String order, CancelCause cause) {}
+
+    /** An action without its last answer. */
+    private static final class Call {
+        final Action action = new Action();
+        boolean idWasUsed;
+        int failures;
+    }
 
     final Site site;
     final List<VenueCancel> venueCancels = new ArrayList<>();
@@ -47,17 +62,25 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     private final FakeLoop loop;
     private final Long2ObjectHashMap<Answer> answers = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Failure> failures = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Call> calls = new Long2ObjectHashMap<>();
+    private final Retries retries;
+    private final CallerNotes notes;
     private final ClientCore core;
     private @Nullable Listing listing;
     private long nextTag;
     private int rejects;
     private boolean subscribed;
+    private boolean vanished;
 
-    SimulatedClient(SimulatedVenue venue, RecordWriter record, ClientSettings settings) {
+    /** {@code retries} says what the caller and the library send again between them. */
+    SimulatedClient(SimulatedVenue venue, RecordWriter record, ClientSettings settings, Retries retries) {
+        this.retries = retries;
         this.venue = venue;
         site = settings.home();
         loop = venue.world.newLoop("client-" + settings.session(), site.ordinal());
-        core = new ClientCore(record.recorderFor(loop).clientLoop(), settings, this, this);
+        Loop recorded = record.recorderFor(loop).clientLoop();
+        notes = CallerNotes.of(recorded);
+        core = new ClientCore(recorded, retries == Retries.NONE ? settings.withRetries(retries) : settings, this, this);
         loop.start(self -> core);
     }
 
@@ -68,11 +91,33 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     /** Returns the tag to ask {@link #answerTo} with. */
     long submit(Action action, boolean idWasUsed) {
         long tag = nextTag++;
-        if (!(idWasUsed ? core.resubmit(action, tag) : core.submit(action, tag))) {
+        var call = new Call();
+        call.action.set(action);
+        call.idWasUsed = idWasUsed;
+        calls.put(tag, call);
+        send(tag, call);
+        return tag;
+    }
+
+    /** Actions that have no last answer, and still may get one. */
+    int outstanding() {
+        return core.isClosed() ? 0 : calls.size();
+    }
+
+    private void send(long tag, Call call) {
+        if (!(call.idWasUsed ? core.resubmit(call.action, tag) : core.submit(call.action, tag))) {
             throw new SimulationFailure("a client's window is full");
         }
+        notes.onSubmitted(call.action, !call.idWasUsed, 0);
         loop.wake();
-        return tag;
+    }
+
+    private void later(long pauseNs, Runnable retry) {
+        venue.world.after(pauseNs, () -> {
+            if (!core.isClosed() && !vanished) {
+                retry.run();
+            }
+        });
     }
 
     /** The answer comes later, to {@code then}. */
@@ -86,7 +131,10 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
 
             @Override
             public void onFailure(Failure failure) {
-                throw new SimulationFailure(cancel + " failed: " + failure.reason());
+                if (failure.kind() == Failure.Kind.INVALID) {
+                    throw new SimulationFailure(cancel + " failed: " + failure.reason());
+                }
+                later(0, () -> massCancel(cancel, then));
             }
         });
     }
@@ -99,6 +147,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
 
     /** Its machine stops without a word. */
     void vanish() {
+        vanished = true;
         loop.pause();
     }
 
@@ -136,6 +185,8 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     public void onAcked(long tag, Ack ack) {
         var answer = new Answer(
                 venue.world.nowNs(), ack.epoch, ack.position, ack.sequence, ack.orderId, ack.outcome, ack.repeat);
+        notes.onAnswered(ack.account, ack.instrument, ack.clientId, false);
+        calls.remove(tag);
         answers.put(tag, answer);
         venue.onAcked(ack, answer);
     }
@@ -170,7 +221,16 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         if (failure.kind() == Failure.Kind.INVALID) {
             throw new SimulationFailure(action + " was called invalid: " + failure.reason());
         }
-        failures.put(tag, failure);
+        boolean unknown = failure.kind() == Failure.Kind.UNKNOWN;
+        notes.onAnswered(action.account, action.instrument, action.clientId, unknown);
+        Call call = Objects.requireNonNull(calls.get(tag));
+        call.idWasUsed |= unknown;
+        if (retries == Retries.ALL || (retries == Retries.IN_DOUBT && call.idWasUsed)) {
+            later(Backoff.afterNs(++call.failures, failure.retryAfterMs()), () -> send(tag, call));
+        } else {
+            calls.remove(tag);
+            failures.put(tag, failure);
+        }
     }
 
     @Override

@@ -89,14 +89,13 @@ final class SimulatedVenue {
     }
 
     SimulatedClient newClient(Site home, Retries retries) {
-        clients.add(new SimulatedClient(
-                this, record, settingsFor(home, clients.size() + 1).withRetries(retries)));
+        clients.add(new SimulatedClient(this, record, settingsFor(home, clients.size() + 1), retries));
         return clients.get(clients.size() - 1);
     }
 
     /** A client that resumes a session from saved cursors. */
     SimulatedClient newClient(Site home, int session, Cursors cursors) {
-        return new SimulatedClient(this, record, settingsFor(home, session).withCursors(cursors));
+        return new SimulatedClient(this, record, settingsFor(home, session).withCursors(cursors), Retries.ALL);
     }
 
     /** From now on final entries may be lost and cursors refused, as an operator's override allows. */
@@ -111,14 +110,14 @@ final class SimulatedVenue {
 
     /** A client without a session, for queries and the feed. */
     SimulatedClient newReader(Site home) {
-        return new SimulatedClient(this, record, settingsFor(home, 0));
+        return new SimulatedClient(this, record, settingsFor(home, 0), Retries.ALL);
     }
 
     /** Replaces a client with one that reads all of its session's reports again. */
     void replayReports(int index) {
         clients.get(index).core().close();
         var again = new SimulatedClient(
-                this, record, settingsFor(anySite(), index + 1).withCursors(firstCursors()));
+                this, record, settingsFor(anySite(), index + 1).withCursors(firstCursors()), Retries.ALL);
         clients.set(index, again);
         awaitStream("a session's whole stream", again.core()::reportPosition);
         tally.add(Milestone.FAR_RESUME, 1);
@@ -239,7 +238,7 @@ final class SimulatedVenue {
         await(
                 "every action's answer",
                 RECOVERY_LIMIT_NS,
-                () -> clients.stream().allMatch(client -> client.core().outstanding() == 0));
+                () -> clients.stream().allMatch(client -> client.outstanding() == 0));
         awaitAllServing();
         requireIdenticalReplicas();
     }
@@ -290,7 +289,7 @@ final class SimulatedVenue {
         List<GatewayAddress> addresses = venue.gateways().stream()
                 .map(node -> new GatewayAddress(node.site(), node.address()))
                 .toList();
-        return ClientSettings.of(addresses, home, KEY, session).withPatienceNs(ClientSettings.FOREVER);
+        return ClientSettings.of(addresses, home, KEY, session);
     }
 
     private static void restore(FakeLoop loop) {

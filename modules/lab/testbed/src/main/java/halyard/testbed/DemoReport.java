@@ -34,6 +34,7 @@ record DemoReport(CheckedLoad.Findings findings, long spikeNs, long killedNs, lo
         }
         lines.add("");
         lines.add(Text.format("Acked:                         %,d of %,d actions", load.acked(), load.offered()));
+        lines.add(Text.format("Abandoned:                     %,d", load.abandoned()));
         lines.add(Text.format("Unresolved:                    %,d", load.unresolved()));
         lines.add(Text.format(
                 "Longest ack gap:               %,.0f ms (limit %,d)", load.longestAckGapMs(), TAKEOVER_LIMIT_MS));

@@ -5,12 +5,14 @@ import halyard.client.HalyardClient;
 import halyard.client.HalyardException;
 import halyard.client.Receipt;
 import halyard.client.Request;
+import halyard.client.Retries;
 import halyard.flow.FlowRow;
 import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.venue.Firm;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,8 +63,12 @@ final class FirstIds {
         List<Receipt> receipts = new ArrayList<>();
         session++;
         for (Firm firm : folder.venue().firms()) {
-            ClientBuilder builder =
-                    HalyardClient.builder().home(site).key(folder.keyOf(firm)).session(session);
+            ClientBuilder builder = HalyardClient.builder()
+                    .home(site)
+                    .key(folder.keyOf(firm))
+                    .session(session)
+                    .retries(Retries.ALL)
+                    .patience(Duration.ofSeconds(30));
             folder.venue().gateways().stream()
                     .filter(gateway -> gateway.site() == site)
                     .forEach(gateway -> builder.gateway(site, gateway.address().toString()));

@@ -59,6 +59,9 @@ final class Throttle {
             instrumentsWholeNs = Arrays.copyOf(instrumentsWholeNs, action.instrument + 1); // Listed since the start.
         }
         long spentNs = nowNs + Math.max(BURST_NS, LEAST_BURST * intervalNs);
+        // What was taken at a far lower rate must not keep a session out once the rate has risen.
+        session.ordersWholeNs[shard] = Math.min(session.ordersWholeNs[shard], spentNs + intervalNs);
+        instrumentsWholeNs[action.instrument] = Math.min(instrumentsWholeNs[action.instrument], spentNs + intervalNs);
         if (session.ordersWholeNs[shard] >= spentNs || instrumentsWholeNs[action.instrument] >= spentNs) {
             return false;
         }

@@ -35,7 +35,7 @@ final class FeedTranslator {
     void onHeartbeat(JsonNode message) {
         HeartbeatEncoder out = answers.begin(new HeartbeatEncoder())
                 .silenceMs(integer(message, "silence_ms"))
-                .clockNs(0);
+                .clockNs(HeartbeatEncoder.clockNsNullValue());
         var shards = out.shardsCount(message.required("shards").size());
         for (JsonNode shard : message.required("shards")) {
             shards.next()

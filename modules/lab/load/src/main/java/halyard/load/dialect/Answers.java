@@ -60,7 +60,7 @@ public final class Answers {
                 .orElseThrow();
         send(begin(new LogonAcceptedEncoder())
                 .venueId(venue.id())
-                .clockNs(0)
+                .clockNs(LogonAcceptedEncoder.clockNsNullValue())
                 .firstAccount(firm.firstAccount())
                 .lastAccount(firm.lastAccount())
                 .shardCount(venue.shardCount())
@@ -70,7 +70,7 @@ public final class Answers {
     /** For a dialect without streams. It says which shards the gateway can send to, and claims no report as sent. */
     public void heartbeat(IntPredicate reachable) {
         int count = logon.venue().shardCount();
-        HeartbeatEncoder out = begin(new HeartbeatEncoder()).silenceMs(0).clockNs(0);
+        HeartbeatEncoder out = begin(new HeartbeatEncoder()).silenceMs(0).clockNs(HeartbeatEncoder.clockNsNullValue());
         var shards = out.shardsCount(count);
         for (int shard = 0; shard < count; shard++) {
             shards.next()

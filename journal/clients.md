@@ -1,0 +1,36 @@
+# Clients without a queue
+
+## The problem
+
+The Java client retried every reject for 30 s, paced those retries, and held later orders behind them. In a 3 s burst of resubmissions the
+median first reject reached its caller after 10 s, and orders entered the market 16 s late. `check` passed that run, because it timed only
+attempts on the wire.
+
+## Options
+
+| option | against it |
+| --- | --- |
+| Keep the pacing, and shorten the patience to 2 s | The caller still hears nothing for 2 s. It is also a third controller beside the gateway's and the primary's, which other firms' clients lack. |
+| Hold orders briefly while there is no gateway | It needs an ordered queue for each shard, to spare a few rejects during a move. |
+| Send at once or reject at once | Callers must retry. **Chosen.** |
+
+One bound is left: 65,536 unanswered attempts. A session needs 14,000 for 200,000 actions a second over a 70 ms round trip. An attempt whose
+caller was told "unknown" keeps its place, or a stuck gateway's socket would fill without limit.
+
+## An order in doubt
+
+Resending it can be what puts it in the market. So every attempt carries the first submission's deadline, and a resend after that is only a
+lookup. `load` uses that to settle its doubts. A resend could also undo a later replace, so while one waits, later actions of that account and
+instrument are rejected.
+
+## Proving that an order was late
+
+An ack's time is the primary's, and a submission's is the client's. The checker compares neither. If an order stands in the journal behind an
+action that was first submitted over 2 s after it, it was late. That needs other traffic on the shard from the same thread, so a lone late order
+goes unseen.
+
+## What the pacing had hidden
+
+Without it, a simulated shard acked nothing for 357 ms after a takeover. We blamed retries that came in waves, but jitter changed nothing (368 ms).
+The fair rate had dipped to 1 a second, and the gateway kept charging the session for that long after the rate was back at 4 million. A
+session's debt is now capped by the present rate.
