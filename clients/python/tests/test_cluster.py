@@ -7,8 +7,10 @@ import unittest
 from collections.abc import Callable
 from decimal import Decimal
 from typing import Any
+from unittest import mock
 
 from halyard import Ack, Client, Fill, Invalid, Refused, Snapshot, Unanswered, Update
+from halyard.websocket import WebSocket
 
 from .cluster import ROOT, Cluster
 
@@ -55,6 +57,18 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual([trade.taker_side for trade in await rival.trades("I0002")], ["buy"])
             self.assertEqual(await own.mass_cancel("account", account=1), 1)
             self.assertEqual([type(report) for report in reports], [Fill, Ack])
+
+    async def test_an_order_that_is_delayed_on_its_way_does_not_enter_late(self) -> None:
+        send = WebSocket.send
+
+        def delayed(socket: WebSocket, text: str) -> None:
+            asyncio.get_running_loop().call_later(2.1 if '"late"' in text else 0, send, socket, text)
+
+        async with self.client(1, 6, patience_s=1.9, retry_rejected=False, silence_s=5) as client:
+            with mock.patch.object(WebSocket, "send", delayed), self.assertRaises(Unanswered):
+                await client.new(4, "I0005", "buy", 1, 1, client_id="late")
+            await asyncio.sleep(1)
+            self.assertEqual(await client.open_orders(4), [])
 
     async def test_mistakes_are_errors(self) -> None:
         async with self.client(1, 3) as client:

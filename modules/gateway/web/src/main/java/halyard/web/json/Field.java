@@ -13,6 +13,7 @@ public enum Field {
     PRICE,
     QUANTITY,
     RESUBMISSION,
+    DEADLINE_NS,
     SESSION,
     SCOPE,
     CANCEL_ON_DISCONNECT_MS,

@@ -99,6 +99,11 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         return peers.nowNs() - heardNs;
     }
 
+    /** The clock that deadlines are given in. */
+    public long clockNs() {
+        return peers.nowNs();
+    }
+
     /** Until when an order that is being read now may be sequenced. */
     public long expiryNs() {
         return Expiry.ofInputSince(inputClock.sinceNs());

@@ -64,9 +64,10 @@ final class FeedMessages {
         return sequences(JsonOut.of("feed_heartbeat"), idle, listing);
     }
 
-    static JsonOut heartbeat(Session session, GatewayCore core, int shardCount, long silenceNs) {
+    static JsonOut heartbeat(Session session, GatewayCore core, int shardCount, long silenceNs, long clockNs) {
         JsonOut out = JsonOut.of("heartbeat")
                 .integer("silence_ms", (int) (silenceNs / 1_000_000))
+                .wide("clock_ns", clockNs)
                 .array("shards");
         for (int shard = 0; shard < shardCount; shard++) {
             long feedPosition = session.feedPosition(shard);

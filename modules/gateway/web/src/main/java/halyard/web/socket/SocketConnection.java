@@ -155,7 +155,8 @@ final class SocketConnection implements Peer.Protocol {
         }
         Venue venue = server.host.venue().current();
         send(Reports.welcome("logon_accepted", venue, server.host.site(), login.firm())
-                .integer("session", logon.session()));
+                .integer("session", logon.session())
+                .wide("clock_ns", peer.clockNs()));
         peer.markHeard();
         session = new SocketSession(server, this, core, login, logon);
         for (Early each : early) {

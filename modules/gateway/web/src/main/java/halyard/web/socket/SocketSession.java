@@ -83,7 +83,8 @@ final class SocketSession implements Client {
 
     @Override
     public void onTick() {
-        connection.send(FeedMessages.heartbeat(session, core, server.shardCount, connection.peer.silenceNs()));
+        connection.send(FeedMessages.heartbeat(
+                session, core, server.shardCount, connection.peer.silenceNs(), connection.peer.clockNs()));
     }
 
     @Override
@@ -230,8 +231,9 @@ final class SocketSession implements Client {
 
     private void submit(ActionKind kind, long request, Fields fields, long expiresNs) {
         Requests.Attempt attempt = Requests.attempt(kind, fields, core);
+        long deadlineNs = kind.isUrgent() ? expiresNs : fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
         fields.requireAllRead();
-        session.submit(request, attempt.action(), attempt.resubmission(), expiresNs);
+        session.submit(request, attempt.action(), attempt.resubmission(), deadlineNs);
     }
 
     private void subscribe(long request, Fields fields) {
