@@ -22,6 +22,10 @@ These were reasoned out, and only the chosen way was built.
 - **Bursts are placed, not hoped for.** Each second has three milliseconds of exactly ten times the mean, over lognormal
   noise, and is scaled to its exact count. Two runs thus meet the same peak.
 - **Mids don't depend on the seed,** so one run can follow another, or a `fill`, in the same books.
+- **More than one market.** Tuned on the Nasdaq-like mix alone, the venue broke on a storm of cancels and on one of resubmissions. So a flow is
+  now a `Mix` of traders and an `Overlay` that takes some of its rows. The mixes were chosen to be far apart, not fitted to data.
+- **A storm cancels real orders.** Cancels of unknown IDs would skip the book. The 2 million orders are made twice from one seed, not kept.
+- **Old IDs are drawn at random** from a sample of the whole run. Replaying the run from its start needs no memory, but would read the history in order.
 
 ## What was measured
 

@@ -1,6 +1,7 @@
 package halyard.cli;
 
 import halyard.flow.Profile;
+import halyard.flow.ProfileName;
 import halyard.testbed.Bench;
 import halyard.testbed.BenchPart;
 import halyard.testbed.BenchSize;
@@ -30,6 +31,14 @@ final class BenchCommand implements Callable<Integer> {
             split = ",",
             description = "Some of ${COMPLETION-CANDIDATES}. Default: all")
     List<BenchPart> parts = new ArrayList<>();
+
+    @Option(
+            names = "--profiles",
+            paramLabel = "NAME",
+            split = ",",
+            description =
+                    "profiles: which to run, and without --only no other part. Default: the spike and all its variants")
+    List<String> profiles = new ArrayList<>();
 
     @Option(
             names = "--rate",
@@ -83,10 +92,14 @@ final class BenchCommand implements Callable<Integer> {
     public Integer call() {
         PrintWriter out = spec.commandLine().getOut();
         ClusterPlan plan = new ClusterPlan(shards, basePort, null, null);
-        BenchSize size =
-                new BenchSize(rate, seconds, runs, sessions, hold, new Economy(false, checked.orElse(40_000_000)));
+        List<ProfileName> chosen = profiles.isEmpty()
+                ? ProfileName.spikes()
+                : profiles.stream().map(ProfileName::of).distinct().toList();
+        List<BenchPart> unlessNamed = profiles.isEmpty() ? List.of(BenchPart.values()) : List.of(BenchPart.PROFILES);
+        BenchSize size = new BenchSize(
+                rate, seconds, runs, sessions, hold, chosen, new Economy(false, checked.orElse(40_000_000)));
         Bench bench = new Bench(parent, plan, size, out::println);
-        int status = ScratchOptions.conclude(bench.run(parts.isEmpty() ? List.of(BenchPart.values()) : parts), out);
+        int status = ScratchOptions.conclude(bench.run(parts.isEmpty() ? unlessNamed : parts), out);
         out.println(bench.lastLine());
         return status;
     }

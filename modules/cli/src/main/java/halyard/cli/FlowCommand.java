@@ -4,6 +4,7 @@ import halyard.flow.FlowRow;
 import halyard.flow.FlowSource;
 import halyard.flow.FlowWriter;
 import halyard.flow.Profile;
+import halyard.flow.ProfileName;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import picocli.CommandLine.Command;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "flow", description = "Prints a load profile as an order-flow file.")
 final class FlowCommand implements Runnable {
-    @Option(names = "--profile", required = true, paramLabel = "NAME", description = "normal, spike, surge or fill.")
+    @Option(names = "--profile", required = true, paramLabel = "NAME", description = ProfileName.ALL + ".")
     String name = "";
 
     @Mixin

@@ -2,6 +2,7 @@ package halyard.cli;
 
 import halyard.flow.FlowScope;
 import halyard.flow.Profile;
+import halyard.flow.ProfileName;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Objects;
@@ -18,7 +19,7 @@ final class LoadFlowOptions {
     @Nullable
     Path file;
 
-    @Option(names = "--profile", paramLabel = "NAME", description = "A generated flow: normal, spike, surge or fill.")
+    @Option(names = "--profile", paramLabel = "NAME", description = "A generated flow: " + ProfileName.ALL + ".")
     @Nullable
     String profile;
 
@@ -51,7 +52,7 @@ final class LoadFlowOptions {
     @Option(
             names = "--hot-share",
             paramLabel = "X",
-            description = "The share of the profile's new orders that go to its hot instrument. Default: 0.35")
+            description = "The share of the profile's new orders that go to its hot instrument.")
     @Nullable
     Double hotShare;
 

@@ -21,17 +21,18 @@ final class ProfileOptions {
     @Option(names = "--seed", paramLabel = "N", description = "Picks the flow and its client IDs. Default: random.")
     long seed = Profile.freshSeed();
 
-    @Option(
-            names = "--uuid-share",
-            paramLabel = "X",
-            description = "The share of accounts whose IDs are random UUIDs. Default: ${DEFAULT-VALUE}")
-    double uuidShare = Profile.DEFAULT_UUID_SHARE;
+    @Option(names = "--uuid-share", paramLabel = "X", description = "The share of accounts whose IDs are random UUIDs.")
+    @Nullable
+    Double uuidShare;
 
     Profile profile(String name) {
         if (seconds != null && rows != null) {
             throw new IllegalArgumentException("give --seconds or --rows, not both");
         }
-        Profile profile = Profile.named(name, seed).withUuidShare(uuidShare);
+        Profile profile = Profile.named(name, seed);
+        if (uuidShare != null) {
+            profile = profile.withUuidShare(uuidShare);
+        }
         if (rate != null) {
             profile = profile.withRate(rate);
         }

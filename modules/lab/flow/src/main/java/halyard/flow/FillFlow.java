@@ -1,29 +1,17 @@
 package halyard.flow;
 
-import halyard.orders.Action;
-import halyard.orders.ActionKind;
-import halyard.orders.Side;
-import halyard.orders.TimeInForce;
 import java.util.SplittableRandom;
 
-/** Orders that only rest: so far from every mid that they cross neither each other nor a trading flow's limits. */
+/** Nothing but {@link FarOrders}. */
 final class FillFlow implements FlowSource {
-    private static final double DEEP_BOOK_SHARE = 0.25;
-    private static final int PRICE_LEVELS = Market.LOWEST_MID / 2;
-    private static final int LOWEST_OFFER = 10 * Market.LOWEST_MID;
-
-    private final SplittableRandom random;
     private final Pacer pacer;
-    private final Market market;
-    private final Traders traders;
+    private final FarOrders orders;
+    private long line = 1;
 
     FillFlow(Profile profile) {
-        random = new SplittableRandom(profile.seed());
+        var random = new SplittableRandom(profile.seed());
         pacer = new Pacer(profile.phases(), random.split());
-        // The deep book is the one that is hot first in a trading flow with this seed.
-        market = new Market(profile, DEEP_BOOK_SHARE, random.split());
-        // That flow's UUIDs must not be these.
-        traders = new Traders(profile, random.split().split());
+        orders = new FarOrders(profile, profile, random);
     }
 
     @Override
@@ -31,16 +19,9 @@ final class FillFlow implements FlowSource {
         if (!pacer.next(row)) {
             return false;
         }
-        Action action = row.action;
-        action.kind = ActionKind.NEW;
-        action.timeInForce = TimeInForce.GTC;
-        action.account = traders.drawAccount();
-        action.instrument = market.drawInstrument();
-        action.side = market.drawSide();
-        action.quantity = market.drawQuantity();
-        action.price = (action.side == Side.BUY ? 1 : LOWEST_OFFER) + random.nextLong(PRICE_LEVELS);
-        action.refId.clear();
-        traders.sign(row);
+        row.line = ++line;
+        row.resubmission = false;
+        orders.next(row);
         return true;
     }
 }

@@ -13,6 +13,8 @@ public final class FlowRow {
     public @Nullable Site site;
     /** The row's line in its file, where the header is 1. A profile counts its rows the same way. */
     public long line;
+    /** Whether it is known to repeat an earlier row. A file doesn't say. */
+    public boolean resubmission;
 
     /** The row's site, or else North or South, always the same for one account. */
     public Site siteOrDefault() {

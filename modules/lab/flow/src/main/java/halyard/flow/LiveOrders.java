@@ -10,13 +10,13 @@ final class LiveOrders {
     private static final int PREFETCHED_BUCKETS = 16;
     private static final int NONE = 0;
 
-    // An order's words. Three hold any ID that Traders makes.
-    private static final int ID_WORDS = 3;
-    private static final int ACCOUNT_AND_INSTRUMENT = 3;
-    private static final int TERMS = 4;
-    private static final int NEXT = 5;
-    private static final int STRIDE = 6;
+    // An order's words.
+    private static final int NEXT = 0;
+    private static final int ACCOUNT_AND_INSTRUMENT = 1;
+    private static final int TERMS = 2;
+    private static final int ID = 3;
 
+    private final int idWords;
     private final long[] words;
     private final int[] buckets = new int[1 << BUCKET_BITS];
     private final int[] ahead = new int[PREFETCHED_BUCKETS];
@@ -27,9 +27,10 @@ final class LiveOrders {
     private int firstFree = NONE;
     private long cursor;
 
-    LiveOrders(int capacity, int longestWaitRows) {
+    LiveOrders(int capacity, int longestWaitRows, int idWords) {
+        this.idWords = idWords;
         this.capacity = capacity;
-        words = new long[(capacity + 1) * STRIDE];
+        words = new long[(capacity + 1) * (ID + idWords)];
         rowsPerBucketBits = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(longestWaitRows) - BUCKET_BITS);
     }
 
@@ -37,12 +38,12 @@ final class LiveOrders {
     void add(ClientId name, Action action, long dueRow) {
         int at = firstFree;
         if (at == NONE) {
-            at = ++used * STRIDE;
+            at = ++used * (ID + idWords);
         } else {
             firstFree = (int) words[at + NEXT];
         }
-        for (int i = 0; i < ID_WORDS; i++) {
-            words[at + i] = name.word(i);
+        for (int i = 0; i < idWords; i++) {
+            words[at + ID + i] = name.word(i);
         }
         words[at + ACCOUNT_AND_INSTRUMENT] = (long) action.account << 32 | action.instrument;
         words[at + TERMS] = action.price << 32 | action.quantity << 1 | (action.side == Side.SELL ? 1 : 0);
@@ -68,8 +69,8 @@ final class LiveOrders {
         firstFree = at;
         count--;
         action.refId.clear();
-        for (int i = 0; i < ID_WORDS; i++) {
-            action.refId.setWord(i, words[at + i]);
+        for (int i = 0; i < idWords; i++) {
+            action.refId.setWord(i, words[at + ID + i]);
         }
         action.account = (int) (words[at + ACCOUNT_AND_INSTRUMENT] >>> 32);
         action.instrument = (int) words[at + ACCOUNT_AND_INSTRUMENT];

@@ -11,13 +11,11 @@ final class Market {
     static final int LOWEST_MID = 10_000;
 
     private static final int MID_SPREAD = 40_000;
-    private static final int BUSY_INSTRUMENTS = 10;
-    private static final Distribution LOTS = Distribution.through(
-            new double[] {0, 10, 25, 78, 93, 99, 100}, new double[] {1, 17, 100, 100, 300, 1000, 5000});
 
     private final SplittableRandom random;
     private final int[] instruments;
     private final Distribution ranks;
+    private final Distribution lots;
     private final double hotShare;
     private final int nextHot;
     private int hot;
@@ -27,7 +25,8 @@ final class Market {
         this.hotShare = hotShare;
         instruments =
                 profile.scope().instruments().stream().mapToInt(Instrument::id).toArray();
-        ranks = Distribution.ranks(instruments.length, BUSY_INSTRUMENTS);
+        ranks = Distribution.ranks(instruments.length, profile.mix().busyInstruments());
+        lots = profile.mix().lots();
         hot = profile.hotInstruments().get(0);
         nextHot = profile.hotInstruments().get(1);
     }
@@ -48,7 +47,7 @@ final class Market {
     }
 
     long drawQuantity() {
-        return Math.round(LOTS.draw(random));
+        return Math.round(lots.draw(random));
     }
 
     Side drawSide() {

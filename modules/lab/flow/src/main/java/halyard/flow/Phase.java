@@ -19,6 +19,11 @@ public record Phase(int rate, long rows) {
         return new Phase(rate, Math.round(rate * seconds));
     }
 
+    /** How many milliseconds its rows are spread over. */
+    long millis() {
+        return (rows * 1000 + rate - 1) / rate;
+    }
+
     public double seconds() {
         return (double) rows / rate;
     }

@@ -1,10 +1,10 @@
 package halyard.flow;
 
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -13,12 +13,12 @@ import java.util.stream.IntStream;
  * A generated flow. The same profile always gives the same rows, IDs included, so a venue that has seen a seed takes
  * its rows for resubmissions: give each run a {@link #freshSeed}.
  *
- * @param restsOnly whether every row is an order that rests far from the mid, rather than trading flow
- * @param uuidShare the share of accounts whose client IDs are random UUIDs; the others count up
- * @param hotShare the share of a trading flow's new orders that go to the hot instrument
+ * @param phases without a storm, which takes the middle of the last
+ * @param uuidShare the share of accounts whose client IDs are random UUIDs; the others have those of the mix
+ * @param hotShare the share of a trading flow's new orders that go to the hot instrument; at 1, that never changes
  */
 public record Profile(
-        boolean restsOnly, List<Phase> phases, long seed, double uuidShare, double hotShare, FlowScope scope) {
+        Course course, Mix mix, List<Phase> phases, long seed, double uuidShare, double hotShare, FlowScope scope) {
     public static final int NORMAL_RATE = 40_000;
     public static final int SPIKE_RATE = 400_000;
     public static final double DEFAULT_UUID_SHARE = 0.25;
@@ -27,7 +27,10 @@ public record Profile(
     private static final int ROWS_A_SECOND_PER_THREAD = 800_000;
     private static final int MAX_THREADS = 8;
     private static final int FILL_RATE = 200_000;
-    private static final long DEFAULT_FILL_ORDERS = 1_000_000;
+    private static final double STORM_SECONDS = 3;
+
+    /** When a storm is, and how many rows come before it and in it. */
+    record Storm(long fromMicros, long toMicros, long rowsBefore, long rows) {}
 
     public Profile {
         phases = List.copyOf(phases);
@@ -42,28 +45,28 @@ public record Profile(
         }
     }
 
-    /** One of {@code normal}, {@code spike}, {@code surge} and {@code fill}, for the default venue. */
+    /** One of the {@link ProfileName}s, for the default venue. */
     public static Profile named(String name, long seed) {
-        return switch (name.toLowerCase(Locale.ROOT)) {
-            case "normal" -> of(seed, Phase.of(NORMAL_RATE, 60));
-            case "spike" -> of(seed, Phase.of(SPIKE_RATE, 90));
-            case "surge" -> of(seed, Phase.of(NORMAL_RATE, 10), Phase.of(SPIKE_RATE, 90), Phase.of(NORMAL_RATE, 10));
-            case "fill" -> fill(seed, DEFAULT_FILL_ORDERS);
-            default ->
-                throw new IllegalArgumentException(
-                        "the profile must be normal, spike, surge or fill, not '" + name + "'");
-        };
+        return ProfileName.of(name).profile(seed);
     }
 
     /** Trading flow in any phases. */
     public static Profile of(long seed, Phase... phases) {
-        return new Profile(false, List.of(phases), seed, DEFAULT_UUID_SHARE, DEFAULT_HOT_SHARE, FlowScope.DEFAULT);
+        return new Profile(
+                Course.STEADY,
+                Mix.USUAL,
+                List.of(phases),
+                seed,
+                DEFAULT_UUID_SHARE,
+                DEFAULT_HOT_SHARE,
+                FlowScope.DEFAULT);
     }
 
     /** Rests that many orders far from the mid, a quarter of them in one book. */
     public static Profile fill(long seed, long orders) {
         return new Profile(
-                true,
+                Course.FILL,
+                Mix.USUAL,
                 List.of(new Phase(FILL_RATE, orders)),
                 seed,
                 DEFAULT_UUID_SHARE,
@@ -81,7 +84,7 @@ public record Profile(
         double factor = new Phase(rate, 0).rate() / (double) peak().rate();
         return withEachPhase(phase -> {
             int scaled = (int) Math.max(1, Math.round(phase.rate() * factor));
-            return restsOnly ? new Phase(scaled, phase.rows()) : Phase.of(scaled, phase.seconds());
+            return restsOnly() ? new Phase(scaled, phase.rows()) : Phase.of(scaled, phase.seconds());
         });
     }
 
@@ -103,38 +106,55 @@ public record Profile(
     }
 
     public Profile withUuidShare(double share) {
-        return new Profile(restsOnly, phases, seed, share, hotShare, scope);
+        return new Profile(course, mix, phases, seed, share, hotShare, scope);
     }
 
     public Profile withHotShare(double share) {
-        return new Profile(restsOnly, phases, seed, uuidShare, share, scope);
+        return new Profile(course, mix, phases, seed, uuidShare, share, scope);
     }
 
     public Profile withScope(FlowScope other) {
-        return new Profile(restsOnly, phases, seed, uuidShare, hotShare, other);
+        return new Profile(course, mix, phases, seed, uuidShare, hotShare, other);
+    }
+
+    public Profile withPhases(List<Phase> others) {
+        return new Profile(course, mix, others, seed, uuidShare, hotShare, scope);
+    }
+
+    Profile withCourse(Course other) {
+        return new Profile(other, mix, phases, seed, uuidShare, hotShare, scope);
+    }
+
+    Profile withMix(Mix other) {
+        return new Profile(course, other, phases, seed, uuidShare, hotShare, scope);
     }
 
     public long rows() {
-        return phases.stream().mapToLong(Phase::rows).sum();
+        return schedule().stream().mapToLong(Phase::rows).sum();
     }
 
     public double seconds() {
         return phases.stream().mapToDouble(Phase::seconds).sum();
     }
 
-    /** The first of the fastest phases. */
+    /** The longest of the fastest phases, storms aside. */
     public Phase peak() {
-        return Collections.max(phases, Comparator.comparingInt(Phase::rate));
+        return Collections.max(phases, Comparator.comparingInt(Phase::rate).thenComparingLong(Phase::rows));
+    }
+
+    /** The highest rate, storms included. */
+    public int topRate() {
+        return schedule().stream().mapToInt(Phase::rate).max().orElseThrow();
     }
 
     /** The rows, from the start. Making them makes no garbage. */
     public FlowSource source() {
-        return restsOnly ? new FillFlow(this) : new TradingFlow(this, 0, 1);
+        return restsOnly() ? new FillFlow(this) : new TradingFlow(this, 0, 1);
     }
 
     /** The flow as sources that share out its times, for a rate that one thread can't make. A fill stays whole. */
     public List<FlowSource> parts(int count) {
-        return restsOnly
+        return restsOnly()
                 ? List.of(source())
                 : IntStream.range(0, count)
                         .<FlowSource>mapToObj(part -> new TradingFlow(this, part, count))
@@ -148,10 +168,10 @@ public record Profile(
      * @param machine from 0
      */
     public List<FlowSource> partsOf(int machine, int machines) {
-        if (restsOnly) {
+        if (restsOnly()) {
             return List.of(FilteredFlow.ofAccounts(source(), machine, machines));
         }
-        int each = Math.min(MAX_THREADS, (peak().rate() / machines - 1) / ROWS_A_SECOND_PER_THREAD + 1);
+        int each = Math.min(MAX_THREADS, (topRate() / machines - 1) / ROWS_A_SECOND_PER_THREAD + 1);
         return IntStream.range(0, each)
                 .<FlowSource>mapToObj(part -> new TradingFlow(this, machine * each + part, machines * each))
                 .toList();
@@ -162,7 +182,7 @@ public record Profile(
         var random = new SplittableRandom(~seed);
         int count = scope.instruments().size();
         int first = random.nextInt(count);
-        int second = (first + 1 + random.nextInt(Math.max(1, count - 1))) % count;
+        int second = hotShare == 1 ? first : (first + 1 + random.nextInt(Math.max(1, count - 1))) % count;
         return List.of(
                 scope.instruments().get(first).id(),
                 scope.instruments().get(second).id());
@@ -171,7 +191,7 @@ public record Profile(
     /** A part's own seed is drawn, so that runs with neighbouring seeds share no IDs. */
     Profile ofPart(int part) {
         long other = part == 0 ? seed : new SplittableRandom(seed ^ (long) part << Integer.SIZE).nextLong(1L << 36);
-        return new Profile(restsOnly, phases, other, uuidShare, hotShare, scope);
+        return new Profile(course, mix, phases, other, uuidShare, hotShare, scope);
     }
 
     /** The number of rows before the middle of the peak phase, where the hot instrument changes. */
@@ -182,7 +202,34 @@ public record Profile(
                 + peak().rows() / 2;
     }
 
+    /** The phases with the storm, which is the last but one. It lasts 3 s, or at most a third of its phase. */
+    List<Phase> schedule() {
+        if (!course.hasStorm()) {
+            return phases;
+        }
+        var schedule = new ArrayList<>(phases);
+        Phase last = schedule.remove(schedule.size() - 1);
+        double seconds = Math.min(STORM_SECONDS, last.seconds() / 3);
+        Phase calm = Phase.of(last.rate(), (last.seconds() - seconds) / 2);
+        schedule.addAll(List.of(calm, Phase.of((int) (last.rate() * course.stormSpeed), seconds), calm));
+        return schedule;
+    }
+
+    /** Only for a course that has one. */
+    Storm storm() {
+        List<Phase> schedule = schedule();
+        List<Phase> before = schedule.subList(0, schedule.size() - 2);
+        Phase storm = schedule.get(before.size());
+        long fromMicros = 1000 * before.stream().mapToLong(Phase::millis).sum();
+        long rowsBefore = before.stream().mapToLong(Phase::rows).sum();
+        return new Storm(fromMicros, fromMicros + 1000 * storm.millis(), rowsBefore, storm.rows());
+    }
+
+    private boolean restsOnly() {
+        return course == Course.FILL;
+    }
+
     private Profile withEachPhase(UnaryOperator<Phase> change) {
-        return new Profile(restsOnly, phases.stream().map(change).toList(), seed, uuidShare, hotShare, scope);
+        return withPhases(phases.stream().map(change).toList());
     }
 }

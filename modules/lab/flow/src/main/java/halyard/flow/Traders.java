@@ -1,5 +1,6 @@
 package halyard.flow;
 
+import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.Site;
 import java.util.SplittableRandom;
@@ -8,12 +9,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The accounts of a generated flow: how active each is, its site, and the client IDs that it makes. */
 final class Traders {
-    private static final int BUSY_ACCOUNTS = 20;
     /** A prime above any count, so that stepping by it visits every account and spreads the busy ones over the firms. */
     private static final long STRIDE = Integer.MAX_VALUE;
 
     private static final int TRAIT_RANGE = 1 << 16;
     private static final int WEST_BELOW = TRAIT_RANGE / 10;
+    // Each byte becomes one of the 16 letters from g.
+    private static final long EIGHT_TIMES_G = 0x6767676767676767L;
+    private static final long EIGHT_LOW_DIGITS = 0x0F0F0F0F0F0F0F0FL;
     // The packed forms differ in just the bits that are random in a UUID.
     private static final ClientId LOWEST_UUID = ClientId.of("00000000-0000-4000-8000-000000000000");
     private static final ClientId HIGHEST_UUID = ClientId.of("ffffffff-ffff-4fff-bfff-ffffffffffff");
@@ -23,19 +26,33 @@ final class Traders {
     private final int accountCount;
     private final Distribution ranks;
     private final int uuidsBelow;
-    private final UnsafeBuffer counterText = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH]);
+    private final Mix.IdStyle style;
+    private final UnsafeBuffer text = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH + Long.BYTES]);
 
     private final int stemLength;
     private long rows;
 
-    Traders(Profile profile, SplittableRandom random) {
+    /** Counter IDs start with the seed and the mark. */
+    Traders(Profile profile, char mark, SplittableRandom random) {
         this.random = random;
+        Mix mix = profile.mix();
+        style = mix.ids();
         firstAccount = profile.scope().firstAccount();
         accountCount = profile.scope().lastAccount() - firstAccount + 1;
-        ranks = Distribution.ranks(accountCount, BUSY_ACCOUNTS);
+        ranks = Distribution.ranks(Math.min(accountCount, mix.accounts()), mix.busyAccounts());
         uuidsBelow = (int) (profile.uuidShare() * TRAIT_RANGE);
-        String stem = Long.toUnsignedString(profile.seed(), Character.MAX_RADIX) + (profile.restsOnly() ? "." : "-");
-        stemLength = counterText.putStringWithoutLengthAscii(0, stem);
+        stemLength =
+                text.putStringWithoutLengthAscii(0, Long.toUnsignedString(profile.seed(), Character.MAX_RADIX) + mark);
+    }
+
+    static Site siteOf(int account) {
+        int place = Hashing.hash((long) account) & (TRAIT_RANGE - 1);
+        return place < WEST_BELOW ? Site.WEST : place % 2 == 0 ? Site.NORTH : Site.SOUTH;
+    }
+
+    /** Enough for any ID that it makes. */
+    int idWords() {
+        return style == Mix.IdStyle.COUNTER ? 3 : ClientId.WORDS;
     }
 
     int drawAccount() {
@@ -43,17 +60,33 @@ final class Traders {
         return firstAccount + (int) (rank * STRIDE % accountCount);
     }
 
-    /** Numbers the row, and gives it its account's site and next client ID. */
+    /** Gives the row its account's site and next client ID. */
     void sign(FlowRow row) {
-        row.line = ++rows + 1;
-        int traits = Hashing.hash((long) row.action.account);
-        int place = traits & (TRAIT_RANGE - 1);
-        row.site = place < WEST_BELOW ? Site.WEST : place % 2 == 0 ? Site.NORTH : Site.SOUTH;
-        if (traits >>> 16 < uuidsBelow) {
-            drawUuid(row.action.clientId);
+        Action action = row.action;
+        rows++;
+        row.site = siteOf(action.account);
+        if (Hashing.hash((long) action.account) >>> 16 < uuidsBelow) {
+            drawUuid(action.clientId);
         } else {
-            row.action.clientId.setText(counterText, 0, stemLength + counterText.putNaturalLongAscii(stemLength, rows));
+            action.clientId.setText(text, 0, style == Mix.IdStyle.LETTERS ? drawLetters() : count(action.account));
         }
+    }
+
+    /** Returns the text's length. */
+    private int count(int account) {
+        int length = stemLength;
+        if (style == Mix.IdStyle.ACCOUNT_COUNTER) {
+            length += text.putNaturalIntAscii(length, account);
+            text.putByte(length++, (byte) '/');
+        }
+        return length + text.putNaturalLongAscii(length, rows);
+    }
+
+    private int drawLetters() {
+        for (int i = 0; i < ClientId.MAX_TEXT_LENGTH; i += Long.BYTES) {
+            text.putLong(i, EIGHT_TIMES_G + (random.nextLong() & EIGHT_LOW_DIGITS));
+        }
+        return ClientId.MAX_TEXT_LENGTH;
     }
 
     private void drawUuid(ClientId id) {

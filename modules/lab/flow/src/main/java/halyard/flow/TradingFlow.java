@@ -9,25 +9,9 @@ import java.util.SplittableRandom;
 
 /**
  * Flow like a real venue's. Each row comes back to an order whose time is up, or else makes a new one. Every order that
- * can rest is cancelled in the end, filled or not, so books stay bounded whatever the venue matched.
+ * rests is cancelled in the end, filled or not, unless the mix has more than enough takers for it. So books stay bounded.
  */
 final class TradingFlow implements FlowSource {
-    // Shares of the new orders.
-    private static final double IOC_BELOW = 0.042;
-    private static final double FOK_BELOW = 0.047;
-    private static final double MARKET_BELOW = 0.052;
-    private static final double POST_BELOW = 0.065;
-
-    // Shares of the returns to an order.
-    private static final double REPLACE_BELOW = 0.172;
-    private static final double REDUCE_BELOW = 0.182;
-
-    private static final int LONGEST_WAIT_SECONDS = 10;
-    private static final Distribution WAIT_SECONDS = Distribution.through(
-            new double[] {0, 10, 25, 50, 75, 90, 100},
-            new double[] {0.0002, 0.002, 0.03, 0.2, 0.8, 2.5, LONGEST_WAIT_SECONDS});
-    private static final Distribution TICKS_FROM_MID =
-            Distribution.through(new double[] {0, 28, 50, 90, 99, 100}, new double[] {1, 3, 9, 70, 170, 400});
     private static final int TAKER_REACH_TICKS = 50;
     /** Above this rate orders live for fewer seconds, so that memory stays the same. */
     private static final int MAX_LIFETIME_RATE = Profile.SPIKE_RATE;
@@ -35,26 +19,39 @@ final class TradingFlow implements FlowSource {
     private static final int SPARE_ORDERS = 64;
 
     private final SplittableRandom random;
+    private final Mix mix;
     private final Pacer pacer;
     private final Market market;
     private final Traders traders;
     private final LiveOrders liveOrders;
+    private final Overlay overlay;
+    private final int peakRate;
     private final long hotChangeRow;
     private final int parts;
     private int othersRows;
     private long rows;
+    /** Without those of the overlay. */
+    private long tradingRows;
 
     /** The parts of a profile take its times in turn and share its hot instruments. Each has its own orders and IDs. */
     TradingFlow(Profile profile, int part, int parts) {
         this.parts = parts;
         othersRows = part;
         Profile own = profile.ofPart(part);
-        pacer = new Pacer(profile.phases(), new SplittableRandom(profile.seed()).split());
+        mix = profile.mix();
+        peakRate = profile.peak().rate();
+        pacer = new Pacer(profile.schedule(), new SplittableRandom(profile.seed()).split());
         random = new SplittableRandom(own.seed());
         market = new Market(profile, profile.hotShare(), random.split().split());
-        traders = new Traders(own, random.split());
-        int rate = lifetimeRate(profile.peak().rate());
-        liveOrders = new LiveOrders(rate + SPARE_ORDERS, rate * LONGEST_WAIT_SECONDS);
+        traders = new Traders(own, '-', random.split());
+        int rate = lifetimeRate(peakRate);
+        liveOrders = new LiveOrders(rate + SPARE_ORDERS, rate * Mix.LONGEST_WAIT_SECONDS, traders.idWords());
+        overlay = switch (profile.course()) {
+            case STEADY, FILL -> Overlay.NONE;
+            case CANCEL_STORM -> new CancelStorm(profile, own, traders, random.split());
+            case RESUBMIT_STORM -> new ResubmitStorm(profile, parts, random.split());
+            case SWEEPS -> new Sweeps(profile, part, parts, traders, random.split());
+        };
         hotChangeRow = profile.rowsBeforeMidPeak() / parts;
     }
 
@@ -69,12 +66,18 @@ final class TradingFlow implements FlowSource {
         if (rows++ == hotChangeRow) {
             market.changeHotInstrument();
         }
+        row.line = rows + 1;
+        row.resubmission = false;
+        if (overlay.takes(row)) {
+            return true;
+        }
         row.action.timeInForce = TimeInForce.GTC;
-        if (liveOrders.takeDue(rows, row.action)) {
+        if (liveOrders.takeDue(++tradingRows, row.action)) {
             revisit(row);
         } else {
             enter(row);
         }
+        overlay.onTrading(row);
         return true;
     }
 
@@ -88,11 +91,16 @@ final class TradingFlow implements FlowSource {
         action.refId.clear();
         traders.sign(row);
         double choice = random.nextDouble();
-        if (choice < MARKET_BELOW) {
-            action.timeInForce = choice >= IOC_BELOW && choice < FOK_BELOW ? TimeInForce.FOK : TimeInForce.IOC;
-            action.price = choice < FOK_BELOW ? priceBehindMid(row, -TAKER_REACH_TICKS) : Action.MARKET_PRICE;
+        Mix.Entries entries = mix.entries();
+        if (choice < entries.marketBelow()) {
+            boolean limited = choice < entries.fokBelow();
+            action.timeInForce = limited && choice >= entries.iocBelow() ? TimeInForce.FOK : TimeInForce.IOC;
+            action.price = limited ? priceBehindMid(row, -TAKER_REACH_TICKS) : Action.MARKET_PRICE;
+            action.quantity *= mix.takerSize();
+        } else if (choice >= entries.postBelow() && choice < entries.leftBelow()) {
+            action.price = priceBehindMid(row, 1);
         } else {
-            action.timeInForce = choice < POST_BELOW ? TimeInForce.POST : TimeInForce.GTC;
+            action.timeInForce = choice < entries.postBelow() ? TimeInForce.POST : TimeInForce.GTC;
             action.price = drawPassivePrice(row);
             comeBackLater(action.clientId, action);
         }
@@ -102,7 +110,7 @@ final class TradingFlow implements FlowSource {
         Action action = row.action;
         traders.sign(row);
         double choice = random.nextDouble();
-        if (choice < REPLACE_BELOW) {
+        if (choice < mix.returns().replaceBelow()) {
             action.kind = ActionKind.REPLACE;
             if (random.nextInt(4) == 0) {
                 action.quantity = market.drawQuantity();
@@ -110,7 +118,7 @@ final class TradingFlow implements FlowSource {
                 action.price = drawPassivePrice(row);
             }
             comeBackLater(action.refId, action);
-        } else if (choice < REDUCE_BELOW && action.quantity > 1) {
+        } else if (choice < mix.returns().reduceBelow() && action.quantity > 1) {
             action.kind = ActionKind.REDUCE;
             long cut = action.quantity / 2;
             action.quantity -= cut;
@@ -127,8 +135,8 @@ final class TradingFlow implements FlowSource {
 
     /** The wait is counted in rows, so that a burst has the same mix as the rest. */
     private void comeBackLater(ClientId name, Action action) {
-        long waitRows = (long) (WAIT_SECONDS.draw(random) * lifetimeRate(pacer.rate()));
-        liveOrders.add(name, action, rows + waitRows);
+        long waitRows = (long) (mix.waitSeconds().draw(random) * lifetimeRate(Math.min(pacer.rate(), peakRate)));
+        liveOrders.add(name, action, tradingRows + waitRows);
     }
 
     private int lifetimeRate(int rate) {
@@ -136,7 +144,7 @@ final class TradingFlow implements FlowSource {
     }
 
     private long drawPassivePrice(FlowRow row) {
-        return priceBehindMid(row, (long) TICKS_FROM_MID.draw(random));
+        return priceBehindMid(row, (long) mix.ticksFromMid().draw(random));
     }
 
     private static long priceBehindMid(FlowRow row, long ticks) {

@@ -20,6 +20,10 @@ final class Feeder implements Runnable {
 
     static final int ACTION = SEAT + Integer.BYTES;
 
+    // The types of a queued row.
+    static final int FIRST_TIME = 1;
+    static final int RESUBMISSION = 2;
+
     private static final long FULL_PAUSE_NS = 2_000_000;
     private static final int MAX_WARNINGS = 100;
 
@@ -95,7 +99,8 @@ final class Feeder implements Runnable {
             bytes.putLong(0, TimeUnit.MICROSECONDS.toNanos(row.timeMicros));
             bytes.putInt(SEAT, seat);
             row.action.write(out.wrap(bytes, ACTION));
-            while (!queues[seat % queues.length].write(1, bytes, 0, out.offset())) {
+            while (!queues[seat % queues.length].write(
+                    row.resubmission ? RESUBMISSION : FIRST_TIME, bytes, 0, out.offset())) {
                 if (stopped) {
                     return;
                 }

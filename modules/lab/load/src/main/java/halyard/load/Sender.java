@@ -128,7 +128,7 @@ final class Sender implements Duty {
         }
         outstanding++;
         seat.tell(Sample.OFFERED, tag, action.instrument, 0);
-        if (seat.core.submit(action, tag)) {
+        if (typeId == Feeder.RESUBMISSION ? seat.core.resubmit(action, tag) : seat.core.submit(action, tag)) {
             seat.notes.onSubmitted(action, true, 0);
         } else {
             seat.onWindowFull(tag, action);

@@ -31,6 +31,7 @@ public final class Bench {
     private List<String> measure(BenchPart part) {
         return switch (part) {
             case LATENCY -> new LatencyBench(rig).withUsualClients();
+            case PROFILES -> new LatencyBench(rig).withEachProfile();
             case SESSIONS -> new LatencyBench(rig).withCrowd();
             case CAPACITY, INSTRUMENT -> new CapacityBench(rig, part).run();
         };

@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum BenchPart {
     /** Against the floor, at a tenth of the peak and at the peak. */
     LATENCY,
+    /** Against the floor at the peak, on each load profile. */
+    PROFILES,
     /** The highest rate that holds. */
     CAPACITY,
     /** The same on one instrument. */

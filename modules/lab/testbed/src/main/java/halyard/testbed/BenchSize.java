@@ -1,6 +1,9 @@
 package halyard.testbed;
 
 import halyard.flow.Phase;
+import halyard.flow.Profile;
+import halyard.flow.ProfileName;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +19,16 @@ public record BenchSize(
         int runs,
         int sessions,
         @Nullable Integer hold,
+        List<ProfileName> profiles,
         Economy economy) {
     public BenchSize {
         ScenarioSize.requireWithin("--rate", rate, 1_000, 10_000_000);
         ScenarioSize.requireWithin("--seconds", seconds, 1, 3_600);
         ScenarioSize.requireWithin("--runs", runs, 1, 10);
         ScenarioSize.requireWithin("--sessions", sessions, 100, 20_000);
+        if (!ProfileName.spikes().containsAll(profiles)) {
+            throw new IllegalArgumentException("--profiles takes some of " + ProfileName.spikes());
+        }
         if (hold != null) {
             ScenarioSize.requireWithin("--hold", hold, 1_000, 30_000_000);
         }
@@ -34,6 +41,12 @@ public record BenchSize(
 
     long toNs() {
         return fromNs() + seconds * Trial.SECOND_NS;
+    }
+
+    /** A storm falls in the measurement. */
+    Profile profileAtPeak(ProfileName name) {
+        return name.profile(Profile.freshSeed())
+                .withPhases(List.of(Phase.of(rate, fromNs() / 1e9), Phase.of(rate, seconds)));
     }
 
     Phase phaseAt(int atRate) {

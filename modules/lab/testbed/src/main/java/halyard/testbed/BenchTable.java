@@ -85,6 +85,30 @@ final class BenchTable {
         return lines;
     }
 
+    /** The heading of {@link #line}. */
+    static String heading(int rate) {
+        return Text.format(
+                "%-15s    p50     p99   p99.9 | floor p50   p99 | p99 ratio   worst | rejected%% cores  lag p99",
+                Text.format("%,d/s", rate));
+    }
+
+    /** The worse of North and South, on one line. */
+    String line(String name) {
+        return Text.format(
+                "%-15s %6.2f %7.2f %7.2f | %9.2f %5.2f | %9.2f %7.2f | %9.3f %5.1f %8.2f",
+                name,
+                median(run -> run.worseOf(site -> run.ours(site).p50())),
+                median(run -> run.worseOf(site -> run.ours(site).p99())),
+                median(run -> run.worseOf(site -> run.ours(site).p999())),
+                median(run -> run.worseOf(site -> run.least(site).p50())),
+                median(run -> run.worseOf(site -> run.least(site).p99())),
+                median(Run::p99Ratio),
+                Scorecard.worst(runs.stream().mapToDouble(Run::p99Ratio).toArray()),
+                median(run -> run.halyard.rejectedPercent()),
+                median(run -> run.engineCores + run.gatewayCores),
+                median(run -> run.halyard.sendLag().p99()));
+    }
+
     private String againstFloor(Site site) {
         return Text.format(
                 " | %5.2f %5.2f %6.2f | %5.2f %5.2f %5.2f",

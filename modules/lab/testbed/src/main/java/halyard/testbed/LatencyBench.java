@@ -1,6 +1,8 @@
 package halyard.testbed;
 
 import halyard.floor.FloorReport;
+import halyard.flow.Profile;
+import halyard.flow.ProfileName;
 import halyard.load.Audience;
 import halyard.load.Latency;
 import halyard.load.LoadReport;
@@ -10,11 +12,13 @@ import halyard.orders.Site;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** The floor and then Halyard, with the usual clients or with a crowd of sessions and feeds. */
+/** The floor and then Halyard, with the usual clients, on each load profile, or with a crowd of sessions and feeds. */
 final class LatencyBench {
     /** 5,000 order sessions come with 50 whole-venue feeds and 950 filtered ones. */
     private static final int SESSIONS_PER_WHOLE_FEED = 100;
@@ -41,13 +45,39 @@ final class LatencyBench {
                 table.add(rig.measure(table.rate, expectedSeconds(), (trial, folder) -> {
                     FloorReport floor = BestFloor.find(folder, table.rate, size.seconds(), rig.narrator);
                     trial.start();
-                    return send(trial, floor, table.rate, UnaryOperator.identity(), () -> {});
+                    return send(trial, floor, usualTraffic(trial, table.rate), UnaryOperator.identity(), () -> {});
                 }));
             }
         }
         addResults("normal", normal);
         addResults("peak", peak);
         return Stream.concat(normal.lines().stream(), peak.lines().stream()).toList();
+    }
+
+    /** Returns a line for each. The profiles of one run share its floor. */
+    List<String> withEachProfile() {
+        Map<ProfileName, BenchTable> tables = new LinkedHashMap<>();
+        for (int run = 1; run <= size.runs(); run++) {
+            FloorReport floor = rig.measure(
+                    size.rate(),
+                    expectedSeconds(),
+                    (trial, folder) -> BestFloor.find(folder, size.rate(), size.seconds(), rig.narrator));
+            for (ProfileName name : size.profiles()) {
+                rig.narrator.accept(Text.format("Run %d of %d on %s", run, size.runs(), name));
+                Profile profile = size.profileAtPeak(name);
+                BenchTable table = tables.computeIfAbsent(name, unused -> new BenchTable(size.rate()));
+                table.add(rig.measure(profile.topRate(), expectedSeconds(), (trial, folder) -> {
+                    trial.start();
+                    return send(trial, floor, trial.traffic(profile), UnaryOperator.identity(), () -> {});
+                }));
+            }
+        }
+        List<String> lines = new ArrayList<>(List.of(BenchTable.heading(size.rate())));
+        tables.forEach((name, table) -> {
+            addResults(name.toString().replace('-', '_'), table);
+            lines.add(table.line(name.toString()));
+        });
+        return lines;
     }
 
     /** Returns its table. */
@@ -93,19 +123,23 @@ final class LatencyBench {
             BenchTable.Run run = send(
                     trial,
                     floor,
-                    size.rate(),
+                    usualTraffic(trial, size.rate()),
                     settings -> settings.sessionsPerSite(perSite),
                     () -> delays.add(audience.takeDelay()));
             return new CrowdRun(run, delays.get(1), audience.disconnects());
         }
     }
 
+    private Traffic usualTraffic(Trial trial, int rate) {
+        return trial.traffic(trial.wholeVenue(), size.phaseAt(rate));
+    }
+
     /** {@code atEdge} runs at the start of the measurement and at its end. */
     private BenchTable.Run send(
-            Trial trial, FloorReport floor, int rate, UnaryOperator<LoadSettings> tuning, Runnable atEdge) {
+            Trial trial, FloorReport floor, Traffic traffic, UnaryOperator<LoadSettings> tuning, Runnable atEdge) {
         List<Usage> engines = new ArrayList<>();
         List<Usage> gateways = new ArrayList<>();
-        LoadReport report = trial.load(trial.traffic(trial.wholeVenue(), size.phaseAt(rate)), tuning, load -> {
+        LoadReport report = trial.load(traffic, tuning, load -> {
             for (long ns : List.of(size.fromNs(), size.toNs())) {
                 load.awaitElapsedOrEnd(ns);
                 atEdge.run();

@@ -22,7 +22,7 @@ record Traffic(List<FlowSource> parts, @Nullable Set<Integer> recorded) {
 
     /** All of it is recorded if that comes to at most {@code checkedActions}, and otherwise a sample of instruments. */
     static Traffic of(Profile profile, double expectedRows, long checkedActions, int shards) {
-        int rate = profile.peak().rate();
+        int rate = profile.topRate();
         List<FlowSource> parts = profile.partsOf(0, 1);
         double oneIn =
                 Math.max(expectedRows / checkedActions, rate > FASTEST_RECORDED ? 4.0 * rate / FASTEST_RECORDED : 1);

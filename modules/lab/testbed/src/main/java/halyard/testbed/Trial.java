@@ -87,6 +87,10 @@ final class Trial {
         return traffic(profile, (double) profile.rows());
     }
 
+    Traffic traffic(Profile profile) {
+        return traffic(profile.withScope(wholeVenue()), (double) profile.rows());
+    }
+
     /** For a load on the whole venue that its script stops after about that long. */
     Traffic trafficFor(Profile profile, double seconds) {
         return traffic(profile.withScope(wholeVenue()), profile.peak().rate() * seconds);

@@ -1,0 +1,23 @@
+package halyard.flow;
+
+/** What happens in a {@link Profile}. */
+public enum Course {
+    /** Trading, and nothing else. */
+    STEADY(1),
+    /** No trading: every row is an order that rests far from the mid. */
+    FILL(1),
+    CANCEL_STORM(2),
+    RESUBMIT_STORM(2.5),
+    SWEEPS(1);
+
+    /** How many times faster the rows come in its storm. */
+    final double stormSpeed;
+
+    Course(double stormSpeed) {
+        this.stormSpeed = stormSpeed;
+    }
+
+    boolean hasStorm() {
+        return stormSpeed > 1;
+    }
+}
