@@ -30,6 +30,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [transport](transport.md) | Aeron and io_uring against epoll, acks from the primary, and a crowd of sessions. |
 | [events](events.md) | Storing events against making them again from the journal. |
 | [baseline](baseline.md) | The commit and figures that later versions are timed against. |
+| [room](room.md) | Refusing before memory or disks run out, and each firm's share. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [check](check.md) | Recording and checking what clients saw. |
 | [audit](audit.md) | Checking FIX and cancel-on-disconnect from outside, and what that found. |

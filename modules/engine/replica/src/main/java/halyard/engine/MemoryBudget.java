@@ -22,10 +22,12 @@ record MemoryBudget(long totalBytes, long idBytes, long orders) {
     private static final int PARTS_FOR_ONE_OF_IDS = 3;
     /** A replica that copies a checkpoint holds its old books too, and a sweep of a whole book is held as events. */
     private static final int COPIES_OF_THE_BOOKS = 2;
-    /** Loading a checkpoint sorts on the heap, for all shards at once. */
-    private static final int HEAP_TO_LOAD_AN_ORDER = 64;
-    /** The fills of one action wait on the heap for its ack. */
-    private static final int HEAP_TO_SWEEP_AN_ORDER = 256;
+    /** Its queues, and the IDs in flight. */
+    private static final long HEAP_OF_A_SHARD = 16 * MB;
+    /** For the sort that loads a checkpoint, and the index that fill-or-kills may leave. */
+    private static final long HEAP_OF_AN_ORDER = 72;
+    /** The fills of one action wait on the heap for its ack. This is counted for one shard only. */
+    private static final int HEAP_TO_SWEEP_AN_ORDER = 200;
     /** Those fills must fit one array. */
     private static final long MOST_ORDERS = 24_000_000;
 
@@ -47,10 +49,15 @@ record MemoryBudget(long totalBytes, long idBytes, long orders) {
                             + least / MB + " MB, and this one has " + directBytes / MB
                             + "; give it fewer shards or a larger machine, or set -XX:MaxDirectMemorySize in HALYARD_JAVA_OPTS");
         }
+        if (heapBytes < 2L * shards * HEAP_OF_A_SHARD) {
+            throw new IllegalArgumentException("an engine with " + shards + " shards needs a heap of at least "
+                    + 2L * shards * HEAP_OF_A_SHARD / MB + " MB, and this one has " + heapBytes / MB
+                    + "; set -Xmx in HALYARD_JAVA_OPTS");
+        }
         long ofAShard = (directBytes - buffers) / shards;
         long idBytes = Math.min(tuning.idMemoryMb() * MB, ofAShard / PARTS_FOR_ONE_OF_IDS);
         long byDirect = (ofAShard - idBytes) / COPIES_OF_THE_BOOKS / Books.MOST_BYTES_AN_ORDER;
-        long byHeap = heapBytes / Math.max(HEAP_TO_SWEEP_AN_ORDER, shards * HEAP_TO_LOAD_AN_ORDER);
+        long byHeap = (heapBytes - shards * HEAP_OF_A_SHARD) / (HEAP_TO_SWEEP_AN_ORDER + shards * HEAP_OF_AN_ORDER);
         return new MemoryBudget(directBytes, idBytes, Math.min(MOST_ORDERS, Math.min(byDirect, byHeap)));
     }
 

@@ -38,6 +38,8 @@ class MemoryBudgetTest {
         assertThatThrownBy(() -> MemoryBudget.divide(512 * MB, 512 * MB, 4, Tuning.DEFAULT))
                 .hasMessageContaining("at least 640 MB")
                 .hasMessageContaining("has 512");
+        assertThatThrownBy(() -> MemoryBudget.divide(2048 * MB, 64 * MB, 4, Tuning.DEFAULT))
+                .hasMessageContaining("a heap of at least 128 MB");
     }
 
     /** Each order has the longest ID and an account of its own, and its price needs a fork as well as a level. */

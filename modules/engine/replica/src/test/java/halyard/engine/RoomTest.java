@@ -58,6 +58,29 @@ class RoomTest {
     }
 
     @Test
+    void aNewPrimaryCountsTheOrdersThatItInherits() {
+        var shard = new TestShard(world, disks, TINY.withMaxOpenOrders(40));
+        ShardLink first = shard.connect(Site.NORTH);
+        ShardLink second = shard.connect(Site.SOUTH);
+        ShardReplica south = shard.replicas.get(Site.SOUTH.ordinal());
+        long end = south.journal().end();
+        world.network().setDelay(Site.SOUTH.ordinal(), Site.WEST.ordinal(), 35 * MS, 1);
+        world.network().setDelay(Site.NORTH.ordinal(), Site.WEST.ordinal(), 35 * MS, 1);
+        shard.loops.get(Site.NORTH.ordinal()).setWorkerLatency("sync", 300 * MS, 301 * MS);
+        for (int i = 0; i < 30; i++) {
+            first.submit(order(100 + i, "old"));
+        }
+        world.runFor(10 * MS);
+        shard.loops.get(Site.NORTH.ordinal()).kill();
+        shard.await(() -> south.phase() == Phase.PRIMARY);
+        assertThat(south.matchedOffset()).isLessThanOrEqualTo(end);
+
+        taken(second, 100, i -> order(200 + i, "new"));
+
+        assertThat(second.openOrders()).hasSizeBetween(31, 40);
+    }
+
+    @Test
     void theSmallestReplicaSetsTheLimitEvenWhileItIsAway() {
         ReplicaSettings small = TINY.withMaxOpenOrders(100);
         var shard = new TestShard(world, disks, List.of(TINY, TINY, small));

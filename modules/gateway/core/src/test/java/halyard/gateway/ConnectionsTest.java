@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.Cursor;
 import halyard.orders.Action;
+import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -44,6 +45,26 @@ class ConnectionsTest {
         venue.run(50);
 
         assertThat(client.reportNumbers).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void aClientOfVersion2HearsOfAFullBookAsOverload() {
+        venue.shard.in(Site.NORTH).rejecting = RejectCause.BOOK_FULL;
+        RawClient present = venue.logOn(2);
+        RawClient earlier = venue.connect();
+        var logon = ByteBuffer.allocate(16 + KEY.length()).order(ByteOrder.LITTLE_ENDIAN);
+        for (int field : new int[] {2, 1, 1, 2, 1, 28, 0, KEY.length()}) { // The header, session, and no cursors.
+            logon.putShort((short) field);
+        }
+        earlier.send(logon.put(KEY.getBytes(StandardCharsets.UTF_8)).array());
+        venue.run(50);
+
+        present.submit(sell("a", 10, 100));
+        earlier.submit(sell("b", 10, 100));
+        venue.run(5);
+
+        assertThat(present.answers).containsExactly("reject 1 BOOK_FULL");
+        assertThat(earlier.answers).containsExactly("reject 1 OVERLOAD");
     }
 
     @Test

@@ -24,6 +24,7 @@ public enum Milestone {
     AIMED_FAULT("faults aimed at a step of the protocol", null),
     OVERLOAD_REJECT("overload rejects", null),
     DISK_FULL_REJECT("rejects for a nearly full disk", null),
+    FULL_DISK_REST("replicas that rested on a full disk", "the disk is full"),
     DISK_LOOKUP("ID lookups that went to disk", null),
     REPEAT("resubmissions answered with their first outcome", null),
     ORDER_STATUS("order status answers verified", null),

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static halyard.simulator.SimulatedVenue.MS;
 
+import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeNetwork;
@@ -206,7 +207,7 @@ final class RandomFaults {
             case FAILED_DISK -> lasting(() -> replica.failDisk(random.nextBoolean()), replica::startIfDown);
             case FULL_DISK ->
                 lasting(
-                        () -> replica.disk.setFreeBytes((1 << 20) - 1),
+                        () -> replica.disk.setFreeBytes(littleFreeSpace()),
                         () -> replica.disk.setFreeBytes(Long.MAX_VALUE / 2));
             case HANDOVER ->
                 venue.primaryOf(replica.shard)
@@ -247,5 +248,11 @@ final class RandomFaults {
                 end.run();
             }
         });
+    }
+
+    /** So little that it stops new orders, or cancels too, or all of the replica's work. */
+    private long littleFreeSpace() {
+        long reserved = ReplicaSettings.tiny().reservedDiskBytes();
+        return List.of(reserved, reserved / 4, reserved / 8).get(random.nextInt(3)) - 1;
     }
 }

@@ -40,6 +40,16 @@ class EngineMonitorTest {
     }
 
     @Test
+    void theRoomInMemoryAndOnDiskShows() {
+        shard.startScriptedBackup(Site.SOUTH);
+
+        assertThat(get("/metrics"))
+                .contains(
+                        "halyard_replica_order_capacity{shard=\"0\",site=\"south\"} 8.0",
+                        "halyard_replica_disk_room_bytes{shard=\"0\",site=\"south\"} -100.0");
+    }
+
+    @Test
     void aReplicaThatDoesNotAnswerHasNoNumbers() {
         assertThat(get("/readyz")).isEqualTo("not ready\n");
         assertThat(get("/metrics"))

@@ -82,6 +82,8 @@ final class FakeShard {
                 .historyOffset(0)
                 .lagBytes(scriptedLagBytes)
                 .openOrders(5)
+                .orderCapacity(8)
+                .diskRoomBytes(-100)
                 .note(scriptedNote)
                 .limit());
     }
