@@ -192,7 +192,7 @@
   <sbe:message name="FairRate" id="32" description="From an overloaded primary, every few milliseconds. It holds for 100 ms.">
     <field name="perSecond" id="1" type="int32" description="The most new orders that a gateway should pass on for one session, and for one instrument. 0 lifts the limit."/>
   </sbe:message>
-  <sbe:message name="ShardRules" id="33" description="A link that follows gets all listings and rate limits at once, and again before the event of each change.">
+  <sbe:message name="ShardRules" id="33" description="A link that follows gets all definitions and rate limits at once, and the new definitions and all rate limits before the event of each change.">
     <field name="position" id="1" type="int64" description="Where they were true."/>
     <data name="settings" id="2" type="Bytes" description="Setting.encode"/>
   </sbe:message>
@@ -202,5 +202,8 @@
   <sbe:message name="Fresh" id="35">
     <field name="request" id="1" type="int64"/>
     <field name="position" id="2" type="int64" description="Matched here. It covers all that was acked anywhere before the QueryFresh came."/>
+  </sbe:message>
+  <sbe:message name="Define" id="60" description="A gateway offers the primary what its venue file has and the journal lacks. There is no answer but ShardRules.">
+    <data name="definitions" id="1" type="Bytes" description="Setting.encode, of definitions"/>
   </sbe:message>
 </sbe:messageSchema>

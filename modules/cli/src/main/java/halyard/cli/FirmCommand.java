@@ -78,7 +78,7 @@ final class FirmCommand {
     static final class Show extends RulesCommand {
         @Override
         void run(Venue venue, VenueOperator operator, PrintWriter out) {
-            show(venue.firms(), operator, out);
+            show(operator.firms(), operator, out);
         }
     }
 

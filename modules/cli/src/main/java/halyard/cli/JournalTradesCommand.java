@@ -60,6 +60,7 @@ final class JournalTradesCommand extends JournalSubcommand {
                 .stream().map(replicas::best).toList();
         chosen.forEach(replica -> TradeExport.requireReached(replica, startOf(replica)));
 
+        chosen.forEach(replica -> names.learn(replica.shard()));
         var filter = new TradeExport.Filter(fromMicros, toMicros, only == null ? 0 : only.id());
         var export = new TradeExport(names, filter, out(), this::note);
         List<Mark> ends = new ArrayList<>();

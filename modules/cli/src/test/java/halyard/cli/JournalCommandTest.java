@@ -77,7 +77,7 @@ class JournalCommandTest {
         assertThat(damaged.out()).contains("shard 0 in north: DAMAGED", "shard 0 in south: sound");
     }
 
-    private static Run journal(Object... words) {
+    static Run journal(Object... words) {
         var out = new StringWriter();
         var err = new StringWriter();
         CommandLine root = Halyard.commandLine().setErr(new PrintWriter(err, true));

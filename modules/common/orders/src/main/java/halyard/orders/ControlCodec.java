@@ -16,6 +16,8 @@ final class ControlCodec {
     private static final int CANCEL_ORDER = FIRST_TAG + 8;
     private static final int END_SWEEP = FIRST_TAG + 9;
     private static final int SWEPT = FIRST_TAG + 10;
+    private static final int ACCOUNTS = FIRST_TAG + 11;
+    private static final int SEEDED = FIRST_TAG + 12;
     private static final TradingState[] STATES = TradingState.values();
 
     private ControlCodec() {}
@@ -45,6 +47,8 @@ final class ControlCodec {
         try {
             return switch (tag) {
                 case LISTING -> new Setting.Listing(in.readVarInt(), readText(in), readText(in), readText(in));
+                case ACCOUNTS -> new Setting.Accounts(in.readVarInt(), readText(in), in.readVarInt(), in.readVarInt());
+                case SEEDED -> new Setting.Seeded(in.readVarInt());
                 case TRADING -> new Setting.Trading(in.readVarInt(), ByteReader.constant(STATES, in.readVarInt()));
                 case LIMITS ->
                     new Setting.Limits(in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readVarLong());
@@ -82,6 +86,13 @@ final class ControlCodec {
             writeText(listing.symbol(), out);
             writeText(listing.tick(), out);
             writeText(listing.lot(), out);
+        } else if (setting instanceof Setting.Accounts accounts) {
+            write(out, ACCOUNTS, accounts.firm());
+            writeText(accounts.name(), out);
+            out.writeVarLong(accounts.first());
+            out.writeVarLong(accounts.last());
+        } else if (setting instanceof Setting.Seeded seeded) {
+            write(out, SEEDED, seeded.firstInstrument());
         } else if (setting instanceof Setting.Trading trading) {
             write(out, TRADING, trading.instrument(), trading.state().ordinal());
         } else if (setting instanceof Setting.Limits limits) {

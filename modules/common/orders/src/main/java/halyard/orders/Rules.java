@@ -1,35 +1,32 @@
 package halyard.orders;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The settings that are in force on one shard. */
 public final class Rules {
-    public static final int MAX_LISTINGS = 16_384;
-
+    private final Definitions definitions = new Definitions();
     // The key of each is its subject.
-    private final Int2ObjectHashMap<Setting> listings = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> tradings = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> limits = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> blocks = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> rates = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> guards = new Int2ObjectHashMap<>();
-    private final Set<String> listedSymbols = new HashSet<>();
     private boolean restricts;
     private long hash;
     private long gatewayHash;
 
-    /** Returns whether it changed anything. A listing is ignored if its ID or symbol is taken, or there are too many. */
+    /** Returns whether it changed anything. */
     public boolean apply(Setting setting) {
-        if (setting instanceof Setting.Listing listing && !admits(listing)) {
-            return false;
+        if (setting instanceof Setting.Definition definition) {
+            boolean added = definitions.add(definition);
+            long change = added ? hashOf(definition) : 0;
+            hash += change;
+            gatewayHash += change;
+            return added;
         }
         Int2ObjectHashMap<Setting> table = tableOf(setting);
         Setting before = setting.isDefault() ? table.remove(setting.subject()) : table.put(setting.subject(), setting);
@@ -62,28 +59,26 @@ public final class Rules {
         return rates.get(firm) instanceof Setting.Rate rate ? rate.perSecond() : 0;
     }
 
-    /** By rising ID. */
-    public List<Setting.Listing> listings() {
-        return listings.values().stream()
-                .map(Setting.Listing.class::cast)
-                .sorted(Comparator.comparingInt(Setting::subject))
-                .toList();
+    /** For reading only. */
+    public Definitions definitions() {
+        return definitions;
     }
 
     public List<Setting.Guard> guards() {
         return guards.values().stream().map(Setting.Guard.class::cast).toList();
     }
 
-    /** The listings and rate limits, which gateways enforce. */
-    public List<Setting> forGateways() {
-        var settings = new ArrayList<Setting>(listings());
+    /** What gateways enforce: the rate limits, and the definitions after the first so many. */
+    public List<Setting> forGateways(int knownDefinitions) {
+        List<Setting.Definition> all = definitions.all();
+        var settings = new ArrayList<Setting>(all.subList(knownDefinitions, all.size()));
         settings.addAll(rates.values());
         return settings;
     }
 
     /** All but the guards. */
     public List<Setting> forOperators() {
-        List<Setting> settings = forGateways();
+        List<Setting> settings = forGateways(0);
         Stream.of(tradings, limits, blocks).forEach(table -> settings.addAll(table.values()));
         return settings;
     }
@@ -120,18 +115,9 @@ public final class Rules {
         return inBand || action.price == Action.MARKET_PRICE ? null : Outcome.REFUSED_PRICE_BAND;
     }
 
-    private boolean admits(Setting.Listing listing) {
-        return listings.size() < MAX_LISTINGS
-                && !listings.containsKey(listing.instrument())
-                && listedSymbols.add(listing.symbol().toUpperCase(Locale.ROOT));
-    }
-
     private Int2ObjectHashMap<Setting> tableOf(Setting setting) {
         if (setting instanceof Setting.Guard) {
             return guards;
-        }
-        if (setting instanceof Setting.Listing) {
-            return listings;
         }
         if (setting instanceof Setting.Trading) {
             return tradings;

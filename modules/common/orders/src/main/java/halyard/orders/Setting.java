@@ -21,16 +21,24 @@ public sealed interface Setting extends Control {
 
     /** Whether it is about a firm, and so is given to every shard. */
     default boolean isOfFirm() {
-        return this instanceof Block || this instanceof Rate;
+        return this instanceof Block || this instanceof Rate || this instanceof Accounts;
     }
 
     /** Whether the gateways enforce it, and not the matcher. */
     default boolean isForGateways() {
-        return this instanceof Listing || this instanceof Rate;
+        return this instanceof Definition || this instanceof Rate;
     }
 
-    /** An instrument beyond the venue file's. It is the one setting that can't be replaced. */
-    record Listing(int instrument, String symbol, String tick, String lot) implements Setting {
+    /** Gives stored numbers their meaning, and so is for good: see {@link Definitions}. */
+    sealed interface Definition extends Setting {
+        @Override
+        default boolean isDefault() {
+            return false;
+        }
+    }
+
+    /** An instrument's terms. */
+    record Listing(int instrument, String symbol, String tick, String lot) implements Definition {
         private static final Pattern SYMBOL = Pattern.compile("[!-~]{1,32}");
         private static final Pattern DECIMAL = Pattern.compile("[0-9.]{1,16}");
 
@@ -46,10 +54,39 @@ public sealed interface Setting extends Control {
         public int subject() {
             return instrument;
         }
+    }
+
+    /** A firm's name, and a range of accounts that are its own. */
+    record Accounts(int firm, String name, int first, int last) implements Definition {
+        private static final Pattern NAME = Pattern.compile("[!-~]{1,64}");
+
+        public Accounts {
+            requireFirm(firm);
+            require(NAME.matcher(name).matches(), "a firm's name is 1 to 64 printable ASCII characters");
+            require(first >= 1 && first <= last, "a range of accounts must start at 1 or above, and not be empty");
+        }
 
         @Override
-        public boolean isDefault() {
-            return false;
+        public int subject() {
+            return firm;
+        }
+    }
+
+    /**
+     * Follows all that the shard first took from a venue file.
+     *
+     * @param firstInstrument the one on which adapters keep their notes, or 0 while the shard has none
+     */
+    record Seeded(int firstInstrument) implements Definition {
+        public Seeded {
+            if (firstInstrument != 0) {
+                requireInstrument(firstInstrument);
+            }
+        }
+
+        @Override
+        public int subject() {
+            return firstInstrument;
         }
     }
 

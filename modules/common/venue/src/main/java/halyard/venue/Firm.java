@@ -1,5 +1,6 @@
 package halyard.venue;
 
+import halyard.orders.Setting;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -10,6 +11,10 @@ import java.util.List;
 public record Firm(int id, String name, int firstAccount, int lastAccount, List<String> keyDigests) {
     public boolean owns(int account) {
         return account >= firstAccount && account <= lastAccount;
+    }
+
+    public Setting.Accounts toAccounts() {
+        return new Setting.Accounts(id, name, firstAccount, lastAccount);
     }
 
     public static String digestOf(String key) {

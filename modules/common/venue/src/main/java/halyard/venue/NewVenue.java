@@ -50,7 +50,8 @@ public final class NewVenue {
                 routes,
                 tuning,
                 List.of(Firm.digestOf(operatorKey)),
-                Credentials.NONE);
+                Credentials.NONE,
+                Source.NONE);
     }
 
     /** Still without credentials. */

@@ -7,7 +7,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * What the venue file says. Only {@code id} and {@code shardCount} are fixed for the venue's life.
+ * What the venue file says. Only {@code id} and {@code shardCount} are fixed for the venue's life. Its instruments and
+ * its firms' names and accounts are only a {@link Seed}: the journals have the last word.
  *
  * @param id random; it tells this venue's nodes and data from any other's, and seeds its hashes
  * @param routes for each site, the addresses that it must reach through another (a link relay)
@@ -22,7 +23,8 @@ public record Venue(
         Map<Site, Map<Address, Address>> routes,
         Tuning tuning,
         List<String> operatorKeyDigests,
-        Credentials credentials) {
+        Credentials credentials,
+        Source source) {
 
     /** With no operator and no credentials, so it works only on loopback. */
     public Venue(
@@ -34,12 +36,33 @@ public record Venue(
             List<Firm> firms,
             Map<Site, Map<Address, Address>> routes,
             Tuning tuning) {
-        this(id, shardCount, engines, gateways, instruments, firms, routes, tuning, List.of(), Credentials.NONE);
+        this(
+                id,
+                shardCount,
+                engines,
+                gateways,
+                instruments,
+                firms,
+                routes,
+                tuning,
+                List.of(),
+                Credentials.NONE,
+                Source.NONE);
     }
 
     public Venue withTuning(Tuning other) {
         return new Venue(
-                id, shardCount, engines, gateways, instruments, firms, routes, other, operatorKeyDigests, credentials);
+                id,
+                shardCount,
+                engines,
+                gateways,
+                instruments,
+                firms,
+                routes,
+                other,
+                operatorKeyDigests,
+                credentials,
+                source);
     }
 
     /** The engines' names, then the gateways'. */
@@ -78,7 +101,17 @@ public record Venue(
     Venue withCredentials(Map<String, String> digests, VenueFolder folder) {
         var listed = new Credentials(digests, folder, this);
         return new Venue(
-                id, shardCount, engines, gateways, instruments, firms, routes, tuning, operatorKeyDigests, listed);
+                id,
+                shardCount,
+                engines,
+                gateways,
+                instruments,
+                firms,
+                routes,
+                tuning,
+                operatorKeyDigests,
+                listed,
+                source);
     }
 
     Venue withEnginesOf(Venue other) {
@@ -92,6 +125,7 @@ public record Venue(
                 other.routes,
                 tuning,
                 operatorKeyDigests,
-                other.credentials);
+                other.credentials,
+                source);
     }
 }

@@ -45,20 +45,16 @@ public final class VenueFile {
         String toml = (text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text)
                 .lines()
                 .collect(Collectors.joining("\n"));
+        var source = new Source(file.toString(), toml);
         try {
-            return new VenueParser(new TomlMapper().readTree(toml)).parse(VenueFolder.beside(file));
+            return new VenueParser(new TomlMapper().readTree(toml), source).parse(VenueFolder.beside(file));
         } catch (InvalidVenueException e) {
-            throw new InvalidVenueException(at(file, e.spot.lineIn(toml)) + e.getMessage());
+            throw source.problem(e.spot, String.valueOf(e.getMessage()));
         } catch (JsonProcessingException e) {
             JsonLocation location = e.getLocation();
             int line = location == null ? 0 : location.getLineNr();
-            throw new InvalidVenueException(
-                    at(file, line) + "not valid TOML: " + e.getOriginalMessage() + lookalikeOn(toml, line));
+            throw source.problem(line, "not valid TOML: " + e.getOriginalMessage() + lookalikeOn(toml, line));
         }
-    }
-
-    private static String at(Path file, int line) {
-        return file + (line > 0 ? ", line " + line : "") + ": ";
     }
 
     /** Word processors and web pages put in quotes and spaces that look right and aren't. */

@@ -31,12 +31,14 @@ final class VenueParser {
     private static final Pattern DIGEST = Pattern.compile("\\p{XDigit}{64}");
 
     private final Table root;
+    private final Source source;
     private final int shardCount;
     private final Set<String> nodeNames = new HashSet<>();
     private final Set<String> keyDigests = new HashSet<>();
     private final Map<Address, String> listeners = new HashMap<>();
 
-    VenueParser(JsonNode document) {
+    VenueParser(JsonNode document, Source source) {
+        this.source = source;
         root = new Table("", document)
                 .allowing(
                         "id",
@@ -64,7 +66,8 @@ final class VenueParser {
                 routes(),
                 tuning(),
                 root.keys().contains("operator_key_digests") ? digests(root, "operator_key_digests") : List.of(),
-                Credentials.NONE);
+                Credentials.NONE,
+                source);
         return venue.withCredentials(credentials(), folder);
     }
 
@@ -179,6 +182,7 @@ final class VenueParser {
             Step tick = step(table, "tick");
             Step lot = step(table, "lot");
             int first = table.integer("id", 1, Action.MAX_INSTRUMENT);
+            source.noteInstrumentTable(first);
             int count = table.integerOr(1, "count", 1, Action.MAX_INSTRUMENT - first + 1);
             String symbol = table.text("symbol", matching(SYMBOL, "1 to 32 printable ASCII characters, no spaces"));
             for (int id = first; id < first + count; id++) {

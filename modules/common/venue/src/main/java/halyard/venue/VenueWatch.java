@@ -18,6 +18,7 @@ public final class VenueWatch {
     private final Path file;
     private final List<Consumer<Venue>> listeners = new ArrayList<>();
     private final Venue first;
+    private volatile Consumer<Venue> check = venue -> {};
     private volatile Venue current;
     private String seenVersion = "";
     private String readVersion = "";
@@ -52,6 +53,11 @@ public final class VenueWatch {
         listener.accept(current);
     }
 
+    /** A change is ignored if the check, which runs on the watcher's thread, throws. */
+    public void vetWith(Consumer<Venue> check) {
+        this.check = check;
+    }
+
     /** Looks five times a second, for as long as the process lives. */
     @SuppressWarnings("FutureReturnValueIgnored") // It reports its own failures.
     public void start(Consumer<String> log) {
@@ -79,6 +85,7 @@ public final class VenueWatch {
             }
             requireSameVenue(read);
             requireOldHoldersShutOut(read);
+            check.accept(read);
             if (!read.equals(current)) {
                 adopt(read, log);
             }

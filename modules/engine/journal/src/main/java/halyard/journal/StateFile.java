@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateFile {
     /** The version of everything in a replica's folder that has no version of its own. */
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     static final String NAME = "state";
     private static final long MAGIC = 0x44524159_4C414801L;

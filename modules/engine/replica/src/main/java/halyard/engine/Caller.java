@@ -16,6 +16,7 @@ import halyard.runtime.Role;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
+import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.EndQueryDecoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
@@ -287,6 +288,10 @@ final class Caller implements LinkHandler {
             }
             case QueryFreshDecoder.TEMPLATE_ID ->
                 fresh.ask(open(new QueryFreshDecoder(), frame).request(), heardNs);
+            case DefineDecoder.TEMPLATE_ID -> {
+                requireGateway();
+                controls.onSeed(settingsIn(frame, length));
+            }
             case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
             case UnfollowDecoder.TEMPLATE_ID -> {
                 events.stop();

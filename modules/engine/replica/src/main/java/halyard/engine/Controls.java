@@ -5,9 +5,10 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
-import halyard.venue.Step;
+import halyard.venue.Instrument;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** On the primary: journals all that is not an action. That is operators' settings, guards, disconnects and sweeps. */
 final class Controls {
@@ -17,12 +18,20 @@ final class Controls {
 
     private static final class Command {
         final ArrayDeque<Setting> left;
-        final Replies replies;
+        /** Null for a seed. */
+        final @Nullable Replies replies;
+
         long lastBatch;
 
-        Command(List<Setting> settings, Replies replies) {
+        Command(List<Setting> settings, @Nullable Replies replies) {
             left = new ArrayDeque<>(settings);
             this.replies = replies;
+        }
+
+        void answer(@Nullable String objection) {
+            if (replies != null) {
+                replies.commandResult(objection);
+            }
         }
     }
 
@@ -31,6 +40,7 @@ final class Controls {
     private final Admission admission;
     private final Guards guards;
     private final Sweeper sweeper;
+    private final SeedCheck seedCheck;
     private final ArrayDeque<Command> commands = new ArrayDeque<>();
     /** The epoch that the commands and the sweeper's rounds belong to, or 0. */
     private int epoch;
@@ -40,6 +50,7 @@ final class Controls {
         this.sequencer = sequencer;
         this.admission = admission;
         guards = sequencer.guards();
+        seedCheck = new SeedCheck(parts);
         sweeper = new Sweeper(parts.matcher(), sequencer);
     }
 
@@ -48,10 +59,21 @@ final class Controls {
         settings.forEach(this::requireValid);
         if (!isOpen()) {
             replies.commandResult("it is not the primary");
-        } else if (commands.size() == MAX_COMMANDS) {
+        } else if (commands.size() >= MAX_COMMANDS) {
             replies.commandResult("too many commands are waiting");
         } else {
             commands.add(new Command(settings, replies));
+        }
+    }
+
+    /** Every gateway offers the same until it hears of it, so one seed at a time is enough. */
+    void onSeed(List<Setting> offered) {
+        offered.forEach(this::requireValid);
+        if (seedCheck.admits(offered) && isOpen() && commands.stream().allMatch(command -> command.replies != null)) {
+            List<Setting> fresh = seedCheck.withoutKnown(offered);
+            if (!fresh.isEmpty()) {
+                commands.add(new Command(fresh, null));
+            }
         }
     }
 
@@ -74,11 +96,11 @@ final class Controls {
 
     /** Returns the next deadline. */
     long work(long nowNs) {
+        seedCheck.work();
         if (epoch != 0 && !sequencer.isReadyIn(epoch)) {
             epoch = 0;
             sweeper.reset();
-            commands.forEach(command ->
-                    command.replies.commandResult("it stopped leading, and the change may or may not stand"));
+            commands.forEach(command -> command.answer("it stopped leading, and the change may or may not stand"));
             commands.clear();
         }
         if (epoch == 0 && admission.isOpen()) {
@@ -128,7 +150,7 @@ final class Controls {
         while (!commands.isEmpty()
                 && commands.getFirst().left.isEmpty()
                 && commands.getFirst().lastBatch < parts.matcher().offset()) {
-            commands.removeFirst().replies.commandResult(null);
+            commands.removeFirst().answer(null);
         }
         return nowNs + RETRY_NS;
     }
@@ -143,12 +165,12 @@ final class Controls {
             throw new IllegalArgumentException("only a session itself asks for cancel-on-disconnect");
         }
         if (!setting.isOfFirm()
+                && setting.subject() != 0
                 && Sharding.shardOf(setting.subject(), parts.venue().shardCount()) != parts.shard()) {
             throw new IllegalArgumentException("the instrument is in another shard");
         }
         if (setting instanceof Setting.Listing listing) {
-            Step.parse(listing.tick());
-            Step.parse(listing.lot());
+            Instrument.of(listing);
         }
     }
 }

@@ -7,6 +7,7 @@ import halyard.runtime.FileDisk;
 import halyard.runtime.NettyLoop;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.EngineNode;
+import halyard.venue.InvalidVenueException;
 import halyard.venue.Venue;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,7 +63,11 @@ public final class EngineProcess {
         var loop = new NettyLoop("shard-" + shard, venue.tuning().spinNs(node.site()), failure -> {
             if (started.isDone()) {
                 System.err.println("shard " + shard + " has failed, so the node stops");
-                failure.printStackTrace();
+                if (failure instanceof InvalidVenueException) {
+                    System.err.println("halyard: " + failure.getMessage());
+                } else {
+                    failure.printStackTrace();
+                }
                 Runtime.getRuntime().halt(1);
             }
         });

@@ -10,6 +10,7 @@ import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one link's questions about orders and history, from matched state only. */
 final class Queries {
@@ -31,6 +32,10 @@ final class Queries {
     private boolean watchesRules;
     private boolean rulesDue;
     private long sentRules;
+    /** A checkpoint from a peer brings other rules, whose definitions may be in another order. */
+    private @Nullable Rules sentOf;
+
+    private int sentDefinitions;
 
     Queries(ReplicaParts parts, Replies replies) {
         this.parts = parts;
@@ -90,10 +95,11 @@ final class Queries {
         }
     }
 
-    /** From now on, the link hears the listings and rate limits whenever they change. */
+    /** From now on, the link hears the definitions and rate limits whenever they change. */
     void watchRules() {
         watchesRules = true;
         rulesDue = true;
+        sentDefinitions = 0;
     }
 
     void publishRules() {
@@ -102,7 +108,9 @@ final class Queries {
         if (watchesRules && (rulesDue || sentRules != rules.gatewayHash()) && !replies.isBackedUp()) {
             rulesDue = false;
             sentRules = rules.gatewayHash();
-            replies.rules(state.position, rules.forGateways());
+            replies.rules(state.position, rules.forGateways(rules == sentOf ? sentDefinitions : 0));
+            sentOf = rules;
+            sentDefinitions = rules.definitions().all().size();
         }
     }
 

@@ -7,11 +7,10 @@ import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.Control;
+import halyard.orders.Definitions;
 import halyard.orders.OpenOrder;
-import halyard.orders.Setting;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -73,9 +72,8 @@ public final class StoredState {
                 .advance(Integer.MAX_VALUE);
     }
 
-    /** The instruments of this shard that operators have listed beyond the venue file's. */
-    public List<Setting.Listing> listings() {
-        return state.books.rules().listings();
+    public Definitions definitions() {
+        return state.books.rules().definitions();
     }
 
     /** How many positions a batch takes. That is far quicker to find out than what it does. */

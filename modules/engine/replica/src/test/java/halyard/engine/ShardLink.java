@@ -24,6 +24,7 @@ import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
+import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
@@ -166,6 +167,16 @@ final class ShardLink implements LinkHandler {
                 .putSettings(bytes, 0, bytes.length)
                 .limit());
         shard.await(() -> answered);
+    }
+
+    /** As a gateway would. It waits until the shard has had time to take them. */
+    void define(List<Setting> definitions) {
+        byte[] bytes = Setting.encode(definitions);
+        send(frame -> new DefineEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .putDefinitions(bytes, 0, bytes.length)
+                .limit());
+        shard.world.runFor(100 * TestShard.MS);
     }
 
     List<Setting> rules() {

@@ -53,6 +53,11 @@ class StoredFormatsTest {
 
     // From format 3.
     private static final Setting ONLY_IN_THE_COMMIT_LOG = new Setting.Rate(4, 700);
+    // From format 4.
+    private static final List<Setting> SEED = List.of(
+            new Setting.Accounts(1, "acme", 1, 100),
+            new Setting.Listing(1, "FIRST", "0.01", "1"),
+            new Setting.Seeded(1));
 
     private final FakeWorld world = new FakeWorld(1);
 
@@ -93,13 +98,20 @@ class StoredFormatsTest {
         if (format >= 2) {
             assertThat(shard.connect(shard.primary()).rules())
                     .containsExactlyInAnyOrderElementsOf(Stream.concat(
-                                    SETTINGS.stream(),
+                                    Stream.concat(
+                                            SETTINGS.stream(), SEED.stream().filter(unused -> format >= 4)),
                                     Stream.of(ONLY_IN_THE_COMMIT_LOG).filter(unused -> format >= 3))
                             .toList());
             assertThat(shard.connect(shard.primary()).massCancel(9, MASS_CANCEL).cancelled())
                     .isEqualTo(SWEPT_ORDERS);
         }
 
+        shard.connect(shard.primary()).define(SEED);
+        shard.connect(shard.primary()).define(List.of(new Setting.Listing(1, "FIRST", "0.05", "1")));
+        assertThat(shard.connect(Site.WEST).rules())
+                .containsAll(SEED)
+                .filteredOn(setting -> setting instanceof Setting.Listing && setting.subject() == 1)
+                .hasSize(1);
         shard.trade(List.of(FixedFlow.action(ACTIONS + 1)));
         shard.assertSameState();
     }
@@ -111,6 +123,7 @@ class StoredFormatsTest {
         var shard = new TestShard(world, disks, ReplicaSettings.tiny());
         shard.trade(FLOW);
         shard.connect(shard.primary()).change(SETTINGS);
+        shard.connect(shard.primary()).define(SEED);
         world.runFor(100 * TestShard.MS); // The block's sweep takes a position too.
         List<Action> swept = IntStream.range(0, SWEPT_ORDERS)
                 .mapToObj(i -> TestShard.order(9, "swept-" + i, Side.BUY, 5, 100 + i))

@@ -6,6 +6,8 @@ import halyard.gateway.core.Meters;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.venue.GatewayNode;
+import halyard.venue.InvalidVenueException;
+import halyard.venue.Seed;
 import halyard.venue.Venue;
 
 /** One gateway: the core, and the protocols that clients speak to it. */
@@ -34,10 +36,22 @@ public final class Gateway implements Duty {
         core.update(venue);
     }
 
+    /** Throws {@link InvalidVenueException} if a changed venue file contradicts the journals. */
+    public void vet(Venue venue) {
+        for (int shard = 0; shard < shardCount; shard++) {
+            new Seed(venue).requireAgreesWith(core.definitionsOf(shard));
+        }
+    }
+
+    /** See {@link GatewayCore#requireSoundFile}. */
+    public void requireSoundFile() {
+        core.requireSoundFile();
+    }
+
     @Override
     public long work(long nowNs) {
         long dueNs = core.work(nowNs);
-        binary.closeLateStrangers();
+        binary.serveStrangers();
         if (nowNs >= nextReachNs) {
             nextReachNs = nowNs + REACH_PERIOD_NS;
             meters.setShardsInReach(shardsInReach(), nowNs);

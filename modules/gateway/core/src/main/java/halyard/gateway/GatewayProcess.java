@@ -3,9 +3,11 @@ package halyard.gateway;
 import halyard.gateway.core.Meters;
 import halyard.runtime.NettyLoop;
 import halyard.venue.GatewayNode;
+import halyard.venue.InvalidVenueException;
 import halyard.venue.Venue;
 import halyard.venue.VenueWatch;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** The life of a node of kind {@code gateway}. */
 public final class GatewayProcess {
@@ -22,10 +24,26 @@ public final class GatewayProcess {
             loop.logLongTurns();
             loop.start(started -> {
                 var gateway = new Gateway(venue, node, started, GatewaySettings.DEFAULT, meters);
+                watch.vetWith(changed -> vet(changed, gateway, loop));
                 watch.listen(changed -> loop.execute(() -> gateway.update(changed)));
-                return gateway;
+                return nowNs -> {
+                    long dueNs = gateway.work(nowNs);
+                    gateway.requireSoundFile();
+                    return dueNs;
+                };
             });
-            throw new IllegalStateException("the gateway failed", failure.join());
+            throw failure.join() instanceof InvalidVenueException refusal
+                    ? refusal
+                    : new IllegalStateException("the gateway failed", failure.join());
+        }
+    }
+
+    private static void vet(Venue changed, Gateway gateway, NettyLoop loop) {
+        try {
+            CompletableFuture.runAsync(() -> gateway.vet(changed), loop::execute)
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof InvalidVenueException refusal ? refusal : e;
         }
     }
 }

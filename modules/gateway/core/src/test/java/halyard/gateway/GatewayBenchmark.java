@@ -8,8 +8,10 @@ import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.events.EventWriter;
 import halyard.orders.Action;
 import halyard.orders.BookChange;
+import halyard.orders.Definitions;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Link;
@@ -19,10 +21,12 @@ import halyard.runtime.Worker;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
+import halyard.shardprotocol.sbe.ShardRulesEncoder;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
 import halyard.venue.Instrument;
+import halyard.venue.Seed;
 import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import java.lang.management.ManagementFactory;
@@ -102,6 +106,16 @@ final class GatewayBenchmark implements Loop {
                         .phase(Phase.PRIMARY)
                         .epoch(3)
                         .note("")
+                        .limit());
+        var seed = new ArrayList<>(new Seed(venue).accountsMissingFrom(new Definitions()));
+        seed.addAll(new Seed(venue).listingsMissingFrom(new Definitions(), 0));
+        byte[] definitions = Setting.encode(seed);
+        primary.hear(
+                frame,
+                new ShardRulesEncoder()
+                        .wrapAndApplyHeader(frame, 0, shardHeader)
+                        .position(0)
+                        .putSettings(definitions, 0, definitions.length)
                         .limit());
         for (int i = 0; i < sessionCount + wholeFeeds; i++) {
             var client = new Sink(acceptor, true);

@@ -10,12 +10,14 @@ import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FairRateEncoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
@@ -162,11 +164,17 @@ final class ScriptedReplica implements Duty {
                 case FollowDecoder.TEMPLATE_ID -> {
                     following = (int)
                             new FollowDecoder().wrapAndApplyHeader(frame, 0, in).historyOffset();
-                    send(rules -> new ShardRulesEncoder()
-                            .wrapAndApplyHeader(rules, 0, out)
-                            .position(matchedPosition)
-                            .putSettings(new byte[0], 0, 0)
-                            .limit());
+                    sendRules();
+                }
+                case DefineDecoder.TEMPLATE_ID -> {
+                    Setting.readAll(bytesAt(frame, MessageHeaderDecoder.ENCODED_LENGTH))
+                            .forEach(shard.books.rules()::apply);
+                    for (ScriptedReplica replica : shard.replicas) {
+                        replica.peers.stream()
+                                .filter(peer -> peer.following >= 0)
+                                .forEach(Peer::sendRules);
+                        replica.wake();
+                    }
                 }
                 case UnfollowDecoder.TEMPLATE_ID -> following = -1;
                 case SubmitDecoder.TEMPLATE_ID -> submit(new SubmitDecoder().wrapAndApplyHeader(frame, 0, in));
@@ -187,6 +195,15 @@ final class ScriptedReplica implements Duty {
                 }
                 default -> {}
             }
+        }
+
+        void sendRules() {
+            byte[] settings = Setting.encode(shard.books.rules().forGateways(0));
+            send(frame -> new ShardRulesEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .position(matchedPosition)
+                    .putSettings(settings, 0, settings.length)
+                    .limit());
         }
 
         void sendStatus() {

@@ -2,9 +2,6 @@ package halyard.fix;
 
 import halyard.gateway.core.Cursor;
 import halyard.gateway.core.Session;
-import halyard.venue.Instrument;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +43,7 @@ final class Progress {
 
     /** With no instrument, the shard has nowhere to keep a mark, and nothing to report. */
     boolean isUnused() {
-        return store == null;
+        return store == null && seat.core().definitionsOf(shard).isSeeded();
     }
 
     /** Null until it is known to be the last. */
@@ -143,16 +140,11 @@ final class Progress {
                         || session.reportPosition(shard) - askedUpTo > REBUILD_POSITIONS);
     }
 
-    /** Marks go on the shard's lowest instrument. One from the venue file is preferred, as no listing can displace it. */
     private @Nullable MarkStore findHome() {
-        Stream.of(seat.server().venue().instruments(), seat.core().instruments().all())
-                .flatMap(instruments -> instruments.stream()
-                        .map(Instrument::id)
-                        .filter(id -> seat.shardOf(id) == shard)
-                        .min(Comparator.naturalOrder())
-                        .stream())
-                .findFirst()
-                .ifPresent(instrument -> store = new MarkStore(seat, session, instrument));
+        int instrument = seat.core().definitionsOf(shard).firstInstrument();
+        if (instrument != 0) {
+            store = new MarkStore(seat, session, instrument);
+        }
         return store;
     }
 

@@ -24,7 +24,7 @@ record Seat(FixServer server, Connection connection, GatewayCore core, Login log
         return Sharding.shardOf(instrument, shardCount());
     }
 
-    /** One that the venue file has dropped, or whose listing is still on its way, is named by its ID, in whole steps. */
+    /** One that left the venue file before the journal was seeded is named by its ID, in whole steps. */
     Instrument instrument(int id) {
         Instrument listed = core.instruments().byId(id);
         return listed != null ? listed : new Instrument(id, "#" + id);

@@ -84,11 +84,12 @@ final class FilterTest {
         sell(crowd, "s", 1, 1000);
         sell(start(Site.NORTH).logOn(3, last), "last", 1, 1);
 
+        long sweep = crowd.reportPosition(0) + 1;
         crowd.submit(1, order("sweep", 1, Side.BUY, 1002), false, Long.MAX_VALUE);
         world.runFor(100 * MS);
 
-        assertThat(first.heard).containsExactly("ack first0", "fill first0 at 1004");
-        assertThat(last.heard).containsExactly("ack last0", "fill last0 at 1004");
+        assertThat(first.heard).containsExactly("ack first0", "fill first0 at " + sweep);
+        assertThat(last.heard).containsExactly("ack last0", "fill last0 at " + sweep);
     }
 
     @Test

@@ -56,11 +56,13 @@ abstract class Scenario {
 
     @BeforeEach
     final void open() {
+        venue.awaitAllServing();
+        // A client that came before its own gateway knew the instruments would start out in another site.
+        world.runFor(100 * MS);
         for (Site site : Site.values()) {
             venue.newClient(site, Retries.ALL).subscribe(Subscription.WHOLE_VENUE);
         }
-        venue.awaitAllServing();
-        world.runFor(300 * MS);
+        world.runFor(200 * MS);
         trade(north, 5);
         world.runFor(100 * MS);
     }

@@ -65,7 +65,7 @@ public record ClusterPaths(Path root) {
         return root.resolve("logs");
     }
 
-    Path log(String node) {
+    public Path log(String node) {
         return logs().resolve(node + ".log");
     }
 

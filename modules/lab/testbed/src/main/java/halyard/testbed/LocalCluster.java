@@ -142,7 +142,7 @@ public final class LocalCluster {
     }
 
     /** For each node that ended without being told to, what it last said. */
-    List<String> crashes() {
+    public List<String> crashes() {
         return processes.crashedNames().stream().map(processes::obituary).toList();
     }
 

@@ -2,10 +2,13 @@ package halyard.testbed;
 
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
+import halyard.orders.Rules;
 import halyard.runtime.Address;
+import halyard.venue.Seed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Waits until a cluster's running nodes all do their work, or says why they don't. */
@@ -74,7 +77,23 @@ final class Readiness {
                 .filter(shard -> shard.primary() == null || !waitedFor(shard).isEmpty())
                 .map(ShardState::toString)
                 .findFirst()
-                .or(this::firstDeaf);
+                .or(this::firstDeaf)
+                .or(() -> firstUnseeded(shards));
+    }
+
+    /** Throws if the venue file contradicts a shard, since the nodes that have just read it are about to stop. */
+    private Optional<String> firstUnseeded(List<ShardState> shards) {
+        var seed = new Seed(cluster.venue());
+        return shards.parallelStream()
+                .filter(shard -> {
+                    Rules rules = ReplicaLink.rules(seed.venue(), shard.id(), Objects.requireNonNull(shard.primary()));
+                    if (rules != null) {
+                        seed.requireAgreesWith(rules.definitions());
+                    }
+                    return rules == null || !rules.definitions().isSeeded();
+                })
+                .map(shard -> "shard " + shard.id() + " has yet to take its instruments from a gateway")
+                .findFirst();
     }
 
     private Optional<String> firstDeaf() {

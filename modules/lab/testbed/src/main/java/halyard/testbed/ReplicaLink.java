@@ -42,7 +42,7 @@ final class ReplicaLink implements AutoCloseable {
     /** Less than the silence after which a replica closes the link, so no ping is needed. */
     private static final Duration COMMAND_LIMIT = Duration.ofSeconds(4);
 
-    private static final int MAX_FRAME_LENGTH = 64 << 20;
+    private static final int MAX_FRAME_LENGTH = 128 << 20;
 
     record Answer(boolean accepted, String message) {}
 

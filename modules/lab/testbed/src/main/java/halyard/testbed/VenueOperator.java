@@ -5,10 +5,13 @@ import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
+import halyard.venue.Seed;
 import halyard.venue.Step;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,11 +38,12 @@ public final class VenueOperator {
         this.venue = venue;
     }
 
-    /** A shard's rules as they were when this was first asked since the last change. */
+    /** A shard's rules as they were when this was first asked since the last change. Throws if the file contradicts them. */
     public Rules rules(int shard) {
         Rules known = rulesByShard.get(shard);
         if (known == null) {
             known = new ShardRules(venue, shard).read();
+            new Seed(venue).requireAgreesWith(known.definitions());
             rulesByShard.put(shard, known);
         }
         return known;
@@ -54,12 +58,25 @@ public final class VenueOperator {
         return Sharding.shardOf(instrument, venue.shardCount());
     }
 
-    /** Those of the venue file and those listed since, by ID. */
+    /** By ID. */
     public List<Instrument> instruments() {
-        var all = new TreeMap<Integer, Instrument>();
-        venue.instruments().forEach(instrument -> all.put(instrument.id(), instrument));
-        allRules().forEach(rules -> listedIn(rules).forEach(instrument -> all.put(instrument.id(), instrument)));
-        return List.copyOf(all.values());
+        allRules();
+        return shards().stream()
+                .flatMap(this::instrumentsOf)
+                .sorted(Comparator.comparingInt(Instrument::id))
+                .toList();
+    }
+
+    /** The venue file's, and then those that only the journal still has. */
+    public List<Firm> firms() {
+        var byId = new LinkedHashMap<Integer, Firm>();
+        venue.firms().forEach(firm -> byId.put(firm.id(), firm));
+        for (Rules rules : allRules()) {
+            for (Setting.Accounts each : rules.definitions().accounts()) {
+                byId.putIfAbsent(each.firm(), new Firm(each.firm(), each.name(), each.first(), each.last(), List.of()));
+            }
+        }
+        return List.copyOf(byId.values());
     }
 
     /** In any letter case. */
@@ -68,9 +85,11 @@ public final class VenueOperator {
     }
 
     public Firm firm(String name) {
+        Predicate<Firm> named = firm -> firm.name().equalsIgnoreCase(name);
         return venue.firms().stream()
-                .filter(firm -> firm.name().equalsIgnoreCase(name))
+                .filter(named)
                 .findFirst()
+                .or(() -> firms().stream().filter(named).findFirst())
                 .orElseThrow(() -> new ClusterException("the venue has no firm named " + name));
     }
 
@@ -96,8 +115,9 @@ public final class VenueOperator {
                 byShard.computeIfAbsent(shard, first -> new ArrayList<>()).add(setting);
             }
         }
-        rulesByShard.clear();
         onShards(byShard.keySet(), shard -> {
+            rules(shard); // The settings' IDs may be the file's, so it must agree with this shard.
+            rulesByShard.remove(shard);
             var rules = new ShardRules(venue, shard);
             rules.change(Objects.requireNonNull(byShard.get(shard)));
             if (settings.stream().anyMatch(Setting::isForGateways)) {
@@ -108,10 +128,16 @@ public final class VenueOperator {
 
     private Optional<Instrument> find(String symbol) {
         Predicate<Instrument> named = instrument -> instrument.symbol().equalsIgnoreCase(symbol);
-        return venue.instruments().stream()
+        // The likely shard goes first, so that another that is down is no obstacle.
+        int likely = venue.instruments().stream()
+                .filter(named)
+                .map(instrument -> shardOf(instrument.id()))
+                .findFirst()
+                .orElse(homeOf(symbol));
+        return instrumentsOf(likely)
                 .filter(named)
                 .findFirst()
-                .or(() -> listedIn(rules(homeOf(symbol))).filter(named).findFirst());
+                .or(() -> instruments().stream().filter(named).findFirst());
     }
 
     /** A symbol picks its shard, so that one journal decides between two listings of it. */
@@ -120,22 +146,15 @@ public final class VenueOperator {
     }
 
     private int freeId(int shard) {
-        List<Setting.Listing> listings = rules(shard).listings();
-        if (listings.size() >= Rules.MAX_LISTINGS) {
-            throw new ClusterException("shard " + shard + " has had all of its " + Rules.MAX_LISTINGS + " listings");
-        }
-        int last = IntStream.concat(
-                        venue.instruments().stream().mapToInt(Instrument::id),
-                        listings.stream().mapToInt(Setting::subject))
+        int last = Stream.concat(venue.instruments().stream(), instrumentsOf(shard))
+                .mapToInt(Instrument::id)
                 .max()
                 .orElse(0);
         return last + 1 + Math.floorMod(shard - last, venue.shardCount());
     }
 
-    private static Stream<Instrument> listedIn(Rules rules) {
-        return rules.listings().stream()
-                .map(each -> new Instrument(
-                        each.instrument(), each.symbol(), Step.parse(each.tick()), Step.parse(each.lot())));
+    private Stream<Instrument> instrumentsOf(int shard) {
+        return new Seed(venue).instrumentsWith(rules(shard).definitions(), shard).stream();
     }
 
     private List<Integer> shards() {

@@ -1,14 +1,17 @@
 package halyard.inspect;
 
 import halyard.history.StoredHistory;
+import halyard.orders.Definitions;
 import halyard.orders.SessionKey;
-import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.venue.Instrument;
-import halyard.venue.Step;
+import halyard.venue.Seed;
 import halyard.venue.Venue;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The symbols, steps and firms that give the history's numbers their meaning. */
@@ -16,73 +19,75 @@ public final class Names {
     private final Int2ObjectHashMap<Instrument> instruments = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<String> firms = new Int2ObjectHashMap<>();
 
-    private final int shardCount;
-
+    private final Set<Integer> learntShards = new HashSet<>();
+    private final Venue venue;
     private final Replicas replicas;
 
-    /** The replicas are asked about instruments that were listed while the venue ran. */
+    /** They come from the journals. The venue file speaks only for what was never seeded, and must not contradict them. */
     public Names(Venue venue, Replicas replicas) {
+        this.venue = venue;
         this.replicas = replicas;
-        shardCount = venue.shardCount();
-        venue.instruments().forEach(instrument -> instruments.put(instrument.id(), instrument));
         venue.firms().forEach(firm -> firms.put(firm.id(), Cells.text(firm.name())));
     }
 
     /** In any letter case. */
     public Instrument instrument(String symbol) {
-        return find(symbol)
-                .or(() -> {
-                    replicas.all().stream().map(Replica::shard).distinct().forEach(this::learnListings);
-                    return find(symbol);
-                })
+        Predicate<Instrument> named = instrument -> instrument.symbol().equalsIgnoreCase(symbol);
+        Optional<Instrument> inFile = venue.instruments().stream().filter(named).findFirst();
+        inFile.map(instrument -> Stream.of(shardOf(instrument)))
+                .orElseGet(() -> replicas.all().stream().map(Replica::shard))
+                .forEach(this::learn);
+        return instruments.values().stream()
+                .filter(named)
+                .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("the venue has no instrument " + symbol));
     }
 
+    /** Reads a shard's names, unless that was done. Throws if the venue file contradicts them. */
+    public void learn(int shard) {
+        if (learntShards.add(shard)) {
+            read(shard);
+        }
+    }
+
     public int shardOf(Instrument instrument) {
-        return Sharding.shardOf(instrument.id(), shardCount);
+        return Sharding.shardOf(instrument.id(), venue.shardCount());
     }
 
     /** Throws rather than guess a tick and a lot. */
     Instrument instrument(int id) {
         if (!instruments.containsKey(id)) {
-            learnListings(Sharding.shardOf(id, shardCount));
+            read(Sharding.shardOf(id, venue.shardCount()));
         }
         Instrument instrument = instruments.get(id);
         if (instrument == null) {
-            throw new IllegalArgumentException("instrument " + id + " has traded, but the venue file doesn't give its"
-                    + " symbol, tick and lot; use a venue file that does");
+            throw new IllegalArgumentException(
+                    "instrument " + id + " has traded, but neither the journal nor the venue file gives its"
+                            + " symbol, tick and lot; use a venue file that does");
         }
         return instrument;
     }
 
-    /** The name of a session's firm as a cell, or its number if the firm has left the venue file. */
+    /** The name of a session's firm as a cell, or its number if it left the venue file before the journal was seeded. */
     String firmOf(int session) {
         String name = firms.get(SessionKey.firm(session));
         return name == null ? Integer.toString(SessionKey.firm(session)) : name;
     }
 
-    private Optional<Instrument> find(String symbol) {
-        return instruments.values().stream()
-                .filter(instrument -> instrument.symbol().equalsIgnoreCase(symbol))
-                .findFirst();
-    }
-
-    private void learnListings(int shard) {
+    private void read(int shard) {
         Replica replica = replicas.best(shard);
-        for (Setting.Listing each : Replay.retrying(() -> listingsIn(replica))) {
-            instruments.putIfAbsent(
-                    each.instrument(),
-                    new Instrument(each.instrument(), each.symbol(), Step.parse(each.tick()), Step.parse(each.lot())));
-        }
+        Definitions journal = Replay.retrying(() -> definitionsIn(replica));
+        new Seed(venue).instrumentsWith(journal, shard).forEach(each -> instruments.put(each.id(), each));
+        journal.accounts().forEach(each -> firms.put(each.firm(), Cells.text(each.name())));
     }
 
-    private static List<Setting.Listing> listingsIn(Replica replica) {
+    private static Definitions definitionsIn(Replica replica) {
         long historyEnd = replica.ask(StoredHistory::end);
         try (var replay = new Replay(replica)) {
             while (replay.isNextFinal(historyEnd)) {
                 replay.next();
             }
-            return replay.state.listings();
+            return replay.state.definitions();
         }
     }
 }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,10 +34,10 @@ class ControlsTest {
 
         var trades = new StringWriter();
         var all = new TradeExport.Filter(0, Long.MAX_VALUE, 0);
-        new TradeExport(names(replica), all, trades, note -> {}).write(replica, new Mark(0, 0, 0));
+        new TradeExport(TradingShard.names(replica), all, trades, note -> {}).write(replica, new Mark(0, 0, 0));
         assertThat(trades.toString()).hasLineCount(2).contains(",ZINC,2,1,3.5,1.0,sell,acme,1,bid,1,acme,2,hit,2,");
 
-        Names names = names(replica);
+        Names names = TradingShard.names(replica);
         Instrument zinc = names.instrument("zinc");
         var life = new StringWriter();
         new OrderTrace(replica, zinc, names, note -> {}).write(new OrderTrace.Name(1, ClientId.of("bid")), life);
@@ -48,11 +47,5 @@ class ControlsTest {
         assertThat(new PastBook(replica, zinc, PastBook.LATEST, note -> {}).sorted())
                 .isEmpty();
         assertThat(Verifier.verify(replica).findings()).isEmpty();
-    }
-
-    private static Names names(Replica replica) {
-        var replicas = new Replicas(TradingShard.VENUE, Set.of(), null);
-        replicas.add(replica.folder());
-        return new Names(TradingShard.VENUE, replicas);
     }
 }

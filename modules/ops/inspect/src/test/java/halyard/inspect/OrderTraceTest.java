@@ -37,7 +37,8 @@ class OrderTraceTest {
                 Flow.amend(ActionKind.CANCEL, 1, "late", "mine", 0, 0))) {
             shard.trade(List.of(action));
         }
-        var trace = new OrderTrace(shard.rest().replica(Site.WEST), TradingShard.GOLD, TradingShard.NAMES, note -> {});
+        Replica west = shard.rest().replica(Site.WEST);
+        var trace = new OrderTrace(west, TradingShard.GOLD, TradingShard.names(west), note -> {});
 
         String life = write(trace, new OrderTrace.Name(1, ClientId.of("mine")));
 
@@ -60,7 +61,7 @@ class OrderTraceTest {
     void theIndexFindsEachOrderThatAScanOfTheWholeHistoryFinds() throws IOException {
         Replica replica =
                 new TradingShard(root).trade(Flow.random(10, 1500)).rest().replica(Site.NORTH);
-        var trace = new OrderTrace(replica, TradingShard.GOLD, TradingShard.NAMES, note -> {});
+        var trace = new OrderTrace(replica, TradingShard.GOLD, TradingShard.names(replica), note -> {});
         List<String> lives = new ArrayList<>();
         List<OrderTrace.Name> names = new ArrayList<>();
         long latestStart = 0;
@@ -94,7 +95,11 @@ class OrderTraceTest {
         shard.trade(List.of(Flow.amend(ActionKind.CANCEL, 1, "late", "mine", 0, 0)))
                 .rest();
         List<String> notes = new ArrayList<>();
-        var trace = new OrderTrace(shard.replica(Site.NORTH), TradingShard.GOLD, TradingShard.NAMES, notes::add);
+        var trace = new OrderTrace(
+                shard.replica(Site.NORTH),
+                TradingShard.GOLD,
+                TradingShard.names(shard.replica(Site.NORTH)),
+                notes::add);
 
         assertThat(write(trace, new OrderTrace.Name(1, ClientId.of("mine")))).hasLineCount(3);
         assertThat(notes).singleElement().asString().contains("were not looked for");

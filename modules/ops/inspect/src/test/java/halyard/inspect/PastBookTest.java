@@ -63,7 +63,7 @@ class PastBookTest {
                 .replica(Site.NORTH);
         var out = new StringWriter();
 
-        new PastBook(replica, TradingShard.GOLD, PastBook.LATEST, note -> {}).write(TradingShard.NAMES, out);
+        new PastBook(replica, TradingShard.GOLD, PastBook.LATEST, note -> {}).write(TradingShard.names(replica), out);
 
         assertThat(out.toString()).isEqualTo("""
                 side,price,open_quantity,filled_quantity,order,priority,firm,account,client_id

@@ -50,7 +50,7 @@ class TradeExportTest {
         var result = new Result();
         List<String> expected = new ArrayList<>();
         for (Action action : flow) {
-            Instrument instrument = TradingShard.NAMES.instrument(action.instrument);
+            Instrument instrument = TradingShard.VENUE.instruments().get(action.instrument - 1);
             books.apply(
                     action,
                     result,
@@ -155,7 +155,7 @@ class TradeExportTest {
 
     private void export(Replica replica, TradeExport.Filter filter) throws IOException {
         var out = new StringWriter();
-        mark = new TradeExport(TradingShard.NAMES, filter, out, notes::add).write(replica, mark);
+        mark = new TradeExport(TradingShard.names(replica), filter, out, notes::add).write(replica, mark);
         CsvReader.builder().ofNamedCsvRecord(out.toString()).forEach(rows::add);
     }
 

@@ -45,7 +45,6 @@ final class TradingShard implements LinkHandler {
     static final Instrument GOLD = new Instrument(1, "GOLD", Step.parse("0.25"), Step.parse("0.001"));
     static final Instrument TIN = new Instrument(2, "TIN", Step.parse("5"), Step.ONE);
     static final Venue VENUE = venue(7);
-    static final Names NAMES = new Names(VENUE, new Replicas(VENUE, Set.of(), null));
 
     final FakeWorld world = new FakeWorld(1);
 
@@ -83,6 +82,12 @@ final class TradingShard implements LinkHandler {
                 List.of(new Firm(1, "acme", 1, 100, List.of())),
                 Map.of(),
                 Tuning.DEFAULT);
+    }
+
+    static Names names(Replica replica) {
+        var replicas = new Replicas(VENUE, Set.of(), null);
+        replicas.add(replica.folder());
+        return new Names(VENUE, replicas);
     }
 
     static Path folder(Path root, Site site) {

@@ -24,6 +24,7 @@ public final class BinaryServer {
     final ReportWriter reports = new ReportWriter();
     final FeedWriter feed = new FeedWriter();
     final SessionWriter sessions;
+    final EarlyLogons earlyLogons;
 
     /** Connections that have not logged on, oldest first. */
     private final Set<Connection> strangers = new LinkedHashSet<>();
@@ -33,10 +34,12 @@ public final class BinaryServer {
         this.settings = settings;
         shardCount = venue.shardCount();
         sessions = new SessionWriter(venue, node.site(), core.instruments(), loop);
+        earlyLogons = new EarlyLogons(core);
         loop.listenForClients(node.address(), MAX_FRAME_LENGTH, this::accept);
     }
 
-    public void closeLateStrangers() {
+    public void serveStrangers() {
+        earlyLogons.work();
         while (!strangers.isEmpty() && oldestStranger().silenceNs() > LOGON_LIMIT_NS) {
             oldestStranger().close(CloseCode.SILENT, "no Logon came within 5 seconds");
         }
@@ -44,6 +47,7 @@ public final class BinaryServer {
 
     void forgetStranger(Connection connection) {
         strangers.remove(connection);
+        earlyLogons.forget(connection);
     }
 
     private LinkHandler accept(Link link) {

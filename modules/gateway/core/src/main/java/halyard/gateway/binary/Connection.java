@@ -21,6 +21,7 @@ import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.venue.Instrument;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
-        if (closed) {
+        if (closed || (session == null && server.earlyLogons.holds(this, from, frame, length))) {
             return;
         }
         heardNs = server.core.awakeNs();
@@ -132,9 +133,9 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
-    public void onListed(Instrument instrument) {
+    public void onListed(List<Instrument> instruments) {
         if (knowsControls) {
-            server.sessions.listed(link, instrument);
+            server.sessions.listed(link, instruments);
         }
     }
 
@@ -217,6 +218,8 @@ final class Connection implements LinkHandler, Client {
             close(CloseCode.BAD_KEY, "no firm has this key");
         } else if (cursorProblem != null) {
             close(CloseCode.BAD_CURSOR, cursorProblem);
+        } else if (!server.core.hasListingsToTell()) {
+            close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
         } else if (server.core.isFull()) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else {

@@ -30,7 +30,7 @@ final class SessionWriter {
     private final Loop loop;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
-    private final List<DirectBuffer> listings = new ArrayList<>();
+    private List<DirectBuffer> listings = List.of();
     private final Instruments instruments;
     private int listedVersion = -1;
 
@@ -43,7 +43,8 @@ final class SessionWriter {
 
     void accept(Link link, Firm firm) {
         if (listedVersion != instruments.version()) {
-            encodeListings();
+            listedVersion = instruments.version();
+            listings = inParts(instruments.all());
         }
         listings.forEach(listing -> Frames.copy(link, listing, listing.capacity()));
         link.commit(new LogonAcceptedEncoder()
@@ -57,9 +58,8 @@ final class SessionWriter {
                 .limit());
     }
 
-    void listed(Link link, Instrument instrument) {
-        DirectBuffer listing = listing(List.of(instrument));
-        Frames.copy(link, listing, listing.capacity());
+    void listed(Link link, List<Instrument> listed) {
+        inParts(listed).forEach(listing -> Frames.copy(link, listing, listing.capacity()));
     }
 
     void heartbeat(Link link, Session session, GatewayCore core, long silenceNs) {
@@ -95,13 +95,12 @@ final class SessionWriter {
                 .limit());
     }
 
-    private void encodeListings() {
-        listedVersion = instruments.version();
-        listings.clear();
-        List<Instrument> all = instruments.all();
+    private List<DirectBuffer> inParts(List<Instrument> all) {
+        var parts = new ArrayList<DirectBuffer>();
         for (int from = 0; from < all.size(); from += INSTRUMENTS_PER_LISTING) {
-            listings.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING))));
+            parts.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING))));
         }
+        return parts;
     }
 
     private DirectBuffer listing(List<Instrument> part) {

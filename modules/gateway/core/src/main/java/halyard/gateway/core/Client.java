@@ -7,6 +7,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.venue.Instrument;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public interface Client {
     default void onMassCancelled(long request, MassCancelResult result) {}
 
     /** An operator has listed an instrument. */
-    default void onListed(Instrument instrument) {}
+    default void onListed(List<Instrument> instruments) {}
 
     /** Whether the client has shown signs of life lately. For cancel-on-disconnect, one that hasn't is away. */
     default boolean isResponsive() {

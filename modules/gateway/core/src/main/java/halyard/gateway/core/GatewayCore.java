@@ -2,13 +2,16 @@ package halyard.gateway.core;
 
 import halyard.gateway.GatewaySettings;
 import halyard.orders.Action;
+import halyard.orders.Definitions;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
+import halyard.venue.Firm;
 import halyard.venue.Instrument;
+import halyard.venue.InvalidVenueException;
 import halyard.venue.Venue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -26,6 +29,7 @@ public final class GatewayCore implements Duty {
     final Shard[] shards;
     final Presence presence;
 
+    private final Seeding seeding;
     private Logins logins;
     private final Instruments instruments;
     private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
@@ -40,12 +44,13 @@ public final class GatewayCore implements Duty {
 
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings, Meters meters) {
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
-        instruments = new Instruments(venue.instruments(), this::announce);
+        instruments = new Instruments(this::announce);
         context = new Context(venue, site, loop, settings, clock, meters, instruments, new RateLimits(clock));
         presence = new Presence(context);
         logins = new Logins(venue);
         shards = new Shard[venue.shardCount()];
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update));
+        seeding = new Seeding(context, shards);
     }
 
     /** The firm that a key logs on as, if any. */
@@ -53,8 +58,9 @@ public final class GatewayCore implements Duty {
         return logins.find(key);
     }
 
-    /** Takes the firms and keys of a changed venue file, and ends the sessions that it no longer allows. */
+    /** Takes the keys and additions of a changed venue file, and ends the sessions that it no longer allows. */
     public void update(Venue venue) {
+        seeding.update(venue);
         logins = new Logins(venue);
         for (Session session : byNextTick) {
             if (session.isOpen() && !logins.allows(session.login)) {
@@ -70,7 +76,25 @@ public final class GatewayCore implements Duty {
 
     /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
     public boolean knowsAllListings() {
-        return Arrays.stream(shards).allMatch(Shard::knowsListings);
+        return Arrays.stream(shards).allMatch(this::knowsListings);
+    }
+
+    /** Whether a client that is told {@link #instruments} now would miss none but those of a shard that is away. */
+    public boolean hasListingsToTell() {
+        return seeding.hasListingsToTell();
+    }
+
+    /** What a shard's journal defines, as far as this core has heard. For reading only. */
+    public Definitions definitionsOf(int shard) {
+        return shards[shard].rules.definitions;
+    }
+
+    /** Throws {@link InvalidVenueException} if a shard, when it was first heard, contradicted the venue file. */
+    public void requireSoundFile() {
+        InvalidVenueException refusal = seeding.refusal();
+        if (refusal != null) {
+            throw refusal;
+        }
     }
 
     /** Whether no session is open. */
@@ -141,6 +165,7 @@ public final class GatewayCore implements Duty {
             }
             waitNs = Math.min(waitNs, shards[i].work());
         }
+        seeding.work();
         presence.work(shards);
         return nowNs + (tickSessions() ? 0 : waitNs);
     }
@@ -152,9 +177,12 @@ public final class GatewayCore implements Duty {
     /** Also true for one that may have been listed while this gateway was not in touch with its shard. */
     boolean mayBeListed(int instrument) {
         return isListed(instrument)
-                || (instrument >= 1
-                        && instrument <= Action.MAX_INSTRUMENT
-                        && !shardOf(instrument).knowsListings());
+                || (instrument >= 1 && instrument <= Action.MAX_INSTRUMENT && !knowsListings(shardOf(instrument)));
+    }
+
+    /** Whether the journals give the firm all the accounts that the venue file does. */
+    boolean confirms(Firm firm) {
+        return seeding.confirms(firm);
     }
 
     Shard shardOf(int instrument) {
@@ -176,11 +204,17 @@ public final class GatewayCore implements Duty {
         context.meters().addSessions(-1);
     }
 
-    private void announce(Instrument instrument) {
-        context.loop().log("lists " + instrument.symbol() + " as instrument " + instrument.id());
+    private boolean knowsListings(Shard shard) {
+        return shard.knowsListings() && seeding.isSettled(shard.index);
+    }
+
+    private void announce(List<Instrument> listed) {
+        Instrument first = listed.get(0);
+        String others = listed.size() == 1 ? "" : ", and " + (listed.size() - 1) + " more";
+        context.loop().log("lists " + first.symbol() + " as instrument " + first.id() + others);
         for (Session session : byNextTick) {
             if (session.isOpen()) {
-                session.client.onListed(instrument);
+                session.client.onListed(listed);
             }
         }
     }
@@ -195,6 +229,7 @@ public final class GatewayCore implements Duty {
             }
         }
         outdated.replicas.close();
+        instruments.forget(outdated.rules.definitions);
         shards[outdated.index] = new Shard(context, outdated.index, outdated.latestEra(), named, update);
     }
 

@@ -1,8 +1,9 @@
 package halyard.gateway.core;
 
+import halyard.orders.Definitions;
+import halyard.orders.Setting;
 import halyard.venue.Instrument;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -11,17 +12,16 @@ import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The instruments that are listed now. It only grows, and is for the core's thread alone. */
+/** The instruments that the shards' journals list, as far as this core has heard. It is for the core's thread alone. */
 public final class Instruments {
-    private final List<Instrument> all = new ArrayList<>();
     private final Int2ObjectHashMap<Instrument> byId = new Int2ObjectHashMap<>();
     private final Map<String, Instrument> bySymbol = new HashMap<>();
-    private final Consumer<Instrument> onListed;
+    private final Consumer<List<Instrument>> onListed;
+    private @Nullable List<Instrument> sorted;
     private int version;
 
-    Instruments(List<Instrument> initial, Consumer<Instrument> onListed) {
+    Instruments(Consumer<List<Instrument>> onListed) {
         this.onListed = onListed;
-        initial.forEach(this::add);
     }
 
     public @Nullable Instrument byId(int id) {
@@ -33,9 +33,14 @@ public final class Instruments {
         return bySymbol.get(folded(symbol));
     }
 
-    /** A live view, in the order in which they became known. */
+    /** By rising ID. */
     public List<Instrument> all() {
-        return Collections.unmodifiableList(all);
+        if (sorted == null) {
+            sorted = byId.values().stream()
+                    .sorted(Comparator.comparingInt(Instrument::id))
+                    .toList();
+        }
+        return sorted;
     }
 
     /** Goes up with each change. */
@@ -43,25 +48,29 @@ public final class Instruments {
         return version;
     }
 
-    /** Takes a listing from a shard's journal. It wins over the venue file, since orders may rest under its terms. */
-    void list(Instrument instrument) {
-        Instrument before = byId.get(instrument.id());
-        if (instrument.equals(before)) {
-            return;
+    void list(List<Instrument> listed) {
+        if (!listed.isEmpty()) {
+            for (Instrument instrument : listed) {
+                byId.put(instrument.id(), instrument);
+                bySymbol.put(folded(instrument.symbol()), instrument);
+            }
+            changed();
+            onListed.accept(listed);
         }
-        if (before != null) {
-            all.remove(before);
-            bySymbol.remove(folded(before.symbol()), before);
-        }
-        add(instrument);
-        version++;
-        onListed.accept(instrument);
     }
 
-    private void add(Instrument instrument) {
-        all.add(instrument);
-        byId.put(instrument.id(), instrument);
-        bySymbol.put(folded(instrument.symbol()), instrument);
+    /** A shard that an operator resumed may have lost its last listings. */
+    void forget(Definitions outdated) {
+        for (Setting.Listing listing : outdated.listings()) {
+            byId.remove(listing.instrument());
+            bySymbol.remove(folded(listing.symbol()));
+        }
+        changed();
+    }
+
+    private void changed() {
+        sorted = null;
+        version++;
     }
 
     private static String folded(String symbol) {

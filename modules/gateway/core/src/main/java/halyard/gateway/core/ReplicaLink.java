@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a link to one replica, remembers its last status, and decodes what it sends. */
 final class ReplicaLink implements LinkHandler {
-    // The sequences of a million instruments come in one frame.
-    private static final int MAX_FRAME_LENGTH = 16 << 20;
+    // The listings of a million instruments come in one frame.
+    private static final int MAX_FRAME_LENGTH = 80 << 20;
     private static final RejectCause[] CAUSES = RejectCause.values();
     private static final String SILENT = "it is silent";
     private static final String CLOSED = "it closed";

@@ -6,6 +6,7 @@ import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.runtime.Link;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
 import halyard.shardprotocol.sbe.FilterEncoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
@@ -131,6 +132,13 @@ final class ReplicaRequests {
         commit(new PresenceEncoder()
                 .wrapAndApplyHeader(claim(ROOM + guards.length), 0, header)
                 .putGuards(guards, 0, guards.length)
+                .limit());
+    }
+
+    void define(byte[] definitions) {
+        commit(new DefineEncoder()
+                .wrapAndApplyHeader(claim(ROOM + definitions.length), 0, header)
+                .putDefinitions(definitions, 0, definitions.length)
                 .limit());
     }
 

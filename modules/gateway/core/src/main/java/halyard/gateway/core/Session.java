@@ -49,6 +49,7 @@ public final class Session {
     private @Nullable Subscription subscription;
     private boolean open = true;
     private boolean overrun;
+    private boolean firmConfirmed;
     private long hadRoomNs;
     private int countedBacklog;
 
@@ -172,7 +173,7 @@ public final class Session {
 
     /** Account 0 means all of the firm's, and instrument 0 all instruments. */
     public void queryOpenOrders(long request, int account, int instrument) {
-        if ((account != 0 && !admitAccount(request, account))
+        if (!(account == 0 ? admitFirm(request) : admitAccount(request, account))
                 || (instrument != 0 && !admitInstrument(request, instrument))) {
             return;
         }
@@ -345,7 +346,16 @@ public final class Session {
         if (!firm.owns(account)) {
             client.onInvalid(request, NOT_OWNED);
         }
-        return firm.owns(account);
+        return firm.owns(account) && admitFirm(request);
+    }
+
+    /** The venue file's word on a firm's accounts counts only once a journal has it. */
+    private boolean admitFirm(long request) {
+        firmConfirmed = firmConfirmed || core.confirms(firm);
+        if (!firmConfirmed) {
+            reject(request, core.shards[0].replicas.absenceCause(), null);
+        }
+        return firmConfirmed;
     }
 
     private boolean admitInstrument(long request, int instrument) {

@@ -1,17 +1,19 @@
 package halyard.gateway.core;
 
+import halyard.orders.Definitions;
 import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.venue.Instrument;
-import halyard.venue.Step;
 import java.util.List;
 import org.agrona.collections.Int2IntHashMap;
 
-/** The listings and rate limits that one shard's replicas have told this gateway of. */
+/** The definitions and rate limits that one shard's replicas have told this gateway of. */
 final class ShardRules {
     private static final long UNKNOWN = -1;
+
+    final Definitions definitions = new Definitions();
 
     private final Context context;
     private final int shard;
@@ -37,12 +39,18 @@ final class ShardRules {
         return session.rateWaitMs == 0;
     }
 
-    /** Throws {@link MalformedDataException} before it acts. A replica that lags is not believed. */
+    /** Throws {@link MalformedDataException} before it acts. A replica that lags is not believed about rates. */
     void onRules(long truePosition, List<Setting> settings) {
         List<Instrument> listed = settings.stream()
-                .filter(Setting.Listing.class::isInstance)
+                .filter(setting -> setting instanceof Setting.Listing listing && definitions.admits(listing))
                 .map(setting -> instrumentOf((Setting.Listing) setting))
                 .toList();
+        for (Setting setting : settings) {
+            if (setting instanceof Setting.Definition definition) {
+                definitions.add(definition);
+            }
+        }
+        context.instruments().list(listed);
         if (truePosition < Math.max(0, position)) {
             return;
         }
@@ -53,7 +61,6 @@ final class ShardRules {
                 ratesByFirm.put(rate.firm(), rate.perSecond());
             }
         }
-        listed.forEach(context.instruments()::list);
     }
 
     private Instrument instrumentOf(Setting.Listing listing) {
@@ -61,8 +68,7 @@ final class ShardRules {
             throw new MalformedDataException("a listing is of another shard");
         }
         try {
-            return new Instrument(
-                    listing.instrument(), listing.symbol(), Step.parse(listing.tick()), Step.parse(listing.lot()));
+            return Instrument.of(listing);
         } catch (IllegalArgumentException e) {
             throw new MalformedDataException("a listing has a bad tick or lot: " + e.getMessage());
         }

@@ -1,0 +1,244 @@
+package halyard.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.testbed.ClusterFolder;
+import halyard.testbed.ClusterPaths;
+import halyard.testbed.ClusterPlan;
+import halyard.testbed.LocalCluster;
+import halyard.venue.GatewayNode;
+import halyard.venue.Service;
+import halyard.venue.Venue;
+import halyard.venue.VenueFolder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What becomes of resting orders and past trades when the venue file changes under them, on real processes. */
+@Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@SuppressWarnings("NullAway.Init") // JUnit sets the fields.
+class ChangedVenueFileTest {
+    private static final String GATEWAY = "south-gateway-1";
+    private static final String INSTRUMENTS = """
+            [[instrument]]
+            id = 1
+            symbol = "GOLD"
+            tick = "0.01"
+            lot = "1"
+
+            [[instrument]]
+            id = 2
+            symbol = "TIN"
+            tick = "0.01"
+            lot = "1"
+
+            """;
+    private static final String TIN = INSTRUMENTS.substring(INSTRUMENTS.lastIndexOf("[[instrument]]"));
+
+    @TempDir
+    static Path folder;
+
+    private static ClusterFolder cluster;
+    private static Path file;
+    private static String original;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = ClusterFolder.openOrCreate(folder, new ClusterPlan(2, null, null, null).onFreePorts());
+        file = new VenueFolder(folder).venueFile();
+        original = Files.readString(file)
+                .replaceFirst("warm_up_seconds = .*", "warm_up_seconds = 0")
+                .replaceFirst("(?s)\\[\\[instrument]].*?(?=\\[\\[firm]])", INSTRUMENTS);
+        Files.writeString(file, original);
+        run("up").succeeds();
+        order("GOLD", "rests", 1, "buy", "100.00");
+        order("TIN", "rests", 1, "buy", "7.00");
+        run("instrument list ZINC --tick 0.5 --lot 1").succeeds();
+    }
+
+    @AfterAll
+    static void stop() {
+        run("down");
+    }
+
+    @AfterEach
+    void restore() throws IOException {
+        Files.writeString(file, original);
+        run("up").succeeds();
+    }
+
+    @Test
+    @Order(1)
+    void aChangedTickIsRefusedEverywhereAndTheTradeHasOnePrice() throws IOException {
+        String changed = original.replaceFirst("0\\.01", "0.05");
+        String cause = at(changed, "0.05") + "instrument 1 has the tick 0.05 here, but 0.01 in the journal";
+        Files.writeString(file, changed);
+
+        awaitLogged("north-gateway-1", "ignores a change to the venue file: " + cause);
+        assertRefusedAtStart(GATEWAY, cause);
+        assertRefusedAtStart("west-engine", cause);
+        run("instrument limits GOLD --max-price 200").failsWith(cause);
+        run("journal trades").failsWith(cause);
+        run("journal book --instrument GOLD").failsWith(cause);
+
+        restore();
+        assertThat(order("GOLD", "takes", 2, "sell", "99.00")).contains("\"price\":\"100.00\"");
+        await(() -> trades().contains(",GOLD,2,1,100.00,1,"));
+    }
+
+    @Test
+    @Order(2)
+    void swappedSymbolsAreRefused() throws IOException {
+        String changed =
+                original.replace("GOLD", "@").replace("\"TIN", "\"GOLD").replace("@", "TIN");
+        Files.writeString(file, changed);
+
+        assertRefusedAtStart(GATEWAY, " in the journal; a listing is for good");
+        run("instrument halt TIN").failsWith(at(changed, "\"TIN") + "instrument 1 has the symbol TIN here, but GOLD");
+    }
+
+    @Test
+    @Order(3)
+    void anIdThatCollidesWithAListedOneHaltsNothing() throws IOException {
+        String id =
+                run("instrument show ZINC").succeeds().lines().toList().get(1).split(" +")[1];
+        String changed =
+                original.replace(TIN, TIN + TIN.replace("id = 2", "id = " + id).replace("TIN", "LEAD"));
+        Files.writeString(file, changed);
+
+        run("instrument halt LEAD").failsWith(at(changed, "LEAD") + "instrument " + id + " has the symbol LEAD here");
+
+        Files.writeString(file, original);
+        assertThat(run("instrument show").succeeds()).doesNotContain("halted", "LEAD");
+    }
+
+    @Test
+    @Order(4)
+    void anInstrumentThatLeavesTheFileKeepsItsOrdersAndItsTerms() throws IOException {
+        Files.writeString(file, original.replace(TIN, ""));
+        run("down").succeeds();
+        run("up").succeeds();
+
+        assertThat(run("instrument show TIN").succeeds()).containsPattern("TIN +2 +1 +0.01 +1 +open");
+        assertThat(order("TIN", "takes", 2, "sell", "7.00")).contains("\"price\":\"7.00\"");
+        await(() -> trades().contains(",TIN,2,1,7.00,1,"));
+    }
+
+    @Test
+    @Order(5)
+    void anAccountDoesNotPassToAnotherFirm() throws IOException {
+        int last = cluster.venue().firms().get(0).lastAccount();
+        String changed = original.replace("last_account = " + last + "\n", "last_account = " + (last - 1) + "\n")
+                .replace("first_account = " + (last + 1) + "\n", "first_account = " + last + "\n");
+        String cause = at(changed, "first_account = " + last + "\n") + "account " + last
+                + " is firm-2's here, but firm-1's in the journal";
+        Files.writeString(file, changed);
+
+        awaitLogged("north-gateway-1", "ignores a change to the venue file: " + cause);
+        assertRefusedAtStart(GATEWAY, cause);
+        run("firm block firm-2").failsWith(cause);
+    }
+
+    @Test
+    @Order(6)
+    void anInstrumentThatIsAddedToTheFileIsListedForGood() throws IOException {
+        Files.writeString(
+                file,
+                original.replace(TIN, TIN + TIN.replace("id = 2", "id = 9").replace("TIN", "LEAD")));
+        awaitLogged(GATEWAY, "lists LEAD as instrument 9");
+
+        Files.writeString(file, original);
+        assertThat(run("instrument show LEAD").succeeds()).containsPattern("LEAD +9 +0 +0.01");
+    }
+
+    private static void assertRefusedAtStart(String node, String cause) {
+        run("fault kill " + node).succeeds();
+        int before = log(node).length();
+        run("up").failsWith(cause);
+        await(() -> log(node)
+                .substring(before)
+                .lines()
+                .anyMatch(line -> line.startsWith("halyard: ") && line.contains(cause)));
+        await(() -> new LocalCluster(cluster).crashes().stream().anyMatch(crash -> crash.startsWith(node)));
+    }
+
+    private static String trades() {
+        return JournalCommandTest.journal("trades", "--dir", folder).succeeds();
+    }
+
+    private static String at(String text, String part) {
+        return file + ", line "
+                + text.substring(0, text.indexOf(part) + 1).lines().count() + ": ";
+    }
+
+    private static void awaitLogged(String node, String line) {
+        await(() -> log(node).contains(line));
+    }
+
+    private static String log(String node) {
+        try {
+            return Files.readString(new ClusterPaths(folder).log(node));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void await(BooleanSupplier condition) {
+        long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime()).as("the time spent waiting").isLessThan(deadlineNs);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+        }
+    }
+
+    /** Sends one lot over HTTP, again after a retryable reject, and returns the ack. */
+    private static String order(String symbol, String id, int account, String side, String price) {
+        Venue venue = cluster.venue();
+        GatewayNode node = venue.gateways().stream()
+                .filter(each -> each.name().equals(GATEWAY))
+                .findFirst()
+                .orElseThrow();
+        String body = """
+                {"account": %d, "instrument": "%s", "client_id": "%s", "side": "%s", "quantity": "1", "price": "%s"}
+                """.formatted(account, symbol, id, side, price);
+        var request = HttpRequest.newBuilder(
+                        URI.create("http://" + node.services().get(Service.HTTP) + "/v1/orders"))
+                .header("Authorization", "Bearer " + cluster.keyOf(venue.firms().get(0)))
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        HttpClient client = HttpClient.newHttpClient();
+        while (true) {
+            HttpResponse<String> response = client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                    .join();
+            if (response.statusCode() != 429 && response.statusCode() < 503) {
+                assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+                return response.body();
+            }
+        }
+    }
+
+    private static Run run(String words) {
+        return Run.of(Stream.concat(Arrays.stream(words.split(" ")), Stream.of("--dir", folder))
+                .toArray());
+    }
+}

@@ -1,0 +1,110 @@
+package halyard.orders;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one shard's stored numbers mean: its instruments' terms, and every firm's name and accounts. Nothing here is ever
+ * changed or removed, so of two definitions that disagree the first stands.
+ */
+public final class Definitions {
+    private final List<Setting.Definition> inOrder = new ArrayList<>();
+    private final Int2ObjectHashMap<Setting.Listing> byId = new Int2ObjectHashMap<>();
+    private final Map<String, Setting.Listing> bySymbol = new HashMap<>();
+    private final List<Setting.Accounts> accounts = new ArrayList<>();
+    private Setting.@Nullable Seeded seeded;
+
+    /** Whether it is new, and agrees with all before it. */
+    public boolean admits(Setting.Definition definition) {
+        if (definition instanceof Setting.Listing listing) {
+            return listingOf(listing.instrument()) == null && listingOf(listing.symbol()) == null;
+        }
+        if (definition instanceof Setting.Accounts range) {
+            return !covers(range) && rivalOf(range) == null;
+        }
+        return firstInstrument() == 0 && !definition.equals(seeded);
+    }
+
+    /** Returns false, and changes nothing, unless {@link #admits}. */
+    public boolean add(Setting.Definition definition) {
+        if (!admits(definition)) {
+            return false;
+        }
+        if (definition instanceof Setting.Listing listing) {
+            byId.put(listing.instrument(), listing);
+            bySymbol.put(folded(listing.symbol()), listing);
+        } else if (definition instanceof Setting.Accounts range) {
+            accounts.add(range);
+        } else {
+            seeded = (Setting.Seeded) definition;
+        }
+        return inOrder.add(definition);
+    }
+
+    /** A live view, in the order in which they were added. */
+    public List<Setting.Definition> all() {
+        return Collections.unmodifiableList(inOrder);
+    }
+
+    /** By rising ID. */
+    public List<Setting.Listing> listings() {
+        return byId.values().stream()
+                .sorted(Comparator.comparingInt(Setting::subject))
+                .toList();
+    }
+
+    public Setting.@Nullable Listing listingOf(int instrument) {
+        return byId.get(instrument);
+    }
+
+    /** In any letter case. */
+    public Setting.@Nullable Listing listingOf(String symbol) {
+        return bySymbol.get(folded(symbol));
+    }
+
+    public List<Setting.Accounts> accounts() {
+        return Collections.unmodifiableList(accounts);
+    }
+
+    /** Whether the whole range is already that firm's. */
+    public boolean covers(Setting.Accounts range) {
+        return accounts.stream()
+                .anyMatch(each -> each.firm() == range.firm()
+                        && each.name().equals(range.name())
+                        && each.first() <= range.first()
+                        && each.last() >= range.last());
+    }
+
+    /** An entry that has the firm's ID under another name, or gives its name or one of its accounts to another ID. */
+    public Setting.@Nullable Accounts rivalOf(Setting.Accounts range) {
+        for (Setting.Accounts each : accounts) {
+            boolean sameName = each.name().equals(range.name());
+            boolean overlaps = each.first() <= range.last() && range.first() <= each.last();
+            if (each.firm() == range.firm() ? !sameName : sameName || overlaps) {
+                return each;
+            }
+        }
+        return null;
+    }
+
+    /** Whether the shard has taken all of a venue file's definitions. */
+    public boolean isSeeded() {
+        return seeded != null;
+    }
+
+    /** See {@link Setting.Seeded}. */
+    public int firstInstrument() {
+        return seeded == null ? 0 : seeded.firstInstrument();
+    }
+
+    private static String folded(String symbol) {
+        return symbol.toUpperCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,67 @@
+package halyard.engine;
+
+import halyard.orders.Definitions;
+import halyard.orders.MalformedDataException;
+import halyard.orders.Setting;
+import halyard.venue.InvalidVenueException;
+import halyard.venue.Seed;
+import java.util.List;
+
+/** Holds this engine's venue file against the journal, and against the seed that a gateway offers. */
+final class SeedCheck {
+    private final ReplicaParts parts;
+    private final Seed own;
+    private boolean caughtUp;
+    private String lastObjection = "";
+
+    /** Throws {@link InvalidVenueException} if the file contradicts the checkpoint. */
+    SeedCheck(ReplicaParts parts) {
+        this.parts = parts;
+        own = new Seed(parts.venue());
+        own.requireAgreesWith(journal());
+    }
+
+    /** Throws the same if it contradicts the rest of the journal. Only a start may fail so, never a later listing. */
+    void work() {
+        if (!caughtUp && parts.isServing()) {
+            caughtUp = true;
+            own.requireAgreesWith(journal());
+        }
+    }
+
+    /** The first seed gives all older entries their meaning, so one machine's file is not enough for it. */
+    boolean admits(List<Setting> offered) {
+        var definitions = new Definitions();
+        for (Setting setting : offered) {
+            if (!(setting instanceof Setting.Definition definition)) {
+                throw new MalformedDataException("a seed holds only definitions");
+            }
+            definitions.add(definition);
+        }
+        try {
+            if (!journal().isSeeded()) {
+                own.requireAgreesWith(definitions);
+            }
+            return true;
+        } catch (InvalidVenueException e) {
+            String objection = "takes no seed from a gateway whose venue file differs; with it, this would hold: "
+                    + e.getMessage();
+            if (!objection.equals(lastObjection)) {
+                lastObjection = objection;
+                parts.loop().log(objection);
+            }
+            return false;
+        }
+    }
+
+    /** A gateway that lags offers what is there already. */
+    List<Setting> withoutKnown(List<Setting> offered) {
+        return offered.stream()
+                .filter(setting -> journal().admits((Setting.Definition) setting))
+                .toList();
+    }
+
+    private Definitions journal() {
+        return parts.matcher().state().books.rules().definitions();
+    }
+}

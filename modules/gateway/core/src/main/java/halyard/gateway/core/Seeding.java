@@ -1,0 +1,147 @@
+package halyard.gateway.core;
+
+import halyard.orders.Definitions;
+import halyard.orders.Setting;
+import halyard.venue.Firm;
+import halyard.venue.InvalidVenueException;
+import halyard.venue.Seed;
+import halyard.venue.Venue;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Holds this gateway's venue file against the journals, and offers the primaries what they lack of it. */
+final class Seeding {
+    private static final int DEFINITIONS_AN_OFFER = 4096;
+    private static final long OFFER_INTERVAL_NS = 50_000_000;
+    /** How long a shard that may yet answer is waited for. */
+    private static final long PATIENCE_NS = 500_000_000;
+
+    /** What was found when a shard was last compared with the file. */
+    private static final class Standing {
+        @Nullable
+        Definitions compared;
+
+        int comparedCount;
+        boolean hasAgreed;
+        List<Setting.Definition> missingAccounts = List.of();
+        List<Setting.Definition> missingListings = List.of();
+    }
+
+    private final Context context;
+    private final Shard[] shards;
+    private final Standing[] standings;
+    private Seed seed;
+    private boolean heardAny;
+    private long firstHeardNs;
+    private long offerNs;
+    private boolean contradicts;
+    private @Nullable InvalidVenueException refusal;
+
+    Seeding(Context context, Shard[] shards) {
+        this.context = context;
+        this.shards = shards;
+        seed = new Seed(context.venue());
+        standings = new Standing[shards.length];
+        Arrays.setAll(standings, shard -> new Standing());
+    }
+
+    void update(Venue venue) {
+        if (!venue.instruments().equals(seed.venue().instruments())
+                || !venue.firms().equals(seed.venue().firms())) {
+            seed = new Seed(venue);
+            contradicts = false;
+            Arrays.stream(standings).forEach(standing -> standing.compared = null);
+        }
+    }
+
+    /** Set if the file contradicts a shard that it has never agreed with. */
+    @Nullable
+    InvalidVenueException refusal() {
+        return refusal;
+    }
+
+    /** Whether the shard has been seeded, and no listing of the file is still on its way there. */
+    boolean isSettled(int shard) {
+        return shards[shard].rules.definitions.isSeeded()
+                && (contradicts || standings[shard].missingListings.isEmpty());
+    }
+
+    /** Whether a client that is told the instruments now would miss none but those of a shard that is away. */
+    boolean hasListingsToTell() {
+        return Arrays.stream(shards).anyMatch(shard -> shard.rules.definitions.isSeeded())
+                && Arrays.stream(shards)
+                        .allMatch(shard -> shard.rules.definitions.isSeeded()
+                                || (shard.replicas.primary() == null && hasWaited()));
+    }
+
+    /** Every shard has every firm, so the word of one is enough unless another objects. */
+    boolean confirms(Firm firm) {
+        Setting.Accounts range = firm.toAccounts();
+        return Arrays.stream(shards).anyMatch(shard -> shard.rules.definitions.covers(range))
+                && Arrays.stream(shards).allMatch(shard -> shard.rules.definitions.rivalOf(range) == null);
+    }
+
+    void work() {
+        boolean lacking = false;
+        for (int shard = 0; shard < shards.length; shard++) {
+            Standing standing = standings[shard];
+            ShardRules rules = shards[shard].rules;
+            if (rules.isKnown()
+                    && (standing.compared != rules.definitions
+                            || standing.comparedCount != rules.definitions.all().size())) {
+                compare(shard, standing, rules.definitions);
+            }
+            lacking |= !standing.missingAccounts.isEmpty() || !standing.missingListings.isEmpty();
+        }
+        if (lacking && !contradicts && context.clock().nowNs() >= offerNs) {
+            Arrays.stream(shards).forEach(this::offer);
+        }
+    }
+
+    private void compare(int shard, Standing standing, Definitions journal) {
+        firstHeardNs = heardAny ? firstHeardNs : context.clock().nowNs();
+        heardAny = true;
+        standing.compared = journal;
+        standing.comparedCount = journal.all().size();
+        standing.missingAccounts = seed.accountsMissingFrom(journal);
+        standing.missingListings = seed.listingsMissingFrom(journal, shard);
+        try {
+            seed.requireAgreesWith(journal);
+            standing.hasAgreed |= journal.isSeeded();
+        } catch (InvalidVenueException e) {
+            if (!contradicts) {
+                context.loop().log("takes no instrument or firm from its venue file: " + e.getMessage());
+            }
+            contradicts = true;
+            // One that lost a race with an operator's listing must not stop every gateway at once.
+            refusal = standing.hasAgreed ? refusal : e;
+        }
+    }
+
+    private void offer(Shard shard) {
+        ReplicaLink primary = shard.replicas.primary();
+        if (primary == null
+                || !shard.rules.isKnown()
+                || primary.requests.backlog() > context.settings().replicaBacklogBytes()) {
+            return;
+        }
+        // Another shard may have the symbol. Only a first seed, without which nothing trades, goes on without its word.
+        boolean mayList = Arrays.stream(shards).allMatch(each -> each.rules.isKnown())
+                || (!shard.rules.definitions.isSeeded() && hasWaited());
+        Standing standing = standings[shard.index];
+        List<Setting.Definition> missing = Stream.concat(
+                        standing.missingAccounts.stream(), mayList ? standing.missingListings.stream() : Stream.empty())
+                .limit(DEFINITIONS_AN_OFFER)
+                .toList();
+        if (!missing.isEmpty() && (mayList || shard.rules.definitions.isSeeded())) {
+            primary.requests.define(Setting.encode(missing));
+            offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
+        }
+    }
+
+    private boolean hasWaited() {
+        return heardAny && context.clock().since(firstHeardNs) > PATIENCE_NS;
+    }
+}
