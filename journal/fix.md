@@ -62,3 +62,11 @@ message at a time. QuickFIX/J, with its own threads and message store, is the te
 
 An action takes about 7 µs of the FIX thread. In a profile the maps of orders and names were a quarter of that, and the rest was spread thinly. This path makes garbage,
 on its own thread but in the heap that the binary path shares.
+
+## Three faults found from outside
+
+| fault | options | choice |
+| --- | --- | --- |
+| Messages behind a gap were dropped and asked for again. QuickFIX/J filled over one that it had sent during its own resend, in 2 sessions of 4. | Ask again after every gap fill; or keep them. | Keep them, and serve them even when a gap fill passes over their numbers. Asking again gets the same gap fill. |
+| An invalid request was refused at once with OrdStatus 8, unless the gateway happened to know the order. | Refuse with a message that has no status; or find the status out. | Find it out. It costs a lookup, but firms keep the message types that they handle, and a used ClOrdID gets its first reports. |
+| Philadelphia's parser ends a field at the first delimiter, so a data field looked garbled each time that it was resent. | Blank the data before parsing; or split the fields ourselves. | Split them. A message with the right length and checksum then always uses up its number, and gets a Reject if it can't be read. |

@@ -10,9 +10,10 @@ import org.agrona.collections.IntHashSet;
 /** A request with a term that the venue doesn't have, such as a stop price, is refused rather than half obeyed. */
 final class AllowedTags {
     /** The standard header, but for its encrypted and XML parts. */
-    private static final int[] HEADER = {34, 35, 43, 49, 50, 52, 56, 57, 97, 115, 116, 122, 128, 129, 142, 143, 369};
+    private static final int[] HEADER = {34, 35, 43, 49, 50, 52, 56, 57, 97, 115, 116, 122, 128, 129, 142, 143, 347, 369
+    };
     /** Notes and descriptions, which can't change what an order does. docs/fix.md names them. */
-    private static final int[] IGNORED = {15, 21, 22, 48, 58, 60, 100, 167, 207, 453, 526, 528};
+    private static final int[] IGNORED = {15, 21, 22, 48, 58, 60, 100, 167, 207, 354, 355, 453, 526, 528};
     /** Of the group Parties, which is ignored too. */
     private static final IntHashSet PARTY = setOf(new int[] {447, 448, 452});
 

@@ -159,6 +159,10 @@ final class Connection extends ByteToMessageDecoder {
     private void onFirstMessage(FIXMessage message) {
         sender = Logon.senderTo(message, server, outbox);
         try {
+            Malformed flaw = server.reader.flaw();
+            if (flaw != null) {
+                throw flaw;
+            }
             Logon logon = Logon.read(message);
             if (server.cores.authenticate(logon.key()) == null) {
                 logOut("no firm has this key");

@@ -29,6 +29,7 @@ final class Desk extends QuietClient {
     private final Session session;
     private final Orders orders;
     private final RequestReader reader;
+    private final InvalidRequests invalidRequests;
     private final ReportWriter writer;
     private final Reports reports;
 
@@ -45,30 +46,37 @@ final class Desk extends QuietClient {
         orders = new Orders(seat);
         marks = new Marks(seat, session, orders);
         requests = new Requests(seat, session, orders, marks, refusals);
+        invalidRequests = new InvalidRequests(seat, session, requests, refusals);
         reader = new RequestReader(seat, orders);
         writer = new ReportWriter(seat);
         reports = new Reports(seat, orders, writer);
     }
 
-    void onRequest(FIXMessage message, long number) {
+    void onRequest(FIXMessage message, long number, long expiresNs) {
         if (seat.logon().dropCopy()) {
             refusals.unsupported(message, number, "a drop copy takes no requests");
             return;
         }
         // The core would reject it too, but a socket that is behind must be read out quickly.
-        if (seat.server().loop.nanoTime() >= seat.connection().expiryNs() && mayBeShed(message)) {
+        if (seat.server().loop.nanoTime() >= expiresNs && mayBeShed(message)) {
             refusals.retry(message, number, RejectCause.OVERLOAD, "it may have waited too long to be read");
             return;
         }
         try {
             switch (MsgType.of(message)) {
                 case MsgType.NEW_ORDER, MsgType.CANCEL, MsgType.REPLACE, MsgType.STATUS_REQUEST, MsgType.MASS_CANCEL ->
-                    requests.add(reader.read(message, number));
+                    add(reader.read(message, number), expiresNs);
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
         } catch (Refusals.Invalid e) {
             refusals.invalid(message, number, e);
         }
+    }
+
+    /** Sends on what need not wait any longer. Returns whether any requests still do. */
+    boolean release() {
+        boolean invalidWait = invalidRequests.advance();
+        return requests.release() || invalidWait;
     }
 
     void close() {
@@ -159,7 +167,11 @@ final class Desk extends QuietClient {
             case CANCELLED -> order.end(Order.CANCELLED, state.filledQuantity);
             default -> order.end(Order.REJECTED, 0);
         }
-        writer.status(request, order, seen, position);
+        if (request.flaw == null) {
+            writer.status(request, order, seen, position);
+        } else {
+            refusals.invalid(request, order.status, order.id);
+        }
     }
 
     @Override
@@ -174,6 +186,15 @@ final class Desk extends QuietClient {
                             case OUTDATED -> "an operator has resumed a shard; log on again";
                             default -> reason;
                         });
+    }
+
+    private void add(Request request, long expiresNs) {
+        request.expiresNs = expiresNs;
+        if (request.flaw == null) {
+            requests.add(request, seat.core().awakeNs());
+        } else {
+            invalidRequests.add(request);
+        }
     }
 
     /** Cancels are served first, and what is marked as sent again is always looked up. */

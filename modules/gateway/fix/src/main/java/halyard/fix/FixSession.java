@@ -2,6 +2,7 @@ package halyard.fix;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
+import halyard.fix.HeldMessages.Held;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
@@ -10,6 +11,9 @@ import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** A connection's life from a good key on: the answer to its Logon, heartbeats, and its Logout. */
@@ -62,7 +66,7 @@ final class FixSession {
         return state != State.LOGGING_ON;
     }
 
-    void onMessage(FIXMessage message) {
+    void onMessage(FIXMessage message) throws IOException {
         heardNs = core.awakeNs();
         testing = false;
         FIXValue numberText = message.valueOf(Tag.MSG_SEQ_NUM);
@@ -75,7 +79,7 @@ final class FixSession {
             requireCompId(message, Tag.SENDER_COMP_ID, logon.senderCompId());
             requireCompId(message, Tag.TARGET_COMP_ID, logon.targetCompId());
             if (sequencing.admits(message, number, heardNs)) {
-                dispatch(message, number);
+                dispatch(message, number, connection.expiryNs());
             }
         } catch (Malformed e) {
             desk.refusals.malformed(message, number, e);
@@ -83,6 +87,7 @@ final class FixSession {
                 connection.logOut(e.text);
             }
         }
+        serveHeld();
     }
 
     /** Does what had to wait for an answer from a replica, or until the core could be called. */
@@ -100,7 +105,7 @@ final class FixSession {
         } else if (state == State.LOGGING_OUT && (late || isSettled())) {
             connection.logOut("logged out");
         }
-        if (state != State.CLOSED && (desk.requests.release() || state != State.LOGGED_ON)) {
+        if (state != State.CLOSED && (desk.release() || state != State.LOGGED_ON)) {
             stir();
         }
     }
@@ -117,7 +122,28 @@ final class FixSession {
         }
     }
 
-    private void dispatch(FIXMessage message, long number) {
+    private void serveHeld() throws IOException {
+        while (state != State.CLOSED) {
+            Held held = sequencing.takeHeld(heardNs);
+            if (held == null) {
+                return;
+            }
+            FIXMessage message = Objects.requireNonNull(server.reader.next(Unpooled.wrappedBuffer(held.frame())));
+            try {
+                if (sequencing.admitsHeld(message)) {
+                    dispatch(message, held.number(), held.expiresNs());
+                }
+            } catch (Malformed e) {
+                desk.refusals.malformed(message, held.number(), e);
+            }
+        }
+    }
+
+    private void dispatch(FIXMessage message, long number, long expiresNs) {
+        Malformed flaw = server.reader.flaw();
+        if (flaw != null) {
+            throw flaw;
+        }
         switch (MsgType.of(message)) {
             case MsgType.HEARTBEAT -> {
                 if (Fields.has(message, Tag.TEST_REQ_ID)) {
@@ -138,7 +164,7 @@ final class FixSession {
             }
             case MsgType.LOGON -> connection.logOut("a connection takes only one Logon");
             case MsgType.REJECT, MsgType.BUSINESS_REJECT -> {} // Nothing can be taken back, and an answer could loop.
-            default -> desk.onRequest(message, number);
+            default -> desk.onRequest(message, number, expiresNs);
         }
     }
 

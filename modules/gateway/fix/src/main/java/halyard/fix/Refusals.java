@@ -9,6 +9,7 @@ import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -37,18 +38,11 @@ final class Refusals {
 
         final int reason;
         final String text;
-        /** Of the order that the request names, which stays as it was. */
-        final char status;
 
         Invalid(int reason, String text) {
-            this(reason, text, Order.REJECTED);
-        }
-
-        Invalid(int reason, String text, char status) {
             super(null, null, false, false);
             this.reason = reason;
             this.text = text;
-            this.status = status;
         }
     }
 
@@ -91,12 +85,16 @@ final class Refusals {
         }
         Draft out = MsgType.of(message) == MsgType.MASS_CANCEL
                 ? invalidMassCancel(message, number, problem)
-                : invalidAboutOrder(message, number, problem);
-        out.put(Tag.ORDER_ID, ReportWriter.NO_ORDER)
-                .put(Tag.CL_ORD_ID, Fields.required(message, Tag.CL_ORD_ID))
-                .put(Tag.TEXT, problem.text)
-                .put(Tag.REQUEST_SEQ_NUM, number);
-        sender.send();
+                : invalidAboutOrder(Echo.of(message), number, problem, Order.REJECTED);
+        sendInvalid(out.put(Tag.ORDER_ID, ReportWriter.NO_ORDER), number, problem);
+    }
+
+    /** For a request with a flaw. The status and the ID, or 0, are those of the order that it names. */
+    void invalid(Request request, char status, long orderId) {
+        Request.Flaw flaw = Objects.requireNonNull(request.flaw);
+        Draft out = invalidAboutOrder(flaw.echo(), request.number, flaw.problem(), status)
+                .put(Tag.ORDER_ID, ReportWriter.orderId(new StringBuilder(), request.action.instrument, orderId));
+        sendInvalid(out, request.number, flaw.problem());
     }
 
     /** For what only the core could find wrong. */
@@ -126,20 +124,26 @@ final class Refusals {
         sender.send();
     }
 
+    private void sendInvalid(Draft out, long number, Invalid problem) {
+        out.put(Tag.TEXT, problem.text).put(Tag.REQUEST_SEQ_NUM, number);
+        sender.send();
+    }
+
     private Draft invalidMassCancel(FIXMessage message, long number, Invalid problem) {
         return begin(MsgType.MASS_CANCEL_REPORT, number)
+                .put(Tag.CL_ORD_ID, Fields.required(message, Tag.CL_ORD_ID))
                 .put(Tag.MASS_CANCEL_REQUEST_TYPE, Fields.required(message, Tag.MASS_CANCEL_REQUEST_TYPE))
                 .put(Tag.MASS_CANCEL_RESPONSE, 0)
                 .put(Tag.MASS_CANCEL_REJECT_REASON, problem.reason == UNKNOWN_SYMBOL ? 1 : 0);
     }
 
-    private Draft invalidAboutOrder(FIXMessage message, long number, Invalid problem) {
-        char type = MsgType.of(message);
+    private Draft invalidAboutOrder(Echo echo, long number, Invalid problem, char status) {
+        char type = echo.type();
         Draft out;
-        if (type == MsgType.CANCEL || type == MsgType.REPLACE) {
+        if (Echo.amends(type)) {
             out = begin(MsgType.CANCEL_REJECT, number)
-                    .put(Tag.ORIG_CL_ORD_ID, Fields.required(message, Tag.ORIG_CL_ORD_ID))
-                    .put(Tag.ORDER_SYMBOL, Fields.required(message, Tag.SYMBOL))
+                    .put(Tag.ORIG_CL_ORD_ID, echo.origClOrdId())
+                    .put(Tag.ORDER_SYMBOL, echo.symbol())
                     .put(Tag.CXL_REJ_RESPONSE_TO, type == MsgType.CANCEL ? 1 : 2)
                     .put(Tag.CXL_REJ_REASON, OTHER);
         } else {
@@ -148,13 +152,15 @@ final class Refusals {
                     .put(Tag.EXEC_ID, query ? "0" : execIdStem + number)
                     .putChar(Tag.EXEC_TYPE, query ? ReportWriter.STATUS : ReportWriter.REJECTED)
                     .put(Tag.ORD_REJ_REASON, problem.reason)
-                    .put(Tag.SYMBOL, Fields.required(message, Tag.SYMBOL))
-                    .put(Tag.SIDE, Fields.required(message, Tag.SIDE))
+                    .put(Tag.SYMBOL, echo.symbol())
+                    .put(Tag.SIDE, echo.side())
                     .put(Tag.LEAVES_QTY, 0)
                     .put(Tag.CUM_QTY, 0)
                     .put(Tag.AVG_PX, 0);
         }
-        return out.putChar(Tag.ORD_STATUS, problem.status).put(Tag.ACCOUNT, Fields.required(message, Tag.ACCOUNT));
+        return out.putChar(Tag.ORD_STATUS, status)
+                .put(Tag.CL_ORD_ID, echo.clOrdId())
+                .put(Tag.ACCOUNT, echo.account());
     }
 
     /** What was sent before this logon may have been sequenced, or may still be on its way over the old connection. */
@@ -177,7 +183,10 @@ final class Refusals {
     }
 
     private Draft business(Request request, int reason) {
-        return business(request.number, request.type, reason).put(Tag.BUSINESS_REJECT_REF_ID, request.action.clientId);
+        Draft out = business(request.number, request.type, reason);
+        return request.flaw == null
+                ? out.put(Tag.BUSINESS_REJECT_REF_ID, request.action.clientId)
+                : out.put(Tag.BUSINESS_REJECT_REF_ID, request.flaw.echo().clOrdId());
     }
 
     private Draft business(long number, char type, int reason) {

@@ -239,7 +239,11 @@ final class ReportWriter {
 
     private CharSequence orderId(int instrument, long id) {
         orderIdText.setLength(0);
-        return id == 0 ? NO_ORDER : orderIdText.append(instrument).append('-').append(id);
+        return orderId(orderIdText, instrument, id);
+    }
+
+    static CharSequence orderId(StringBuilder text, int instrument, long id) {
+        return id == 0 ? NO_ORDER : text.append(instrument).append('-').append(id);
     }
 
     private static int rejectReason(Outcome outcome) {

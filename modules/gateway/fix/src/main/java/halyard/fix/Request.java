@@ -6,10 +6,13 @@ import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A client's message, from when it is read until it is answered. */
 final class Request {
+    record Flaw(Refusals.Invalid problem, Echo echo) {}
+
     /** Its MsgSeqNum, which is also its name in the core. */
     final long number;
 
@@ -26,6 +29,13 @@ final class Request {
 
     @Nullable
     MassCancel massCancel;
+
+    /** Set if it is invalid, though its account and instrument are known. Either of its IDs may then be empty. */
+    @Nullable
+    Flaw flaw;
+
+    /** Earlier requests with one of its IDs, where either is invalid. Each one's answer decides the other's. */
+    List<Request> after = List.of();
 
     boolean resubmission;
     long arrivedNs;

@@ -18,7 +18,10 @@ import halyard.venue.Step;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a client's request. It throws {@link Malformed} or {@link Invalid} for one that must not be sent on. */
+/**
+ * Reads a client's request. It throws {@link Malformed} or {@link Invalid} for one that must not be sent on, unless its
+ * refusal could be about an order that exists. That one is returned with a {@link Request#flaw}.
+ */
 final class RequestReader {
     // Values of OrdType.
     static final char MARKET = '1';
@@ -53,7 +56,7 @@ final class RequestReader {
         for (int tag : REQUIRED) {
             Fields.required(message, tag);
         }
-        boolean amends = request.type == MsgType.CANCEL || request.type == MsgType.REPLACE;
+        boolean amends = Echo.amends(request.type);
         if (amends) {
             Fields.required(message, Tag.ORIG_CL_ORD_ID);
         }
@@ -62,17 +65,27 @@ final class RequestReader {
             action.side = Fields.oneOf(message, Tag.SIDE, "12") == '1' ? Side.BUY : Side.SELL;
         }
         request.resubmission = isResubmission(message);
-        Instrument instrument = readScope(message, action);
-        if (amends) {
-            readAmendment(message, request, instrument);
-        } else if (request.type == MsgType.NEW_ORDER) {
-            readOrder(message, action, instrument);
-        } else {
+        action.account = readAccount(message);
+        Instrument instrument = readInstrument(message);
+        action.instrument = instrument.id();
+        if (request.type == MsgType.STATUS_REQUEST) {
+            readClOrdId(message, action.clientId);
             request.namedId = action.clientId;
             if (Fields.has(message, Tag.ORD_STATUS_REQ_ID)) {
                 request.statusRequestId =
                         Fields.required(message, Tag.ORD_STATUS_REQ_ID).toString();
             }
+            return request;
+        }
+        try {
+            if (amends) {
+                readAmendment(message, request, instrument);
+            } else {
+                readClOrdId(message, action.clientId);
+                readOrder(message, action, instrument);
+            }
+        } catch (Invalid e) {
+            request.flaw = new Request.Flaw(e, Echo.of(message));
         }
         return request;
     }
@@ -131,14 +144,6 @@ final class RequestReader {
         }
     }
 
-    private Instrument readScope(FIXMessage message, Action action) {
-        action.account = readAccount(message);
-        Instrument instrument = readInstrument(message);
-        action.instrument = instrument.id();
-        readClOrdId(message, action.clientId);
-        return instrument;
-    }
-
     private static void readOrder(FIXMessage message, Action action, Instrument instrument) {
         boolean market = choice(message, Tag.ORD_TYPE, "12", "OrdType must be 1 (market) or 2 (limit)") == MARKET;
         action.timeInForce = timeInForce(message);
@@ -154,24 +159,22 @@ final class RequestReader {
         Action action = request.action;
         var namedId = new ClientId();
         request.namedId = namedId;
-        if (!Fields.readId(message, Tag.ORIG_CL_ORD_ID, namedId)) {
+        boolean namesAnId = Fields.readId(message, Tag.ORIG_CL_ORD_ID, namedId);
+        readClOrdId(message, action.clientId);
+        if (!namesAnId) {
             throw new Invalid(Refusals.OTHER, "OrigClOrdID" + ID_RULE);
         }
-        Order known = orders.anyNamed(seat.server().memory.name(action.account, action.instrument, namedId));
-        try {
-            if (request.type == MsgType.REPLACE) {
-                readReplace(message, action, instrument, known);
-            } else if (Fields.has(message, Tag.REDUCE_QTY)) {
-                action.kind = ActionKind.REDUCE;
-                action.quantity = steps(message, Tag.REDUCE_QTY, "ReduceQty", instrument.lot());
-            } else {
-                action.kind = ActionKind.CANCEL;
-            }
-            action.refId.set(namedId);
-            requireWellFormed(action);
-        } catch (Invalid e) {
-            throw known == null ? e : new Invalid(e.reason, e.text, known.status);
+        if (request.type == MsgType.REPLACE) {
+            Name name = seat.server().memory.name(action.account, action.instrument, namedId);
+            readReplace(message, action, instrument, orders.anyNamed(name));
+        } else if (Fields.has(message, Tag.REDUCE_QTY)) {
+            action.kind = ActionKind.REDUCE;
+            action.quantity = steps(message, Tag.REDUCE_QTY, "ReduceQty", instrument.lot());
+        } else {
+            action.kind = ActionKind.CANCEL;
         }
+        action.refId.set(namedId);
+        requireWellFormed(action);
     }
 
     private static void readReplace(FIXMessage message, Action action, Instrument instrument, @Nullable Order known) {

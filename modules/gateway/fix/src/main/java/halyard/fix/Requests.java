@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,11 @@ final class Requests {
     /** The newest with each ID, of those that an ack answers. */
     private final Map<Name, Request> byName = new HashMap<>();
 
+    /** The newest with each ID, of those that are invalid. */
+    private final Map<Name, Request> invalidByName = new HashMap<>();
+
     private int waitingCount;
+    private int invalidCount;
     private long lookAgainNs;
 
     Requests(Seat seat, Session session, Orders orders, Marks marks, Refusals refusals) {
@@ -82,16 +87,19 @@ final class Requests {
         return first;
     }
 
-    void add(Request request) {
+    void add(Request request, long arrivedNs) {
         // Orders leave half of the room to cancels.
         int share = request.action.kind.isUrgent() || request.massCancel != null ? 1 : 2;
         if (waitingCount >= MAX_WAITING / share || byNumber.size() >= MAX_UNANSWERED / share) {
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return;
         }
-        request.arrivedNs = seat.core().awakeNs();
-        request.expiresNs = seat.connection().expiryNs();
+        request.arrivedNs = arrivedNs;
         byNumber.put(request.number, request);
+        Request invalid = invalidCount == 0 ? null : invalidByName.get(nameOf(request.action, request.action.clientId));
+        if (invalid != null && invalid.number < request.number && request.isAction()) {
+            request.after = List.of(invalid);
+        }
         if (isFromBeforeLogon(request) && request.isAction()) {
             lookUp(request);
         } else if (request.namedId != null) {
@@ -111,6 +119,33 @@ final class Requests {
         if (release()) {
             seat.stir().run();
         }
+    }
+
+    /** Counts an invalid request as unanswered, without sending it on. Returns false if it was rejected instead. */
+    boolean setAside(Request request) {
+        if (invalidCount >= MAX_WAITING) {
+            refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
+            return false;
+        }
+        request.arrivedNs = seat.core().awakeNs();
+        request.after = Stream.of(request.action.clientId, request.namedId)
+                .filter(Objects::nonNull)
+                .map(id -> byName.get(nameOf(request.action, id)))
+                .filter(Objects::nonNull)
+                .toList();
+        byNumber.put(request.number, request);
+        invalidByName.put(nameOf(request.action, request.action.clientId), request);
+        invalidCount++;
+        delayed.add(request);
+        return true;
+    }
+
+    boolean isUnanswered(Request request) {
+        return byNumber.containsKey(request.number);
+    }
+
+    boolean awaitsEarlier(Request request) {
+        return !request.after.isEmpty() && request.after.stream().anyMatch(this::isUnanswered);
     }
 
     /** Sends on what need not wait any longer. Returns whether any still do. */
@@ -163,7 +198,10 @@ final class Requests {
             return null;
         }
         marks.onAnswer(request.action.instrument);
-        if (request.isAction()) {
+        if (request.flaw != null) {
+            invalidByName.remove(nameOf(request.action, request.action.clientId), request);
+            invalidCount--;
+        } else if (request.isAction()) {
             byName.computeIfPresent(
                     nameOf(request.action, request.action.clientId), (name, newest) -> without(request, newest));
         }
@@ -186,7 +224,7 @@ final class Requests {
         int index = seat.shardOf(request.action.instrument);
         boolean hopeless = !shard.isStarted() && !seat.core().canReach(index);
         boolean unresolved = request.awaitsLookup || (request.follows != null && request.follows.awaitsLookup);
-        boolean ready = !unresolved && shard.takesRequests();
+        boolean ready = !unresolved && !awaitsEarlier(request) && shard.takesRequests();
         long waitedNs = seat.core().awakeNs() - request.arrivedNs;
         boolean held = request.isCancel()
                 && request.follows == null

@@ -1,12 +1,15 @@
 package halyard.fix;
 
 import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.HeldMessages.Held;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MessageReader;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.SentLog;
 import halyard.fix.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** FIX's rules for message numbers: gaps, duplicates, resets and resends. */
 final class Sequencing {
@@ -17,6 +20,8 @@ final class Sequencing {
     private final Connection connection;
     private final Sender sender;
     private final SentLog sent;
+    private final MessageReader reader;
+    private final HeldMessages held = new HeldMessages();
     private long expected = 1;
     /** The client has been asked for all up to here. */
     private long askedUpTo;
@@ -27,6 +32,7 @@ final class Sequencing {
     Sequencing(Connection connection, FixServer server) {
         this.connection = connection;
         sender = connection.sender();
+        reader = server.reader;
         sent = new SentLog(sender, server.sentReader);
     }
 
@@ -51,6 +57,8 @@ final class Sequencing {
         if (number < expected) {
             if (!Fields.flag(message, Tag.POSS_DUP_FLAG)) {
                 connection.logOut("MsgSeqNum too low, expecting " + expected + " but received " + number);
+            } else if (type == MsgType.SEQUENCE_RESET) {
+                fillAgain(message);
             }
             return false;
         }
@@ -58,8 +66,11 @@ final class Sequencing {
         if (inTurn) {
             expected++;
             progressNs = nowNs;
-        } else {
+        } else if (held.add(new Held(number, reader.frame(), connection.expiryNs()))) {
             askForGap(number, nowNs);
+        } else {
+            connection.logOut("over " + HeldMessages.MAX_BYTES + " bytes came behind the gap at " + expected);
+            return false;
         }
         // These two are served out of turn too, or each side could wait for the other.
         if (type == MsgType.RESEND_REQUEST) {
@@ -71,6 +82,31 @@ final class Sequencing {
             return false;
         }
         return inTurn || type == MsgType.LOGOUT;
+    }
+
+    /** The next message that came behind a gap which has since been filled, or skipped together with it. */
+    @Nullable
+    Held takeHeld(long nowNs) {
+        Held next = held.takeUpTo(expected);
+        if (next != null) {
+            expected = Math.max(expected, next.number() + 1);
+            progressNs = nowNs;
+        }
+        return next;
+    }
+
+    /** Like {@link #admits}, for a message from {@link #takeHeld}. */
+    boolean admitsHeld(FIXMessage message) {
+        char type = MsgType.of(message);
+        if (type == MsgType.SEQUENCE_RESET) {
+            fillAgain(message);
+        }
+        return type != MsgType.SEQUENCE_RESET && type != MsgType.RESEND_REQUEST && type != MsgType.LOGOUT;
+    }
+
+    /** A gap fill may start among messages that were held, and reach beyond them. */
+    private void fillAgain(FIXMessage gapFill) {
+        expected = Math.max(expected, Fields.number(gapFill, Tag.NEW_SEQ_NO));
     }
 
     private void askForGap(long number, long nowNs) {

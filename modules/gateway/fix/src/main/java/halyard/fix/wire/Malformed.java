@@ -24,4 +24,12 @@ public final class Malformed extends RuntimeException {
         this.reason = reason;
         text = "tag " + tag + " " + problem;
     }
+
+    /** For a problem that has no tag. */
+    Malformed(int reason, String text) {
+        super(null, null, false, false);
+        tag = 0;
+        this.reason = reason;
+        this.text = text;
+    }
 }

@@ -1,21 +1,16 @@
 package halyard.fix.wire;
 
-import com.paritytrading.philadelphia.FIXConfig;
 import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXMessageOverflowException;
-import com.paritytrading.philadelphia.FIXMessageParser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds FIX 4.4 messages in a stream of bytes, for any number of connections on one thread. The parser is given one
- * whole message at a time, because it trusts BodyLength: a negative one would send it backwards for ever.
- */
+/** Finds FIX 4.4 messages in a stream of bytes, for any number of connections on one thread. */
 public final class MessageReader {
     public static final int MAX_BODY_LENGTH = 4096;
 
@@ -26,17 +21,13 @@ public final class MessageReader {
             Unpooled.wrappedBuffer("8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII));
     private static final int MAX_LENGTH_DIGITS = 9;
     private static final int TRAILER_LENGTH = 7;
-    private static final int SOH = 1;
+    private static final byte SOH = FieldParser.SOH;
 
-    private final ByteBuffer frame =
-            ByteBuffer.allocate(START.capacity() + MAX_LENGTH_DIGITS + 1 + MAX_BODY_LENGTH + TRAILER_LENGTH);
-    private final FIXMessageParser parser = new FIXMessageParser(
-            FIXConfig.newBuilder()
-                    .setMaxFieldCount(MAX_FIELDS)
-                    .setFieldCapacity(MAX_VALUE_LENGTH + 1)
-                    .build(),
-            message -> parsed = message);
-    private @Nullable FIXMessage parsed;
+    private final byte[] frame = new byte[START.capacity() + MAX_LENGTH_DIGITS + 1 + MAX_BODY_LENGTH + TRAILER_LENGTH];
+    private final UnsafeBuffer frameView = new UnsafeBuffer(frame);
+    private final FieldParser parser = new FieldParser();
+    private int frameLength;
+    private @Nullable Malformed flaw;
     private int garbledBytes;
 
     /**
@@ -52,7 +43,7 @@ public final class MessageReader {
             }
             if (length > 0 && parse(input, length)) {
                 input.skipBytes(length);
-                return parsed;
+                return parser.message;
             }
             // The length may be what is garbled, so the next message may start inside this one.
             int start = ByteBufUtil.indexOf(START, input.skipBytes(1));
@@ -61,6 +52,19 @@ public final class MessageReader {
             garbledBytes += Math.max(length, 1 + skipped);
         }
         return null;
+    }
+
+    /**
+     * Why only the first fields of the last message could be read, or null. Its length and checksum were right, so it
+     * is what the sender meant, and asking for it again would never end.
+     */
+    public @Nullable Malformed flaw() {
+        return flaw;
+    }
+
+    /** A copy of the last message's bytes. */
+    public byte[] frame() {
+        return Arrays.copyOf(frame, frameLength);
     }
 
     /** That the last call of {@link #next} passed over. */
@@ -92,21 +96,30 @@ public final class MessageReader {
     }
 
     private boolean parse(ByteBuf input, int length) throws IOException {
-        int trailer = input.readerIndex() + length - TRAILER_LENGTH;
-        // With no other delimiter in the trailer, the parser can't go on to a length that we haven't checked.
-        if (input.indexOf(trailer, trailer + TRAILER_LENGTH, (byte) SOH) != trailer + TRAILER_LENGTH - 1) {
+        input.getBytes(input.readerIndex(), frame, 0, length);
+        frameLength = length;
+        int trailer = length - TRAILER_LENGTH;
+        if (frame[trailer - 1] != SOH || !isRightTrailer(trailer)) {
             return false;
         }
-        input.getBytes(input.readerIndex(), frame.array(), 0, length);
-        try {
-            return parser.parse(frame.clear().limit(length))
-                    && parsed != null
-                    && parsed.getFieldCount() > 0
-                    && parsed.tagAt(0) == Tag.MSG_TYPE;
-        } catch (FIXMessageOverflowException e) {
-            throw new IOException("a message has over " + MAX_FIELDS + " fields", e);
-        } catch (IOException e) {
-            throw new IOException("a field is over " + MAX_VALUE_LENGTH + " bytes long", e);
+        int body = START.capacity();
+        while (frame[body++] != SOH) {}
+        flaw = parser.parse(frameView, body, trailer);
+        return parser.message.getFieldCount() > 0 && parser.message.tagAt(0) == Tag.MSG_TYPE;
+    }
+
+    private boolean isRightTrailer(int at) {
+        int sum = 0;
+        for (int i = 0; i < at; i++) {
+            sum += frame[i];
         }
+        sum &= 0xFF;
+        return frame[at] == '1'
+                && frame[at + 1] == '0'
+                && frame[at + 2] == '='
+                && frame[at + 3] == '0' + sum / 100
+                && frame[at + 4] == '0' + sum / 10 % 10
+                && frame[at + 5] == '0' + sum % 10
+                && frame[at + 6] == SOH;
     }
 }

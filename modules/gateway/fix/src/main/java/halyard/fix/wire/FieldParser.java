@@ -1,0 +1,76 @@
+package halyard.fix.wire;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import java.io.IOException;
+import org.agrona.AsciiSequenceView;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a message's body into fields. Philadelphia's parser ends every field at the first delimiter, but a data field
+ * may hold any bytes, and only the field before it says how many. The venue reads no data field, so each is left empty.
+ */
+final class FieldParser {
+    static final byte SOH = 1;
+
+    private static final int MAX_TAG_DIGITS = 9;
+
+    final FIXMessage message = new FIXMessage(MessageReader.MAX_FIELDS, MessageReader.MAX_VALUE_LENGTH + 1);
+
+    private final AsciiSequenceView value = new AsciiSequenceView();
+
+    /** The tag that gives the length of one of FIX 4.4's data fields, or 0 for any other field. */
+    static int lengthTagOf(int tag) {
+        return switch (tag) {
+            case 89 -> 93;
+            case 91, 96, 213, 349, 351, 353, 355, 357, 359, 361, 363, 365, 446, 619, 622 -> tag - 1;
+            default -> 0;
+        };
+    }
+
+    /** The body ends with a delimiter. Returns why the fields after those in {@link #message} can't be read, if so. */
+    @Nullable
+    Malformed parse(DirectBuffer bytes, int from, int end) throws IOException {
+        message.reset();
+        for (int at = from; at < end; ) {
+            int tag = 0;
+            for (int digits = 0; digits < MAX_TAG_DIGITS && isDigit(bytes.getByte(at)); digits++) {
+                tag = 10 * tag + bytes.getByte(at++) - '0';
+            }
+            if (tag == 0 || bytes.getByte(at++) != '=') {
+                return new Malformed(Malformed.WRONG_FORMAT, "field " + (message.getFieldCount() + 3) + " has no tag");
+            }
+            int last = message.getFieldCount() - 1;
+            int valueEnd = at;
+            if (last >= 0 && message.tagAt(last) == lengthTagOf(tag)) {
+                long length = Fields.numberOrNegative(message.valueAt(last));
+                if (length < 0 || length >= end - at || bytes.getByte(at + (int) length) != SOH) {
+                    return new Malformed(lengthTagOf(tag), Malformed.WRONG_VALUE, "must be the length of tag " + tag);
+                }
+                valueEnd += (int) length;
+                add(tag, "");
+            } else {
+                while (bytes.getByte(valueEnd) != SOH) {
+                    valueEnd++;
+                }
+                add(tag, value.wrap(bytes, at, valueEnd - at));
+            }
+            at = valueEnd + 1;
+        }
+        return null;
+    }
+
+    private void add(int tag, CharSequence text) throws IOException {
+        if (message.getFieldCount() == MessageReader.MAX_FIELDS) {
+            throw new IOException("a message has over " + MessageReader.MAX_FIELDS + " fields");
+        }
+        if (text.length() > MessageReader.MAX_VALUE_LENGTH) {
+            throw new IOException("a field is over " + MessageReader.MAX_VALUE_LENGTH + " bytes long");
+        }
+        message.addField(tag).setString(text);
+    }
+
+    private static boolean isDigit(byte next) {
+        return next >= '0' && next <= '9';
+    }
+}

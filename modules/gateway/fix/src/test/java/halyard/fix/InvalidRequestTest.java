@@ -1,0 +1,82 @@
+package halyard.fix;
+
+import static halyard.fix.RawClient.order;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The refusal of an invalid request must say nothing false of an order that exists. */
+class InvalidRequestTest extends SharedVenue {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "35=G|11=x|41=b|38=9|44=5.03|40=2",
+                "35=G|11=x|41=a|38=9|44=5|40=1",
+                "35=F|11=x|41=b|20012=0.3",
+                "35=F|11=0123456789012345678901234567890123456|41=b"
+            })
+    void anInvalidAmendmentIsToldItsOrdersStatusAtAnyGateway(String amendment) {
+        String symbol = venue().newSymbol();
+        String scope = "|1=1|55=" + symbol;
+        try (var owner = venue().trader(NORTH);
+                var elsewhere = venue().trader(SOUTH);
+                var seller = venue().rival(NORTH)) {
+            owner.ask(order("a", 1, symbol, "buy", "10", "5"));
+            String orderId = owner.ask("35=G|11=b|41=a|38=8|44=5|40=2" + scope).get(37);
+            elsewhere.ask(amendment + scope).has("35=9|39=0|20002=|37=" + orderId);
+
+            seller.ask(order("s", 200, symbol, "sell", "1", "5"));
+            owner.next().has("150=F");
+            owner.ask(amendment + scope).has("35=9|39=1|20002=");
+
+            elsewhere.ask("35=F|11=c|41=b" + scope).has("150=4");
+            elsewhere.ask(amendment + scope).has("35=9|39=4|20002=");
+        }
+    }
+
+    @Test
+    void anInvalidAmendmentOfNoOrderIsToldSo() {
+        try (var client = venue().trader(NORTH)) {
+            client.ask("35=G|11=x|41=a|38=9|44=5.03|40=2|1=1|55=" + venue().newSymbol())
+                    .has("35=9|39=8|37=NONE|11=x|41=a");
+        }
+    }
+
+    @Test
+    void aUsedIdGetsItsFirstReportsThoughItsTermsAreNowInvalid() {
+        String symbol = venue().newSymbol();
+        String replace = "35=G|11=b|41=a|38=8|44=5|40=2|1=1|55=" + symbol;
+        try (var north = venue().trader(NORTH);
+                var south = venue().trader(SOUTH)) {
+            String ack = north.ask(order("a", 1, symbol, "buy", "1", "5")).get(17);
+            String replaced = north.ask(replace).get(17);
+
+            for (RawClient client : new RawClient[] {north, south}) {
+                client.ask(order("a", 1, symbol, "buy", "1", "5.03")).has("150=0|39=0|97=Y|44=5.00|17=" + ack);
+                client.ask(replace.replace("44=5", "44=5.03")).has("150=5|97=Y|17=" + replaced);
+            }
+        }
+    }
+
+    @Test
+    void invalidRequestsKeepTheirPlaceAmongThoseWithTheSameId() {
+        String symbol = venue().newSymbol();
+        String offTick = order("a", 1, symbol, "buy", "1", "5.03");
+        try (var client = venue().trader(NORTH)) {
+            client.sendBytes(client.frame(offTick)
+                    + client.frame(order("a", 1, symbol, "buy", "1", "5"))
+                    + client.frame("35=G|11=b|41=a|38=1|44=5.03|40=2|1=1|55=" + symbol));
+            client.next().has("150=8|20002=");
+            client.next().has("150=0|97=");
+            client.next().has("35=9|39=0");
+
+            client.sendBytes(client.frame(order("c", 1, symbol, "buy", "1", "5"))
+                    + client.frame(order("c", 1, symbol, "buy", "1", "5.03")));
+            client.next().has("150=0|97=");
+            client.next().has("150=0|97=Y");
+        }
+    }
+}
