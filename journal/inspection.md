@@ -73,3 +73,15 @@ and would make every clearing system strip it. The rule in between leaves UUIDs 
 | a halted shard | A restart after `resume`, before the third site is back, halts the shard again. |
 | restoring | The third site must stay stopped. Started early, it copies the backup, is left out by `resume`, and raises an alarm. |
 | an upgrade | The new release raises the folder's format at once, so the old one can't start on it again. |
+
+## A folder that is behind
+
+After a shard had moved to another engine, `trades` on the old one gave 2,513 of 3,134 trades and exited with 0. Nothing in the folder was wrong.
+
+| option | why not, or why |
+| --- | --- |
+| The engine marks a shard that it no longer has | It may never start again. A dead or cut-off replica is just as stale. |
+| Check the age of the last event | A quiet shard looks the same. |
+| **Ask the running replicas, else read the other folders, and check the venue file** | Only the others know. The tool now uses the network, but still works without it. |
+
+When nobody can tell, `trades` refuses, because a short export is a wrong answer. `verify` and `backup` only say so: they are needed most when all is down.

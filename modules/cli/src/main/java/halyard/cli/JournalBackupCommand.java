@@ -25,6 +25,7 @@ final class JournalBackupCommand extends JournalSubcommand {
         if (all.stream().map(Replica::site).distinct().count() > 1) {
             throw new IllegalArgumentException("a backup is of one site; choose it with --site");
         }
+        refuseIfBehind(all);
         for (Verifier.Report report : Backup.make(all, source.findVenueFile().orElse(null), target)) {
             print(report.replica() + ": copied and verified, through " + report.end());
         }

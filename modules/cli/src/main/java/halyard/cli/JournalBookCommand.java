@@ -2,9 +2,11 @@ package halyard.cli;
 
 import halyard.inspect.Names;
 import halyard.inspect.PastBook;
+import halyard.inspect.Replica;
 import halyard.inspect.Replicas;
 import halyard.venue.Instrument;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -25,7 +27,11 @@ final class JournalBookCommand extends JournalSubcommand {
         Replicas replicas = source.replicas();
         Names names = source.names(replicas);
         Instrument instrument = names.instrument(symbol);
-        var book = new PastBook(replicas.best(names.shardOf(instrument)), instrument, sequence, this::note);
+        Replica replica = replicas.best(names.shardOf(instrument));
+        if (sequence == PastBook.LATEST) {
+            refuseIfBehind(List.of(replica));
+        }
+        var book = new PastBook(replica, instrument, sequence, this::note);
         book.write(names, out());
         note(book.toString());
         return true;

@@ -1,9 +1,14 @@
 package halyard.cli;
 
 import halyard.inspect.DamageException;
+import halyard.inspect.Freshness.Standing;
+import halyard.inspect.Freshness.Verdict;
 import halyard.inspect.Mark;
+import halyard.inspect.Replica;
 import java.io.IOException;
 import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -20,6 +25,17 @@ import picocli.CommandLine.TypeConversionException;
 abstract class JournalSubcommand implements Callable<Integer> {
     /** The exit status for damage or a difference, which a script must be able to tell from a mistyped path. */
     static final int UNSOUND = 3;
+
+    /** The exit status for a folder that is sound, but is or may be behind its shard. */
+    static final int STALE = 4;
+
+    private static final class StaleException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        StaleException(String why) {
+            super(why, null, false, false);
+        }
+    }
 
     @Mixin
     ReplicaOptions source = new ReplicaOptions();
@@ -40,6 +56,42 @@ abstract class JournalSubcommand implements Callable<Integer> {
         } catch (DamageException e) {
             note("halyard: " + e.getMessage());
             return UNSOUND;
+        } catch (StaleException e) {
+            note("halyard: " + e.getMessage() + ". Use a current replica, or --as-is to take the folder as it is.");
+            return STALE;
+        }
+    }
+
+    /** Ends the command if a replica is behind. If that can't be told, there is only a remark. */
+    void refuseIfBehind(List<Replica> chosen) {
+        refuseFrom(Standing.BEHIND, chosen, Long.MAX_VALUE);
+    }
+
+    /** Ends the command unless each replica is known to have all that was acked, or all that is stamped before a time. */
+    void requireCurrent(List<Replica> chosen, long untilMicros) {
+        refuseFrom(Standing.UNKNOWN, chosen, untilMicros);
+    }
+
+    private void refuseFrom(Standing refused, List<Replica> chosen, long untilMicros) {
+        List<Replica> live = chosen.stream()
+                .filter(replica -> !source.asIs && !replica.isBackup())
+                .toList();
+        if (live.isEmpty()) {
+            return;
+        }
+        var check = new FreshnessCheck(source.findVenueFile().orElse(null), source.replicas(), this::note);
+        List<String> refusals = new ArrayList<>();
+        for (Verdict verdict : live.parallelStream()
+                .map(replica -> check.judge(replica, untilMicros))
+                .toList()) {
+            if (verdict.standing().compareTo(refused) >= 0) {
+                refusals.add(verdict.why());
+            } else if (verdict.standing() == Standing.UNKNOWN) {
+                note(verdict.why() + ".");
+            }
+        }
+        if (!refusals.isEmpty()) {
+            throw new StaleException(String.join("; ", refusals));
         }
     }
 

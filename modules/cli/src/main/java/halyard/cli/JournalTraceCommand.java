@@ -2,10 +2,12 @@ package halyard.cli;
 
 import halyard.inspect.Names;
 import halyard.inspect.OrderTrace;
+import halyard.inspect.Replica;
 import halyard.inspect.Replicas;
 import halyard.orders.ClientId;
 import halyard.venue.Instrument;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,7 +42,9 @@ final class JournalTraceCommand extends JournalSubcommand {
         Replicas replicas = source.replicas();
         Names names = source.names(replicas);
         Instrument instrument = names.instrument(symbol);
-        var trace = new OrderTrace(replicas.best(names.shardOf(instrument)), instrument, names, this::note);
+        Replica replica = replicas.best(names.shardOf(instrument));
+        refuseIfBehind(List.of(replica));
+        var trace = new OrderTrace(replica, instrument, names, this::note);
         trace.write(
                 account != null && id != null
                         ? new OrderTrace.Name(account, ClientId.of(id))

@@ -58,6 +58,7 @@ final class JournalTradesCommand extends JournalSubcommand {
         // Every shard is found before the first row, so that a missing one can't pass for a quiet one.
         List<Replica> chosen = (only == null ? replicas.wantedShards() : List.of(names.shardOf(only)))
                 .stream().map(replicas::best).toList();
+        requireCurrent(chosen, toMicros);
         chosen.forEach(replica -> TradeExport.requireReached(replica, startOf(replica)));
 
         chosen.forEach(replica -> names.learn(replica.shard()));

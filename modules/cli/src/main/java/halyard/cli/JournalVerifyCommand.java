@@ -25,6 +25,9 @@ final class JournalVerifyCommand extends JournalSubcommand {
             }
             unsound += report.findings().isEmpty() ? 0 : 1;
         }
+        if (unsound == 0) {
+            refuseIfBehind(replicas.all());
+        }
         String checked = count(reports.size() + replicas.unreadable().size(), "replica");
         print(unsound == 0 ? "Verified " + checked + ": no damage." : "Damaged: " + unsound + " of " + checked + ".");
         return unsound == 0;

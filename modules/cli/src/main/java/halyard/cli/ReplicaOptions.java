@@ -44,6 +44,9 @@ final class ReplicaOptions {
     @Option(names = "--shard", paramLabel = "N", split = ",", description = "Only these shards.")
     Set<Integer> shards = new HashSet<>();
 
+    @Option(names = "--as-is", description = "Takes the folders as they are, without checking that they are current.")
+    boolean asIs;
+
     private @Nullable Venue venue;
 
     Replicas replicas() {

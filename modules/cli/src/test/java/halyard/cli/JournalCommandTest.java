@@ -3,11 +3,13 @@ package halyard.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.testbed.ClusterPlan;
+import halyard.venue.VenueFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +77,91 @@ class JournalCommandTest {
         Run damaged = journal("verify", "--dir", cluster);
         assertThat(damaged.status()).isEqualTo(3);
         assertThat(damaged.out()).contains("shard 0 in north: DAMAGED", "shard 0 in south: sound");
+    }
+
+    @Test
+    void aReplicaThatIsBehindNeverPassesForCurrent() throws IOException {
+        Path cluster = folder.resolve("cluster");
+        Path west = cluster.resolve("data/west-engine");
+        Object basePort = Objects.requireNonNull(
+                new ClusterPlan(1, null, null, null).onFreePorts().basePort());
+        Run.of("up", "--dir", cluster, "--shards", 1, "--base-port", basePort).succeeds();
+        trade(cluster, "first");
+        assertThat(journal("trades", west).succeeds()).hasLineCount(2);
+        Run.of("fault", "kill", "west", "--dir", cluster).succeeds();
+        trade(cluster, "second");
+
+        // A machine of its own has the venue file, a node's credentials and no other folder.
+        Path machine = folder.resolve("machine");
+        Path venueFile = Files.copy(
+                cluster.resolve("venue.toml"),
+                Files.createDirectories(machine.resolve("credentials")).resolveSibling("venue.toml"));
+        String credentials = "credentials/west-engine.pem";
+        Files.copy(cluster.resolve(credentials), machine.resolve(credentials), StandardCopyOption.COPY_ATTRIBUTES);
+        assertStale("the running replica", "trades", west, "--venue", venueFile);
+        assertStale("is behind", "verify", west);
+        assertStale("is behind", "backup", west, "--to", folder.resolve("backup"));
+        assertStale("is behind", "book", west, "--instrument", "I0001");
+        assertThat(folder.resolve("backup")).doesNotExist();
+        assertThat(journal("trades", west, "--as-is").succeeds()).hasLineCount(2);
+        assertThat(journal("trades", west, "--to", "2020-01-01").succeeds()).hasLineCount(1);
+        Path north = cluster.resolve("data/north-engine");
+        assertThat(journal("trades", north, "--venue", venueFile).succeeds()).hasLineCount(3);
+
+        Run.of("down", "--dir", cluster).succeeds();
+        assertStale("is behind", "trades", west);
+        assertThat(journal("trades", north).succeeds()).hasLineCount(3);
+        assertStale("may be behind", "trades", west, "--venue", venueFile);
+        assertThat(journal("verify", west, "--venue", venueFile).err()).contains("may be behind");
+    }
+
+    @Test
+    void aShardThatWasMovedIsStaleOnItsOldEngine() throws IOException {
+        Path cluster = folder.resolve("cluster");
+        Object basePort = Objects.requireNonNull(
+                new ClusterPlan(2, null, null, null).onFreePorts().basePort());
+        Run.of("up", "--dir", cluster, "--shards", 2, "--base-port", basePort).succeeds();
+        Run.of("down", "--dir", cluster).succeeds();
+        Path machine = folder.resolve("machine");
+        Run.of(
+                        "init",
+                        "--dir=" + machine,
+                        "--shards=2",
+                        "--base-port=" + basePort,
+                        "--engines=north=127.0.0.11,127.0.0.21",
+                        "--engines=south=127.0.0.12",
+                        "--engines=west=127.0.0.13",
+                        "--gateways=north=127.0.0.15")
+                .succeeds();
+        Path venueFile = machine.resolve("venue.toml");
+        String id =
+                "%016x".formatted(VenueFile.read(cluster.resolve("venue.toml")).id());
+        String newId = "%016x".formatted(VenueFile.read(venueFile).id());
+        Files.writeString(venueFile, Files.readString(venueFile).replace(newId, id));
+        Path old = Files.move(
+                cluster.resolve("data/north-engine"),
+                Files.createDirectory(machine.resolve("data")).resolve("north-engine-1"));
+
+        assertStale("no longer gives that shard to north-engine-1", "verify", old);
+        assertStale("no longer gives", "trades", old);
+        assertStale("no longer gives", "backup", old, "--to", folder.resolve("backup"));
+        journal("verify", old, "--shard", 0).succeeds();
+    }
+
+    private void trade(Path cluster, String name) throws IOException {
+        String flow = """
+                time_us,site,account,instrument,action,client_id,side,price,quantity
+                0,north,17,I0001,new,%1$s,sell,10050,1
+                1000,north,942,I0001,new,%1$s,buy,10050,1
+                """.formatted(name);
+        Run.of("load", "--dir", cluster, "--flow", Files.writeString(folder.resolve(name + ".csv"), flow))
+                .succeeds();
+    }
+
+    private static void assertStale(String why, Object... words) {
+        Run run = journal(words);
+        assertThat(run.status()).as(run.out() + run.err()).isEqualTo(4);
+        assertThat(run.err()).contains(why);
     }
 
     static Run journal(Object... words) {

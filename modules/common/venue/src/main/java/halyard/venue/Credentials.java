@@ -10,6 +10,7 @@ import halyard.runtime.Security;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -62,6 +63,15 @@ public final class Credentials {
                 .filter(name -> isOperator(name) && Files.exists(folder.credentialsOf(name)))
                 .findFirst()
                 .orElse(OPERATOR));
+    }
+
+    /** For a question that any member may ask. Uses an operator's file if this machine has one, and else a node's. */
+    public Security ofAnyMember() {
+        return digests.keySet().stream()
+                .filter(name -> Files.isReadable(folder.credentialsOf(name)))
+                .max(Comparator.comparing(Credentials::isOperator))
+                .map(this::load)
+                .orElseGet(this::ofOperator);
     }
 
     public synchronized Security ofClient() {

@@ -48,6 +48,11 @@ public final class StoredJournal implements SegmentFiles {
         return state.isIncomplete() || hasLostLog;
     }
 
+    /** Whether {@link #writeStateOfCopy} wrote its state, and no replica has run on it since. */
+    public boolean isCopy() {
+        return state.isIncomplete() && state.logTag() == 0;
+    }
+
     /** See {@link StateFile#incarnation}. */
     public int incarnation() {
         return state.incarnation();

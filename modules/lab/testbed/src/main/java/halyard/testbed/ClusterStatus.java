@@ -3,6 +3,7 @@ package halyard.testbed;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.Site;
+import halyard.runtime.Security;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +30,12 @@ public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, Netw
 
     /** Of a venue on other machines, where only the replicas can be asked. */
     public static ClusterStatus ofShards(Venue venue) {
+        return ofShards(venue, venue.credentials().ofOperator());
+    }
+
+    public static ClusterStatus ofShards(Venue venue, Security security) {
         List<CompletableFuture<ShardState>> answers = IntStream.range(0, venue.shardCount())
-                .mapToObj(shard -> ReplicaLink.probe(venue, shard, Set.of()))
+                .mapToObj(shard -> ReplicaLink.probe(venue, security, shard, Set.of()))
                 .toList();
         return new ClusterStatus(
                 List.of(), answers.stream().map(CompletableFuture::join).toList(), NetworkFaults.NONE);

@@ -8,6 +8,7 @@ import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.BlockingLink;
+import halyard.runtime.Security;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
@@ -51,17 +52,24 @@ final class ReplicaLink implements AutoCloseable {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     private ReplicaLink(Venue venue, int shard, Site site) throws IOException {
-        connection = BlockingLink.open(
-                venue.credentials().ofOperator(), venue.replicaAddress(shard, site), MAX_FRAME_LENGTH, STATUS_LIMIT);
+        this(venue, venue.credentials().ofOperator(), shard, site);
+    }
+
+    private ReplicaLink(Venue venue, Security security, int shard, Site site) throws IOException {
+        connection = BlockingLink.open(security, venue.replicaAddress(shard, site), MAX_FRAME_LENGTH, STATUS_LIMIT);
     }
 
     /** Asks the replicas all at once, directly and not through the links, but not those known to be paused. */
     static CompletableFuture<ShardState> probe(Venue venue, int shard, Set<Address> paused) {
+        return probe(venue, venue.credentials().ofOperator(), shard, paused);
+    }
+
+    static CompletableFuture<ShardState> probe(Venue venue, Security security, int shard, Set<Address> paused) {
         List<CompletableFuture<ReplicaState>> answers = Arrays.stream(Site.values())
                 .map(site -> paused.contains(venue.replicaAddress(shard, site))
                         ? CompletableFuture.completedFuture(ReplicaState.unreachable(site, "paused"))
                         : CompletableFuture.supplyAsync(
-                                () -> probe(venue, shard, site), task -> new Thread(task, "probe").start()))
+                                () -> probe(venue, security, shard, site), task -> new Thread(task, "probe").start()))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .thenApply(done -> ShardState.of(
@@ -69,7 +77,11 @@ final class ReplicaLink implements AutoCloseable {
     }
 
     static ReplicaState probe(Venue venue, int shard, Site site) {
-        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
+        return probe(venue, venue.credentials().ofOperator(), shard, site);
+    }
+
+    private static ReplicaState probe(Venue venue, Security security, int shard, Site site) {
+        try (ReplicaLink link = new ReplicaLink(venue, security, shard, site)) {
             return link.greet(venue, shard, site);
         } catch (IOException e) {
             return ReplicaState.unreachable(site, describe(e));

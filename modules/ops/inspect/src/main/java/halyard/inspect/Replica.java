@@ -39,6 +39,13 @@ public record Replica(Path folder, ReplicaIdentity owner) {
         return Site.at(owner.site());
     }
 
+    /** Whether {@link Backup} made it. Nobody takes one of those for the present state. */
+    public boolean isBackup() {
+        try (var disk = new ReadOnlyDisk(folder)) {
+            return new StoredJournal(disk.journal(), disk.nodeFolder(), owner).isCopy();
+        }
+    }
+
     /** Changes when a running replica puts a new checkpoint in place, after which it may reuse the older journal. */
     Object checkpointStamp() {
         try {
