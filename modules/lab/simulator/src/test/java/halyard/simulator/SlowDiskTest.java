@@ -118,7 +118,7 @@ final class SlowDiskTest extends Scenario {
             sentNs.add(world.nowNs());
             tags.add(client.submit(order(), false));
         }
-        runUntil("every ack", limitNs, () -> client.core().outstanding() == 0);
+        runUntil("every ack", limitNs, () -> client.outstanding() == 0);
         for (int i = 0; i < tags.size(); i++) {
             assertThat(client.answerTo(tags.get(i)))
                     .extracting(SimulatedClient.Answer::timeNs, LONG)
