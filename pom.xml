@@ -34,10 +34,13 @@
     <module>modules/gateway/fix</module>
     <module>modules/ops/monitor</module>
     <module>modules/ops/inspect</module>
+    <module>modules/ops/node</module>
+    <module>modules/ops/admin</module>
     <module>modules/lab/dialects</module>
     <module>modules/lab/testbed</module>
     <module>modules/lab/simulator</module>
     <module>modules/lab/fuzz</module>
+    <module>modules/lab/commands</module>
     <module>modules/cli</module>
   </modules>
 

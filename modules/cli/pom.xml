@@ -13,6 +13,16 @@
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>
+      <artifactId>halyard-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
       <artifactId>halyard-web</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -28,56 +38,8 @@
     </dependency>
     <dependency>
       <groupId>halyard</groupId>
-      <artifactId>halyard-inspect</artifactId>
+      <artifactId>halyard-lab-commands</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>halyard</groupId>
-      <artifactId>halyard-engine</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>halyard</groupId>
-      <artifactId>halyard-gateway</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>halyard</groupId>
-      <artifactId>halyard-testbed</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>halyard</groupId>
-      <artifactId>halyard-floor</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>halyard</groupId>
-      <artifactId>halyard-dialects</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>halyard</groupId>
-      <artifactId>halyard-simulator</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>halyard</groupId>
-      <artifactId>halyard-book</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>halyard</groupId>
-      <artifactId>halyard-flow</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 

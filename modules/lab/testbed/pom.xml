@@ -18,7 +18,12 @@
     </dependency>
     <dependency>
       <groupId>halyard</groupId>
-      <artifactId>halyard-monitor</artifactId>
+      <artifactId>halyard-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,7 +1,30 @@
 package halyard.cli;
 
+import halyard.admin.CredentialsCommand;
+import halyard.admin.FirmCommand;
+import halyard.admin.HandoverCommand;
+import halyard.admin.InitCommand;
+import halyard.admin.InstrumentCommand;
+import halyard.admin.KeyCommand;
+import halyard.admin.ResumeCommand;
+import halyard.admin.journal.JournalCommand;
+import halyard.labcommands.BenchCommand;
+import halyard.labcommands.ChaosCommand;
+import halyard.labcommands.CheckCommand;
+import halyard.labcommands.DemoCommand;
+import halyard.labcommands.DownCommand;
+import halyard.labcommands.FaultCommand;
+import halyard.labcommands.FloorCommand;
+import halyard.labcommands.FlowCommand;
+import halyard.labcommands.LoadCommand;
+import halyard.labcommands.LocalNodeCommand;
+import halyard.labcommands.MatchCommand;
+import halyard.labcommands.ScenarioCommand;
+import halyard.labcommands.SimulateCommand;
+import halyard.labcommands.UpCommand;
 import halyard.orders.Site;
 import halyard.runtime.Cores;
+import halyard.runtime.Failures;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -27,7 +50,7 @@ import picocli.CommandLine.TypeConversionException;
             ScenarioCommand.class,
             BenchCommand.class,
             InitCommand.class,
-            NodeCommand.class,
+            LocalNodeCommand.class,
             CredentialsCommand.class,
             KeyCommand.class,
             HandoverCommand.class,

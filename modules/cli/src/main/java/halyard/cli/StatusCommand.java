@@ -1,5 +1,6 @@
 package halyard.cli;
 
+import halyard.admin.VenueOption;
 import halyard.testbed.ClusterFolder;
 import halyard.testbed.ClusterStatus;
 import halyard.testbed.Json;

@@ -2,6 +2,7 @@ package halyard.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.admin.journal.JournalCommand;
 import halyard.testbed.ClusterPlan;
 import halyard.venue.VenueFile;
 import java.io.IOException;

@@ -25,6 +25,11 @@ public record VenueFolder(Path root) {
         return root.resolve("venue.toml");
     }
 
+    /** An engine's data folder, unless it is given another. */
+    public Path data(String node) {
+        return root.resolve("data").resolve(node);
+    }
+
     /** What clients verify gateways with. It is no secret. */
     public Path authorityCertificate() {
         return root.resolve("ca.pem");

@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.node.Machine;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;

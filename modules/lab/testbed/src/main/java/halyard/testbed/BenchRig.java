@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

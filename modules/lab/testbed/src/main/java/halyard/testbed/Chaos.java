@@ -1,7 +1,9 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import halyard.flow.Phase;
 import halyard.flow.Profile;
+import halyard.node.Machine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

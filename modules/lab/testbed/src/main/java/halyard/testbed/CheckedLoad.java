@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.admin.Wait;
 import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;

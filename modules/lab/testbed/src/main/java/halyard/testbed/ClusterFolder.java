@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.node.Machine;
 import halyard.orders.Site;
 import halyard.venue.Authority;
 import halyard.venue.Firm;
@@ -26,16 +28,6 @@ public final class ClusterFolder {
         paths = new ClusterPaths(path);
         paths.requireCluster();
         venue = VenueFile.read(paths.venueFile());
-    }
-
-    /** The default of {@code --dir}. */
-    public static Path defaultPath() {
-        return runFolder().resolve("cluster");
-    }
-
-    /** Where clusters go by default: run/ in the checkout, or in the working directory for an installed copy. */
-    public static Path runFolder() {
-        return Path.of(System.getProperty("halyard.root", ""), "run");
     }
 
     /** Opens the cluster in a folder, first making it to the plan if there is none. */

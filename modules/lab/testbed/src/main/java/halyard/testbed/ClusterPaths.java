@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.LocalFolder;
 import halyard.venue.VenueFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +24,7 @@ public record ClusterPaths(Path root) {
     }
 
     public Path data(String node) {
-        return root.resolve("data").resolve(node);
+        return secrets().data(node);
     }
 
     /** Empty where real networks join the sites. */
@@ -36,9 +37,7 @@ public record ClusterPaths(Path root) {
     }
 
     void requireCluster() {
-        if (!holdsCluster()) {
-            throw new ClusterException("there is no cluster in " + root + "; 'halyard up' makes one");
-        }
+        LocalFolder.requireVenueFile(root);
     }
 
     Path venueFile() {

@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.node.Machine;
 import halyard.orders.Site;
 import java.util.List;
 import java.util.Objects;

@@ -1,16 +1,14 @@
 package halyard.testbed;
 
+import halyard.admin.ReplicaLink;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
+import halyard.node.NodeKind;
 import halyard.orders.Site;
-import halyard.runtime.Security;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster at one moment. As JSON, it is the output of {@code halyard status --json}. */
@@ -30,15 +28,8 @@ public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, Netw
 
     /** Of a venue on other machines, where only the replicas can be asked. */
     public static ClusterStatus ofShards(Venue venue) {
-        return ofShards(venue, venue.credentials().ofOperator());
-    }
-
-    public static ClusterStatus ofShards(Venue venue, Security security) {
-        List<CompletableFuture<ShardState>> answers = IntStream.range(0, venue.shardCount())
-                .mapToObj(shard -> ReplicaLink.probe(venue, security, shard, Set.of()))
-                .toList();
         return new ClusterStatus(
-                List.of(), answers.stream().map(CompletableFuture::join).toList(), NetworkFaults.NONE);
+                List.of(), ReplicaLink.probeAll(venue, venue.credentials().ofOperator()), NetworkFaults.NONE);
     }
 
     public List<String> lines() {

@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.node.Machine;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.EngineNode;

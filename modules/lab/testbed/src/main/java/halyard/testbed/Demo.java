@@ -1,6 +1,8 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import halyard.load.Progress;
+import halyard.node.Machine;
 import halyard.orders.Site;
 import halyard.venue.Venue;
 import java.io.IOException;

@@ -1,7 +1,9 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import halyard.flow.Phase;
 import halyard.flow.Profile;
+import halyard.node.Machine;
 
 /** The spike of a demo, in actions a second and seconds, and from that the times of all that happens. */
 public record DemoSize(int rate, int seconds) {

@@ -1,5 +1,8 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.admin.ShardOperator;
+import halyard.admin.Wait;
 import halyard.monitor.ReplicaState.Standing;
 import halyard.monitor.ShardState;
 import halyard.orders.Site;

@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import halyard.client.ClientBuilder;
 import halyard.client.HalyardClient;
 import halyard.client.HalyardException;

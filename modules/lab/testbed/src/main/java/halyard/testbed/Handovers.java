@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.admin.ShardOperator;
 import halyard.load.LoadReport;
 import halyard.load.Window;
 import halyard.orders.Site;

@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import halyard.floor.FloorReport;
 import halyard.flow.Profile;
 import halyard.flow.ProfileName;
@@ -8,6 +9,7 @@ import halyard.load.Latency;
 import halyard.load.LoadReport;
 import halyard.load.LoadSettings;
 import halyard.load.Window;
+import halyard.node.NodeKind;
 import halyard.orders.Site;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,11 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.admin.ReplicaLink;
+import halyard.admin.ShardOperator;
 import halyard.monitor.ShardState;
+import halyard.node.Machine;
+import halyard.node.NodeKind;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.testbed.ClusterStatus.NodeState;

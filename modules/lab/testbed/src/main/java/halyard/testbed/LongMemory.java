@@ -5,6 +5,7 @@ import halyard.flow.Phase;
 import halyard.flow.Profile;
 import halyard.load.LoadReport;
 import halyard.load.Window;
+import halyard.node.NodeKind;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.node.NodeKind;
+
 /** The resident memory of all engines and gateways, a third of the way through a stretch of load and at its end. */
 final class MemoryGrowth {
     private double earlyMb = Double.NaN;

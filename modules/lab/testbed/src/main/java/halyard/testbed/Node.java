@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.node.NodeKind;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.EngineNode;

@@ -1,5 +1,9 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.admin.Wait;
+import halyard.node.Machine;
+import halyard.node.NodeJvm;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.Wait;
 import java.time.Duration;
 
 /** Ends a scratch cluster's node when the command that owns it has gone without cleaning up. */

@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.Service;

@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.admin.Wait;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

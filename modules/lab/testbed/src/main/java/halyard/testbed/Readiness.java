@@ -1,5 +1,8 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.admin.ReplicaLink;
+import halyard.admin.Wait;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.Rules;

@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.Wait;
 import halyard.flow.Profile;
 import halyard.load.LoadReport;
 import halyard.load.Window;

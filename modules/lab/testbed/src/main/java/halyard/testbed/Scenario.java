@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.node.Machine;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

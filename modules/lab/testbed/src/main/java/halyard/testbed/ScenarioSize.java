@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import halyard.flow.Phase;
 import halyard.flow.Profile;
 import halyard.orders.Site;

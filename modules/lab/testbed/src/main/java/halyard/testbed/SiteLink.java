@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import halyard.orders.Site;
 import halyard.relay.RelayControl;
 import halyard.relay.RelaySettings;

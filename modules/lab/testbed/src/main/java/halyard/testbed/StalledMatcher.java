@@ -8,6 +8,7 @@ import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.connect.Connector;
 import com.sun.jdi.connect.IllegalConnectorArgumentsException;
 import com.sun.jdi.connect.ListeningConnector;
+import halyard.admin.ClusterException;
 import halyard.orders.Site;
 import java.io.IOException;
 import java.util.ArrayList;

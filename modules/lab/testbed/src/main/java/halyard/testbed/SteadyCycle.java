@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import halyard.flow.Phase;
 import java.util.List;
 

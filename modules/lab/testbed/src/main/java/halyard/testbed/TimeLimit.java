@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;

@@ -1,5 +1,8 @@
 package halyard.testbed;
 
+import halyard.admin.ClusterException;
+import halyard.admin.ShardOperator;
+import halyard.admin.Wait;
 import halyard.check.CheckResult;
 import halyard.check.Verdict;
 import halyard.flow.FlowScope;

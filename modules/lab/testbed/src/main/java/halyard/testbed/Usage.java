@@ -1,5 +1,6 @@
 package halyard.testbed;
 
+import halyard.node.NodeKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,5 +1,7 @@
 package halyard.testbed;
 
+import halyard.admin.ReplicaLink;
+import halyard.admin.Wait;
 import halyard.orders.Site;
 import halyard.venue.Venue;
 import java.time.Duration;

@@ -3,6 +3,7 @@ package halyard.testbed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.node.Machine;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;

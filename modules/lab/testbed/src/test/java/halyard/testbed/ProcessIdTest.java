@@ -2,6 +2,7 @@ package halyard.testbed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.admin.Wait;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -3,6 +3,8 @@ package halyard.testbed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.admin.ClusterException;
+import halyard.admin.Wait;
 import halyard.flow.FlowRow;
 import halyard.flow.FlowSource;
 import halyard.flow.Phase;

@@ -1,0 +1,52 @@
+package halyard.labcommands;
+
+import halyard.check.CheckResult;
+import halyard.check.CheckSettings;
+import halyard.check.Checker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "check", description = "Checks a record of what clients and subscribers saw against each promise.")
+public final class CheckCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "R",
+            arity = "1..*",
+            description = "A record from 'halyard load --record', or one from each client machine of a run.")
+    List<Path> records = List.of();
+
+    @Option(
+            names = "--answer-limit-ms",
+            paramLabel = "MS",
+            description = "How long an attempt may wait for its first answer. Default: ${DEFAULT-VALUE}")
+    long answerLimitMs = CheckSettings.ANSWER_LIMIT.toMillis();
+
+    @Option(
+            names = "--whole-history",
+            description = "The venue was new and had no other client, so the record must explain all that it did.")
+    boolean wholeHistory;
+
+    @Spec
+    @Nullable
+    CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException {
+        CheckResult result = Checker.check(
+                records,
+                CheckSettings.standard()
+                        .withAnswerLimit(Duration.ofMillis(answerLimitMs))
+                        .withWholeHistory(wholeHistory));
+        Objects.requireNonNull(spec).commandLine().getOut().println(result);
+        return result.passed() ? 0 : 1;
+    }
+}

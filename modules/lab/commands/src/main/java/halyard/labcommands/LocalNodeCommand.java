@@ -1,0 +1,41 @@
+package halyard.labcommands;
+
+import halyard.node.NodeCommand;
+import halyard.node.NodeKind;
+import halyard.relay.RelayProcess;
+import halyard.testbed.ClusterPaths;
+import halyard.testbed.OwnerWatch;
+import halyard.testbed.SiteLink;
+import halyard.venue.Venue;
+import halyard.venue.VenueWatch;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Adds what only a local cluster has: relays between its sites, and an owner that its nodes don't outlive. */
+@Command(name = "node", description = "Runs one engine, gateway or link relay until it is stopped.")
+public final class LocalNodeCommand extends NodeCommand {
+    @Option(names = "--exit-with", paramLabel = "PID", hidden = true)
+    @Nullable
+    Long owner;
+
+    @Override
+    protected Map<String, Runner> runnersByName(Path venueFile, VenueWatch watch) {
+        Map<String, Runner> runners = super.runnersByName(venueFile, watch);
+        Venue venue = watch.current();
+        for (SiteLink link : ClusterPaths.beside(venueFile).readLinks()) {
+            runners.put(link.name(), new Runner(NodeKind.LINK, () -> RelayProcess.run(venue, link.relaySettings())));
+        }
+        return runners;
+    }
+
+    @Override
+    public void run() {
+        if (owner != null) {
+            OwnerWatch.exitAfter(owner);
+        }
+        super.run();
+    }
+}

@@ -1,0 +1,100 @@
+package halyard.labcommands;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import halyard.book.Books;
+import halyard.book.FillListener;
+import halyard.flow.FlowFile;
+import halyard.flow.FlowScope;
+import halyard.flow.FlowSource;
+import halyard.orders.Action;
+import halyard.orders.Result;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "match", description = "Runs an order-flow file through the engine offline, and prints its trades.")
+public final class MatchCommand implements Callable<Integer> {
+    private static final List<String> HEADER = List.of(
+            "instrument", "sequence", "price", "quantity", "maker_account", "maker_id", "taker_account", "taker_id");
+
+    private final OutputStream out;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Parameters(paramLabel = "FILE", description = "CSV, gzipped or not; - reads standard input.")
+    private Path file = Path.of("-");
+
+    /** Bypasses {@code System.out}, which would hide a full disk or a closed pipe. */
+    MatchCommand() {
+        this(new FileOutputStream(FileDescriptor.out));
+    }
+
+    MatchCommand(OutputStream out) {
+        this.out = out;
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter err = Objects.requireNonNull(spec).commandLine().getErr();
+        try (FlowFile flow =
+                FlowFile.open(file, FlowScope.DEFAULT, (line, cause) -> err.println("line " + line + ": " + cause))) {
+            CsvWriter trades =
+                    CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
+            try {
+                match(flow, trades.writeRecord(HEADER));
+            } finally {
+                trades.flush(); // Trades made before a broken stream still count.
+            }
+            long skipped = flow.malformedRows();
+            if (skipped > 0) {
+                err.println("halyard: skipped " + skipped + " malformed " + (skipped == 1 ? "row" : "rows"));
+            }
+            return skipped == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+
+    private static void match(FlowSource flow, CsvWriter trades) {
+        long hashSeed = new SplittableRandom().nextLong();
+        var ids = new SeenIds(hashSeed);
+        var books = new Books(hashSeed);
+        var result = new Result();
+        var action = new Action();
+        String[] symbols = FlowScope.DEFAULT.symbols();
+        FillListener printer = fill -> trades.writeRecord(
+                symbols[action.instrument],
+                Long.toString(result.sequence),
+                Long.toString(fill.price),
+                Long.toString(fill.quantity),
+                Integer.toString(fill.makerAccount),
+                fill.makerId.toString(),
+                Integer.toString(action.account),
+                (action.hasRef() ? action.refId : action.clientId).toString());
+        var rows = new ReadAhead(flow);
+        var group = new Action[Books.PREFETCH_GROUP];
+        for (int count = rows.next(group); count > 0; count = rows.next(group)) {
+            ids.prefetch(group, count);
+            books.prefetch(group, count);
+            for (int i = 0; i < count; i++) {
+                action.set(group[i]);
+                if (ids.admit(action)) {
+                    books.apply(action, result, printer);
+                }
+            }
+        }
+    }
+}

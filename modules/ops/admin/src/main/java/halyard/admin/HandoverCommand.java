@@ -1,0 +1,40 @@
+package halyard.admin;
+
+import halyard.monitor.ShardState;
+import halyard.orders.Site;
+import halyard.venue.Venue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "handover", description = "Moves the primary of one shard, or of each in turn, to a site.")
+public final class HandoverCommand implements Runnable {
+    @ArgGroup
+    VenueOption source = new VenueOption();
+
+    @Option(names = "--shard", paramLabel = "N", description = "Default: every shard.")
+    @Nullable
+    Integer shard;
+
+    @Option(names = "--to", paramLabel = "SITE", required = true, description = "The site that is to lead.")
+    Site to = Site.NORTH;
+
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Override
+    public void run() {
+        Venue venue = source.read();
+        IntStream shards = shard == null ? IntStream.range(0, venue.shardCount()) : IntStream.of(shard);
+        shards.forEach(id -> {
+            ShardState state = new ShardOperator(venue, id).handOver(to);
+            spec.commandLine()
+                    .getOut()
+                    .println("Shard " + id + " is led by " + to + " in epoch " + state.epoch() + ".");
+        });
+    }
+}

@@ -1,0 +1,194 @@
+package halyard.admin;
+
+import halyard.orders.Rules;
+import halyard.orders.Setting;
+import halyard.orders.TradingState;
+import halyard.venue.Instrument;
+import halyard.venue.Step;
+import halyard.venue.Venue;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "instrument",
+        description = "Lists, halts, limits and shows the instruments of a running venue.",
+        synopsisSubcommandLabel = "VERB",
+        subcommands = {
+            InstrumentCommand.ListNew.class,
+            InstrumentCommand.Halt.class,
+            InstrumentCommand.CancelOnly.class,
+            InstrumentCommand.Open.class,
+            InstrumentCommand.SetLimits.class,
+            InstrumentCommand.Show.class
+        })
+public final class InstrumentCommand {
+    private static final String NONE = "none";
+
+    @Command(
+            name = "list",
+            description = "Lists a new instrument, which is open at once. To see those there are, use 'show'.")
+    static final class ListNew extends RulesCommand {
+        @Parameters(paramLabel = "SYMBOL")
+        String symbol = "";
+
+        @Option(
+                names = "--tick",
+                paramLabel = "T",
+                required = true,
+                description = "The step of its prices, such as 0.01.")
+        String tick = "";
+
+        @Option(
+                names = "--lot",
+                paramLabel = "L",
+                required = true,
+                description = "The step of its quantities, such as 1.")
+        String lot = "";
+
+        @Override
+        void run(Venue venue, VenueOperator operator, PrintWriter out) {
+            Instrument listed =
+                    operator.list(symbol, parse("--tick", tick, Step::parse), parse("--lot", lot, Step::parse));
+            out.println(symbol + " is listed as instrument " + listed.id() + ", on shard "
+                    + operator.shardOf(listed.id()) + ".");
+        }
+    }
+
+    /** Gives some instruments, or all, one setting each. */
+    abstract static class Change extends RulesCommand {
+        @Parameters(paramLabel = "SYMBOL", description = "In any letter case.")
+        List<String> symbols = new ArrayList<>();
+
+        @Option(names = "--all", description = "Every instrument.")
+        boolean all;
+
+        abstract Setting settingFor(Instrument instrument, VenueOperator operator);
+
+        @Override
+        final void run(Venue venue, VenueOperator operator, PrintWriter out) {
+            if (all != symbols.isEmpty()) {
+                throw new ParameterException(spec.commandLine(), "give either symbols or --all");
+            }
+            List<Instrument> chosen = all
+                    ? operator.instruments()
+                    : symbols.stream().map(operator::instrument).toList();
+            operator.change(
+                    chosen.stream().map(each -> settingFor(each, operator)).toList());
+            if (all) {
+                out.println("Instruments changed: " + chosen.size() + ".");
+            } else {
+                show(chosen, operator, out);
+            }
+        }
+    }
+
+    @Command(name = "halt", description = "Refuses every action, cancels too. Mass cancels still work.")
+    static final class Halt extends Change {
+        @Override
+        Setting settingFor(Instrument instrument, VenueOperator operator) {
+            return new Setting.Trading(instrument.id(), TradingState.HALTED);
+        }
+    }
+
+    @Command(name = "cancel-only", description = "Refuses new orders and replaces.")
+    static final class CancelOnly extends Change {
+        @Override
+        Setting settingFor(Instrument instrument, VenueOperator operator) {
+            return new Setting.Trading(instrument.id(), TradingState.CANCEL_ONLY);
+        }
+    }
+
+    @Command(name = "open", description = "Resumes trading after 'halt' or 'cancel-only'.")
+    static final class Open extends Change {
+        @Override
+        Setting settingFor(Instrument instrument, VenueOperator operator) {
+            return new Setting.Trading(instrument.id(), TradingState.OPEN);
+        }
+    }
+
+    @Command(
+            name = "limits",
+            description =
+                    "Sets the largest order and the band of prices, as decimals or 'none'. What is left out stays.")
+    static final class SetLimits extends Change {
+        @Option(names = "--max-quantity", paramLabel = "Q", description = "The largest quantity of an order.")
+        @Nullable
+        String maxQuantity;
+
+        @Option(names = "--min-price", paramLabel = "P", description = "The lowest price of a limit order.")
+        @Nullable
+        String minPrice;
+
+        @Option(names = "--max-price", paramLabel = "P", description = "The highest price of a limit order.")
+        @Nullable
+        String maxPrice;
+
+        @Override
+        Setting settingFor(Instrument instrument, VenueOperator operator) {
+            if (maxQuantity == null && minPrice == null && maxPrice == null) {
+                throw new ParameterException(spec.commandLine(), "give --max-quantity, --min-price or --max-price");
+            }
+            int id = instrument.id();
+            Setting.Limits now = operator.rules(operator.shardOf(id)).limitsOf(id);
+            Setting.Limits widest = Setting.Limits.widest(id);
+            return new Setting.Limits(
+                    id,
+                    count("--max-quantity", maxQuantity, instrument.lot(), now.maxQuantity(), widest.maxQuantity()),
+                    count("--min-price", minPrice, instrument.tick(), now.minPrice(), widest.minPrice()),
+                    count("--max-price", maxPrice, instrument.tick(), now.maxPrice(), widest.maxPrice()));
+        }
+
+        private static long count(String option, @Nullable String text, Step step, long now, long widest) {
+            return text == null ? now : text.equalsIgnoreCase(NONE) ? widest : parse(option, text, step::count);
+        }
+    }
+
+    @Command(name = "show", description = "Shows the terms, state and limits of some instruments, or of all.")
+    static final class Show extends RulesCommand {
+        @Parameters(paramLabel = "SYMBOL", description = "In any letter case.")
+        List<String> symbols = new ArrayList<>();
+
+        @Override
+        void run(Venue venue, VenueOperator operator, PrintWriter out) {
+            show(
+                    symbols.isEmpty()
+                            ? operator.instruments()
+                            : symbols.stream().map(operator::instrument).toList(),
+                    operator,
+                    out);
+        }
+    }
+
+    private static void show(List<Instrument> instruments, VenueOperator operator, PrintWriter out) {
+        var rows = new ArrayList<List<String>>();
+        rows.add(List.of("symbol", "id", "shard", "tick", "lot", "state", "max-quantity", "min-price", "max-price"));
+        for (Instrument each : instruments) {
+            int shard = operator.shardOf(each.id());
+            Rules rules = operator.rules(shard);
+            Setting.Limits limits = rules.limitsOf(each.id());
+            Setting.Limits widest = Setting.Limits.widest(each.id());
+            rows.add(List.of(
+                    each.symbol(),
+                    String.valueOf(each.id()),
+                    String.valueOf(shard),
+                    each.tick().toString(),
+                    each.lot().toString(),
+                    rules.stateOf(each.id()).name().toLowerCase(Locale.ROOT).replace('_', '-'),
+                    format(each.lot(), limits.maxQuantity(), widest.maxQuantity()),
+                    format(each.tick(), limits.minPrice(), widest.minPrice()),
+                    format(each.tick(), limits.maxPrice(), widest.maxPrice())));
+        }
+        RulesCommand.print(out, rows);
+    }
+
+    private static String format(Step step, long count, long widest) {
+        return count == widest ? NONE : step.format(count);
+    }
+}

@@ -1,0 +1,219 @@
+package halyard.admin;
+
+import halyard.monitor.ReplicaState;
+import halyard.monitor.ShardState;
+import halyard.orders.ByteReader;
+import halyard.orders.Rules;
+import halyard.orders.Setting;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.BlockingLink;
+import halyard.runtime.Security;
+import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.ChangeRulesEncoder;
+import halyard.shardprotocol.sbe.CommandResultDecoder;
+import halyard.shardprotocol.sbe.HandoverEncoder;
+import halyard.shardprotocol.sbe.HelloEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.QueryRulesEncoder;
+import halyard.shardprotocol.sbe.RefusalDecoder;
+import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.ResumeEncoder;
+import halyard.shardprotocol.sbe.ShardRulesDecoder;
+import halyard.venue.Venue;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's short, blocking conversation with one replica. */
+public final class ReplicaLink implements AutoCloseable {
+    private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
+    /** Less than the silence after which a replica closes the link, so no ping is needed. */
+    private static final Duration COMMAND_LIMIT = Duration.ofSeconds(4);
+
+    private static final int MAX_FRAME_LENGTH = 128 << 20;
+
+    record Answer(boolean accepted, String message) {}
+
+    private final BlockingLink connection;
+    private final ExpandableArrayBuffer out = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    private ReplicaLink(Venue venue, int shard, Site site) throws IOException {
+        this(venue, venue.credentials().ofOperator(), shard, site);
+    }
+
+    private ReplicaLink(Venue venue, Security security, int shard, Site site) throws IOException {
+        connection = BlockingLink.open(security, venue.replicaAddress(shard, site), MAX_FRAME_LENGTH, STATUS_LIMIT);
+    }
+
+    /** Asks every shard at once. */
+    public static List<ShardState> probeAll(Venue venue, Security security) {
+        List<CompletableFuture<ShardState>> answers = IntStream.range(0, venue.shardCount())
+                .mapToObj(shard -> probe(venue, security, shard, Set.of()))
+                .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Asks the replicas all at once, directly and not through the links, but not those known to be paused. */
+    public static CompletableFuture<ShardState> probe(Venue venue, int shard, Set<Address> paused) {
+        return probe(venue, venue.credentials().ofOperator(), shard, paused);
+    }
+
+    private static CompletableFuture<ShardState> probe(Venue venue, Security security, int shard, Set<Address> paused) {
+        List<CompletableFuture<ReplicaState>> answers = Arrays.stream(Site.values())
+                .map(site -> paused.contains(venue.replicaAddress(shard, site))
+                        ? CompletableFuture.completedFuture(ReplicaState.unreachable(site, "paused"))
+                        : CompletableFuture.supplyAsync(
+                                () -> probe(venue, security, shard, site), task -> new Thread(task, "probe").start()))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> ShardState.of(
+                        shard, answers.stream().map(CompletableFuture::join).toList()));
+    }
+
+    public static ReplicaState probe(Venue venue, int shard, Site site) {
+        return probe(venue, venue.credentials().ofOperator(), shard, site);
+    }
+
+    private static ReplicaState probe(Venue venue, Security security, int shard, Site site) {
+        try (ReplicaLink link = new ReplicaLink(venue, security, shard, site)) {
+            return link.greet(venue, shard, site);
+        } catch (IOException e) {
+            return ReplicaState.unreachable(site, describe(e));
+        }
+    }
+
+    static Answer handover(Venue venue, int shard, Site primary, Site to) {
+        return command(
+                venue,
+                shard,
+                primary,
+                link -> new HandoverEncoder()
+                        .wrapAndApplyHeader(link.out, 0, link.header)
+                        .site((short) to.ordinal())
+                        .encodedLength());
+    }
+
+    static Answer resume(Venue venue, int shard, Site site, Site missing, int leastEra) {
+        return command(
+                venue,
+                shard,
+                site,
+                link -> new ResumeEncoder()
+                        .wrapAndApplyHeader(link.out, 0, link.header)
+                        .missingSite((short) missing.ordinal())
+                        .leastEra(leastEra)
+                        .encodedLength());
+    }
+
+    /** Is accepted once the settings are final. */
+    static Answer changeRules(Venue venue, int shard, Site primary, List<Setting> settings) {
+        byte[] bytes = Setting.encode(settings);
+        return command(
+                venue,
+                shard,
+                primary,
+                link -> new ChangeRulesEncoder()
+                        .wrapAndApplyHeader(link.out, 0, link.header)
+                        .putSettings(bytes, 0, bytes.length)
+                        .encodedLength());
+    }
+
+    /** Null if the replica doesn't answer. */
+    public static @Nullable Rules rules(Venue venue, int shard, Site site) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
+            link.greet(venue, shard, site);
+            link.send(new QueryRulesEncoder()
+                    .wrapAndApplyHeader(link.out, 0, link.header)
+                    .encodedLength());
+            DirectBuffer frame = link.receive(ShardRulesDecoder.TEMPLATE_ID, STATUS_LIMIT);
+            var bytes = new UnsafeBuffer();
+            new ShardRulesDecoder()
+                    .wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder())
+                    .wrapSettings(bytes);
+            var rules = new Rules();
+            Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity())).forEach(rules::apply);
+            return rules;
+        } catch (IOException e) {
+            return null;
+        }
+    }
+
+    @Override
+    public void close() {
+        connection.close();
+    }
+
+    private static Answer command(Venue venue, int shard, Site site, ToIntFunction<ReplicaLink> encoder) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
+            link.greet(venue, shard, site);
+            link.send(encoder.applyAsInt(link));
+            DirectBuffer frame = link.receive(CommandResultDecoder.TEMPLATE_ID, COMMAND_LIMIT);
+            CommandResultDecoder result =
+                    new CommandResultDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
+            return new Answer(result.accepted() == Bool.YES, result.message());
+        } catch (IOException e) {
+            return new Answer(false, describe(e));
+        }
+    }
+
+    private ReplicaState greet(Venue venue, int shard, Site site) throws IOException {
+        send(new HelloEncoder()
+                .wrapAndApplyHeader(out, 0, header)
+                .venueId(venue.id())
+                .shardCount(venue.shardCount())
+                .shard(shard)
+                .encodedLength());
+        return ReplicaState.decode(site, receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT));
+    }
+
+    private void send(int bodyLength) {
+        connection.send(out, MessageHeaderEncoder.ENCODED_LENGTH + bodyLength);
+    }
+
+    /** Skips other messages, such as the statuses that keep coming. */
+    private DirectBuffer receive(int templateId, Duration limit) throws IOException {
+        long deadlineNs = System.nanoTime() + limit.toNanos();
+        do {
+            DirectBuffer frame = connection.receive(limit);
+            if (frame.capacity() < MessageHeaderDecoder.ENCODED_LENGTH) {
+                throw new IOException("what listens there is not a replica");
+            }
+            MessageHeaderDecoder received = new MessageHeaderDecoder().wrap(frame, 0);
+            if (received.templateId() == templateId) {
+                return frame;
+            }
+            if (received.templateId() == RefusalDecoder.TEMPLATE_ID) {
+                throw new IOException("refused: "
+                        + new RefusalDecoder()
+                                .wrapAndApplyHeader(frame, 0, received)
+                                .reason());
+            }
+        } while (System.nanoTime() < deadlineNs);
+        throw new SocketTimeoutException();
+    }
+
+    private static String describe(IOException failure) {
+        if (failure instanceof ConnectException) {
+            return "not listening";
+        }
+        if (failure instanceof SocketTimeoutException) {
+            return "no answer";
+        }
+        return failure instanceof EOFException ? "closed the connection" : String.valueOf(failure.getMessage());
+    }
+}

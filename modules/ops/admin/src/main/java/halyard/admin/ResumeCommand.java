@@ -1,0 +1,41 @@
+package halyard.admin;
+
+import halyard.monitor.ShardState;
+import halyard.orders.Site;
+import halyard.venue.VenueFolder;
+import java.io.PrintWriter;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "resume", description = "Lets a halted shard go on with two replicas, at the risk of losing acks.")
+public final class ResumeCommand implements Runnable {
+    @ArgGroup
+    VenueOption source = new VenueOption();
+
+    @Option(names = "--shard", paramLabel = "N", required = true, description = "The halted shard.")
+    int shard;
+
+    @Option(names = "--without", paramLabel = "SITE", required = true, description = "The site that is missing.")
+    Site missing = Site.NORTH;
+
+    @Option(names = "--accept-loss", description = "Goes ahead. Without it, only the risk is printed.")
+    boolean acceptLoss;
+
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Override
+    public void run() {
+        PrintWriter out = spec.commandLine().getOut();
+        ShardOperator operator = new ShardOperator(source.read(), shard);
+        out.println(operator.riskOfResumingWithout(missing));
+        if (!acceptLoss) {
+            throw new ClusterException("nothing was changed; bring " + missing + " back, or add --accept-loss");
+        }
+        ShardState state = operator.resumeWithout(missing, new UsedEras(VenueFolder.beside(source.path())));
+        out.println("Shard " + shard + " is led by " + state.primary() + " in epoch " + state.epoch() + ".");
+    }
+}

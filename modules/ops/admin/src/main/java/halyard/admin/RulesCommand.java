@@ -1,0 +1,47 @@
+package halyard.admin;
+
+import halyard.venue.Venue;
+import java.io.PrintWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that reads or changes the rules of a running venue. */
+abstract class RulesCommand implements Runnable {
+    @ArgGroup
+    VenueOption source = new VenueOption();
+
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    abstract void run(Venue venue, VenueOperator operator, PrintWriter out);
+
+    @Override
+    public final void run() {
+        Venue venue = source.read();
+        run(venue, new VenueOperator(venue), spec.commandLine().getOut());
+    }
+
+    /** Reads an option's text, and names the option if that fails. */
+    static <T> T parse(String option, String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(option + " " + text + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Prints rows in columns. */
+    static void print(PrintWriter out, List<List<String>> rows) {
+        int[] widths = new int[rows.get(0).size()];
+        rows.forEach(row ->
+                Arrays.setAll(widths, i -> Math.max(widths[i], row.get(i).length())));
+        String layout =
+                Arrays.stream(widths).mapToObj(width -> "%-" + width + "s").collect(Collectors.joining("  "));
+        rows.forEach(row -> out.println(layout.formatted(row.toArray()).stripTrailing()));
+    }
+}

@@ -1,0 +1,35 @@
+package halyard.admin.journal;
+
+import halyard.inspect.Backup;
+import halyard.inspect.Replica;
+import halyard.inspect.Replicas;
+import halyard.inspect.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "backup", description = "Copies one site's replicas into a new data folder, and verifies the copy.")
+final class JournalBackupCommand extends JournalSubcommand {
+    @Option(names = "--to", paramLabel = "NEW", required = true, description = "The folder to make.")
+    Path target = Path.of("");
+
+    @Override
+    boolean run() throws IOException {
+        Replicas replicas = source.replicas();
+        if (!replicas.unreadable().isEmpty()) {
+            throw replicas.unreadable().get(0);
+        }
+        List<Replica> all = replicas.all();
+        if (all.stream().map(Replica::site).distinct().count() > 1) {
+            throw new IllegalArgumentException("a backup is of one site; choose it with --site");
+        }
+        refuseIfBehind(all);
+        for (Verifier.Report report : Backup.make(all, source.findVenueFile().orElse(null), target)) {
+            print(report.replica() + ": copied and verified, through " + report.end());
+        }
+        print("The backup is in " + target + ".");
+        return true;
+    }
+}

@@ -1,0 +1,36 @@
+package halyard.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import halyard.orders.Site;
+import halyard.runtime.Cores;
+import halyard.venue.Tuning;
+import java.lang.management.ManagementFactory;
+
+/** What this process may use, and the sizes of a whole three-site cluster that fit it. */
+public record Machine(int cores, long memoryMb) {
+    public static Machine here() {
+        long bytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return new Machine(Cores.given(), bytes >> 20);
+    }
+
+    /** Twelve processes on so few cores wait for the scheduler for longer than the usual takeover timeout. */
+    public boolean isSmall() {
+        return cores < 8;
+    }
+
+    public int defaultShards() {
+        return isSmall() ? 2 : 4;
+    }
+
+    public Tuning tuning(int shards) {
+        Tuning usual = Tuning.DEFAULT;
+        long idShareMb = memoryMb / 4 / (Site.COUNT * (long) shards);
+        return new Tuning(
+                isSmall() ? 400 : usual.takeoverTimeoutMs(),
+                usual.spinMicros(),
+                (int) Math.max(16, Math.min(usual.idMemoryMb(), idShareMb)),
+                isSmall() ? 8 : usual.journalSegmentMb(),
+                cores < 16 ? 0 : usual.warmUpSeconds());
+    }
+}

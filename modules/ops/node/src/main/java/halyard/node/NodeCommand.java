@@ -1,0 +1,121 @@
+package halyard.node;
+
+import halyard.adapter.Host;
+import halyard.engine.EngineProcess;
+import halyard.gateway.GatewayProcess;
+import halyard.runtime.Address;
+import halyard.runtime.NettyLoop;
+import halyard.runtime.Security;
+import halyard.venue.Authority;
+import halyard.venue.Credentials;
+import halyard.venue.EngineNode;
+import halyard.venue.GatewayNode;
+import halyard.venue.Service;
+import halyard.venue.Venue;
+import halyard.venue.VenueFolder;
+import halyard.venue.VenueWatch;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "node", description = "Runs one engine or gateway until it is stopped.")
+public class NodeCommand implements Runnable {
+    @Option(names = "--venue", paramLabel = "F", required = true, description = "The venue file.")
+    Path venueFile = Path.of("");
+
+    @Option(names = "--name", paramLabel = "N", required = true, description = "The node's name in it.")
+    String name = "";
+
+    @Option(names = "--data", paramLabel = "D", description = "An engine's data folder. Default: data/N beside F.")
+    @Nullable
+    Path data;
+
+    @Option(names = "--print-jvm-flags", description = "Prints the JVM flags that suit the node here, and exits.")
+    boolean printJvmFlags;
+
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    /** A node that can be started. */
+    public record Runner(NodeKind kind, Runnable process) {}
+
+    @Override
+    public void run() {
+        Map<String, Runner> runners = runnersByName(venueFile, new VenueWatch(venueFile));
+        Runner runner = runners.get(name);
+        if (runner == null) {
+            throw new IllegalArgumentException(
+                    venueFile + " has no node named '" + name + "'; it has " + String.join(", ", runners.keySet()));
+        }
+        if (data != null && runner.kind != NodeKind.ENGINE) {
+            throw new IllegalArgumentException(name + " is a " + runner.kind + " and keeps no data; leave --data out");
+        }
+        if (printJvmFlags) {
+            spec.commandLine().getOut().println(String.join(" ", NodeJvm.flags(runner.kind, Machine.here())));
+            return;
+        }
+        runner.process.run();
+    }
+
+    protected Map<String, Runner> runnersByName(Path venueFile, VenueWatch watch) {
+        Venue venue = watch.current();
+        Map<String, Runner> runners = new LinkedHashMap<>();
+        Path folder = data == null ? VenueFolder.beside(venueFile).data(name) : data;
+        for (EngineNode engine : venue.engines()) {
+            runners.put(engine.name(), new Runner(NodeKind.ENGINE, () -> {
+                // A shard is short of a replica until this node serves.
+                WarmUp.startBeside(venue, NodeKind.ENGINE, securityOf(watch));
+                // A shard needs this replica more than anyone needs its metrics.
+                startServices(
+                        new Host(name, engine.site(), watch, failure -> log("has stopped a service: " + failure)),
+                        engine.services());
+                EngineProcess.run(venue, engine, folder);
+            }));
+        }
+        for (GatewayNode gateway : venue.gateways()) {
+            runners.put(gateway.name(), new Runner(NodeKind.GATEWAY, () -> {
+                WarmUp.run(venue, NodeKind.GATEWAY, securityOf(watch));
+                var host = new Host(name, gateway.site(), watch, this::halt);
+                startServices(host, gateway.services());
+                GatewayProcess.run(watch, gateway, host.metersOf("binary"));
+            }));
+        }
+        return runners;
+    }
+
+    private Security securityOf(VenueWatch watch) {
+        if (watch.current().credentials().isEmpty()) {
+            throw new IllegalArgumentException(venueFile + " lists no credentials; make them with 'halyard credentials "
+                    + String.join(" ", Authority.lacking(watch.current())) + " --venue " + venueFile + "'");
+        }
+        return watch.securityOf(name);
+    }
+
+    private void startServices(Host host, Map<Service, Address> services) {
+        Credentials atStart = host.venue().current().credentials();
+        host.venue().listen(venue -> {
+            // No peer will hear it again. A restart picks up its new credentials, if it was given any.
+            if (!venue.credentials().agreesWith(atStart, name)) {
+                log("stops, because the venue file no longer lists its credentials");
+                Runtime.getRuntime().halt(1);
+            }
+        });
+        host.venue().start(this::log);
+        host.start(services);
+    }
+
+    private void log(String line) {
+        System.out.println(NettyLoop.logLine(name, line));
+    }
+
+    private void halt(Throwable failure) {
+        log("has failed: " + failure);
+        failure.printStackTrace(System.err);
+        Runtime.getRuntime().halt(1);
+    }
+}

@@ -1,0 +1,90 @@
+package halyard.node;
+
+import halyard.orders.Site;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JVM flags of each kind of node. Memory limits are caps. An engine's cap on direct memory is its budget. */
+public final class NodeJvm {
+    private static final long MAX_FIRST_HEAP_MB = 2048;
+    private static final long LEAST_ENGINE_BUDGET_MB = 1024;
+    private static final long OTHER_NODES_MB = 4096;
+
+    private NodeJvm() {}
+
+    /** For a node on a machine of its own. It touches its heap at the start: doing so later stalled shards for 300 ms. */
+    public static List<String> flags(NodeKind kind, Machine machine) {
+        return flags(kind, machine, 1, machine.memoryMb() / 2);
+    }
+
+    private static List<String> flags(NodeKind kind, Machine machine, int firstHeapDivisor, long engineBudgetMb) {
+        List<String> flags = new ArrayList<>(List.of(
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--enable-native-access=ALL-UNNAMED",
+                "-XX:+ExitOnOutOfMemoryError",
+                // The shared counters are a mapped file, so a busy disk can stall a safepoint.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:CICompilerCount=" + (machine.isSmall() ? 2 : 4)));
+        long memoryMb = machine.memoryMb();
+        flags.addAll(
+                switch (kind) {
+                    case ENGINE ->
+                        collected(
+                                machine,
+                                firstHeapDivisor,
+                                share(memoryMb / 16, 512, 8192),
+                                Math.max(LEAST_ENGINE_BUDGET_MB, engineBudgetMb));
+                    case GATEWAY ->
+                        collected(
+                                machine,
+                                firstHeapDivisor,
+                                share(memoryMb / 32, 256, 2048),
+                                share(memoryMb / 16, 512, 8192));
+                    case LINK -> List.of("-XX:+UseSerialGC", "-Xmn8m", "-Xmx256m", "-XX:MaxDirectMemorySize=1g");
+                });
+        return flags;
+    }
+
+    /** For a node that shares the machine with the eleven others. */
+    public static List<String> flagsInLocalCluster(NodeKind kind, Machine machine) {
+        List<String> flags = flags(kind, machine, 8, (machine.memoryMb() - OTHER_NODES_MB) / Site.COUNT);
+        if (machine.cores() < 4) {
+            // Twelve optimizing compilers would take these cores from the work that they are meant to speed up.
+            flags.add("-XX:TieredStopAtLevel=1");
+        }
+        // The launcher's archive of classes shortens the start, and is no loss where it doesn't fit.
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(flag -> flag.startsWith("-XX:SharedArchiveFile="))
+                .forEach(flags::add);
+        for (String nativeLibraries : List.of("java.library.path", "jna.boot.library.path")) {
+            flags.add("-D" + nativeLibraries + "=" + System.getProperty(nativeLibraries, ""));
+        }
+        flags.add("-Xlog:cds=off,cds+dynamic=off");
+        return flags;
+    }
+
+    /** A pause of the collector would look like a lost primary, and ZGC has none to speak of. */
+    private static List<String> collected(Machine machine, int firstHeapDivisor, long heapMb, long directMb) {
+        return List.of(
+                "-XX:+UseZGC",
+                "-XX:-ZProactive",
+                "-XX:ConcGCThreads=" + (machine.isSmall() ? 1 : 2),
+                // A branch that is first taken in a takeover must not throw compiled code away.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                // Less inlining of large methods, which shortens the warm-up.
+                "-XX:InlineSmallCode=1000",
+                // The warm-up's compiler directives would print a line for each method that they cover.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-DisplayVMOutput",
+                "-XX:+AlwaysPreTouch",
+                "-Xms" + Math.min(heapMb / firstHeapDivisor, MAX_FIRST_HEAP_MB) + "m",
+                "-Xmx" + heapMb + "m",
+                "-XX:MaxDirectMemorySize=" + directMb + "m");
+    }
+
+    private static long share(long value, long min, long max) {
+        return Math.max(min, Math.min(max, value));
+    }
+}

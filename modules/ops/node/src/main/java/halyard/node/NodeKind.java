@@ -1,0 +1,15 @@
+package halyard.node;
+
+import java.util.Locale;
+
+/** The kinds of process in a cluster. */
+public enum NodeKind {
+    ENGINE,
+    GATEWAY,
+    LINK;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

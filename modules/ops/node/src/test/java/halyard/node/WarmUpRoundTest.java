@@ -1,0 +1,85 @@
+package halyard.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.client.Ack;
+import halyard.client.AttemptObserver;
+import halyard.client.FillReport;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Outcome;
+import halyard.orders.RejectCause;
+import halyard.runtime.Security;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class WarmUpRoundTest implements AttemptObserver {
+    private final Set<ActionKind> kinds = EnumSet.noneOf(ActionKind.class);
+    private final Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
+    private final Set<Integer> epochs = new HashSet<>();
+    private final List<String> invalid = new ArrayList<>();
+    private long position;
+    private long oldestRepeat;
+    private int fills;
+    private int rejects;
+
+    @Test
+    @Timeout(120)
+    void theRoundsRunEveryPathOfAnAction() throws IOException {
+        try (var scratch = ScratchVenue.start(Security.NONE)) {
+            var flow = new WarmUpFlow();
+            for (int round = 0; round < 4; round++) {
+                WarmUpRound.play(scratch, flow, this);
+            }
+        }
+
+        assertThat(invalid).isEmpty();
+        assertThat(kinds).containsExactly(ActionKind.values());
+        assertThat(outcomes)
+                .contains(
+                        Outcome.RESTED,
+                        Outcome.TRADED,
+                        Outcome.CANCELLED,
+                        Outcome.CANCELLED_UNFILLED,
+                        Outcome.CANCELLED_SELF_TRADE,
+                        Outcome.RESERVED,
+                        Outcome.REFUSED_WOULD_CROSS,
+                        Outcome.REFUSED_NO_OPEN_ORDER);
+        assertThat(fills).isGreaterThan(1000);
+        assertThat(rejects).isPositive();
+        assertThat(oldestRepeat).isGreaterThan(20_000);
+        assertThat(epochs).hasSizeGreaterThan(1);
+    }
+
+    @Override
+    public void onAnyAck(Ack ack) {
+        kinds.add(ack.kind);
+        outcomes.add(ack.outcome);
+        epochs.add(ack.epoch);
+        position = Math.max(position, ack.position);
+        if (ack.repeat) {
+            oldestRepeat = Math.max(oldestRepeat, position - ack.position);
+        }
+    }
+
+    @Override
+    public void onAnyFill(FillReport fill) {
+        fills++;
+    }
+
+    @Override
+    public void onReject(long tag, Action action, int attempt, RejectCause cause) {
+        rejects++;
+    }
+
+    @Override
+    public void onInvalid(long tag, Action action, int attempt, String reason) {
+        invalid.add(reason);
+    }
+}
