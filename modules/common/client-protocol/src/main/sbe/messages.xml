@@ -55,11 +55,11 @@
       <validValue name="RESERVED">6</validValue>
       <validValue name="REFUSED_WOULD_CROSS">7</validValue>
       <validValue name="REFUSED_NO_OPEN_ORDER">8</validValue>
-      <validValue name="REFUSED_HALTED" sinceVersion="2">9</validValue>
-      <validValue name="REFUSED_CANCEL_ONLY" sinceVersion="2">10</validValue>
-      <validValue name="REFUSED_BLOCKED" sinceVersion="2">11</validValue>
-      <validValue name="REFUSED_TOO_LARGE" sinceVersion="2">12</validValue>
-      <validValue name="REFUSED_PRICE_BAND" sinceVersion="2">13</validValue>
+      <validValue name="REFUSED_HALTED">9</validValue>
+      <validValue name="REFUSED_CANCEL_ONLY">10</validValue>
+      <validValue name="REFUSED_BLOCKED">11</validValue>
+      <validValue name="REFUSED_TOO_LARGE">12</validValue>
+      <validValue name="REFUSED_PRICE_BAND">13</validValue>
     </enum>
     <enum name="CauseCode" encodingType="uint8">
       <validValue name="OVERLOAD">0</validValue>
@@ -67,7 +67,7 @@
       <validValue name="EPOCH_ENDED">2</validValue>
       <validValue name="UNREACHABLE">3</validValue>
       <validValue name="DISK_FULL">4</validValue>
-      <validValue name="RATE_LIMIT" sinceVersion="2">5</validValue>
+      <validValue name="RATE_LIMIT">5</validValue>
       <validValue name="BOOK_FULL" sinceVersion="3">6</validValue>
     </enum>
     <enum name="CancelCauseCode" encodingType="uint8">
@@ -113,8 +113,8 @@
       <field name="shard" id="3" type="uint16"/>
       <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
       <field name="reportNumber" id="5" type="int64" description="Reports up to this number are skipped too. 0 if none is known."/>
-      <field name="era" id="7" type="uint16" sinceVersion="1" description="Of the history that the cursor comes from."/>
-      <field name="seen" id="8" type="int64" sinceVersion="1" description="The highest position that the client has been told anything of."/>
+      <field name="era" id="7" type="uint16" description="Of the history that the cursor comes from."/>
+      <field name="seen" id="8" type="int64" description="The highest position that the client has been told anything of."/>
     </group>
     <data name="key" id="6" type="Text"/>
   </sbe:message>
@@ -154,26 +154,26 @@
     <group name="cursors" id="5">
       <field name="shard" id="6" type="uint16"/>
       <field name="position" id="7" type="int64" description="All updates up to this position have been received."/>
-      <field name="era" id="8" type="uint16" sinceVersion="1" description="Of the history that the cursor comes from."/>
-      <field name="seen" id="9" type="int64" sinceVersion="1" description="The highest position that the client has been told anything of."/>
+      <field name="era" id="8" type="uint16" description="Of the history that the cursor comes from."/>
+      <field name="seen" id="9" type="int64" description="The highest position that the client has been told anything of."/>
     </group>
   </sbe:message>
   <sbe:message name="Unsubscribe" id="7">
   </sbe:message>
 
-  <sbe:message name="MassCancel" id="8" sinceVersion="2" description="Answered by MassCancelled, or by a Reject, Invalid or Unknown. It is always safe to send again.">
+  <sbe:message name="MassCancel" id="8" description="Answered by MassCancelled, or by a Reject, Invalid or Unknown. It is always safe to send again.">
     <field name="request" id="1" type="int64"/>
     <field name="target" id="2" type="int32" description="The account, the session's number, or 0 for the firm."/>
     <field name="instrument" id="3" type="int32" description="0 means all."/>
     <field name="scope" id="4" type="ScopeCode"/>
     <data name="clientId" id="5" type="Id"/>
   </sbe:message>
-  <sbe:message name="CancelOnDisconnect" id="9" sinceVersion="2" description="Sent after each Logon, before any order. One that can't be honoured gets a Close.">
+  <sbe:message name="CancelOnDisconnect" id="9" description="Sent after each Logon, before any order. One that can't be honoured gets a Close.">
     <field name="graceMs" id="1" type="int32"/>
   </sbe:message>
 
   <!-- From a gateway. -->
-  <sbe:message name="Listing" id="20" description="Part of the listing, which comes before LogonAccepted. From version 2, each later listing follows too.">
+  <sbe:message name="Listing" id="20" description="Part of the listing, which comes before LogonAccepted. Each later listing follows too.">
     <group name="instruments" id="1">
       <field name="instrument" id="2" type="int32"/>
       <data name="symbol" id="3" type="Id"/>
@@ -200,7 +200,7 @@
       <field name="reportNumber" id="4" type="int64" description="The last one sent on this connection or named in the logon, or 0."/>
       <field name="feedPosition" id="5" type="int64" description="All updates up to here have been sent, or -1."/>
       <field name="reachable" id="6" type="Bool" description="Whether this gateway can send to the shard's primary."/>
-      <field name="era" id="8" type="uint16" sinceVersion="1" description="Of the history that these positions are in."/>
+      <field name="era" id="8" type="uint16" description="Of the history that these positions are in."/>
     </group>
   </sbe:message>
   <sbe:message name="Ack" id="24" description="Final. Its fillCount fills follow it, before any other ack from the shard of the same kind (repeat or not).">
@@ -218,7 +218,7 @@
     <field name="kind" id="12" type="KindCode"/>
     <field name="outcome" id="13" type="OutcomeCode"/>
     <field name="repeat" id="14" type="Bool"/>
-    <field name="cancelCause" id="17" type="CancelCauseCode" sinceVersion="2" description="If clientId is empty: why the venue cancelled the order that refId names."/>
+    <field name="cancelCause" id="17" type="CancelCauseCode" description="If clientId is empty: why the venue cancelled the order that refId names."/>
     <data name="clientId" id="15" type="Id"/>
     <data name="refId" id="16" type="Id"/>
   </sbe:message>
@@ -288,7 +288,7 @@
     <field name="shard" id="2" type="uint16"/>
     <field name="first" id="3" type="Bool"/>
     <field name="last" id="4" type="Bool"/>
-    <field name="era" id="20" type="uint16" sinceVersion="1"/>
+    <field name="era" id="20" type="uint16"/>
     <group name="sequences" id="5" description="Instruments still at 0 are left out.">
       <field name="instrument" id="6" type="int32"/>
       <field name="sequence" id="7" type="int64"/>
@@ -323,7 +323,7 @@
       <field name="sequence" id="3" type="int64"/>
     </group>
   </sbe:message>
-  <sbe:message name="MassCancelled" id="35" sinceVersion="2" description="Final. None of the orders that it covered is open any more.">
+  <sbe:message name="MassCancelled" id="35" description="Final. None of the orders that it covered is open any more.">
     <field name="request" id="1" type="int64"/>
     <field name="repeat" id="2" type="Bool"/>
     <group name="shards" id="3">

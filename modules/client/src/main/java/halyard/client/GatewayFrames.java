@@ -28,8 +28,7 @@ final class GatewayFrames {
     private static final int ID_PREFIX = AckDecoder.clientIdHeaderLength();
     private static final int TEXT_PREFIX = CloseDecoder.reasonHeaderLength();
 
-    private static final Layout ACK = ack(AckDecoder.BLOCK_LENGTH);
-    private static final Layout ACK_WITHOUT_CAUSE = ack(AckDecoder.cancelCauseEncodingOffset());
+    private static final Layout ACK = new Layout("Ack", AckDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
     private static final Layout MASS_CANCELLED = fixed(
             "MassCancelled", MassCancelledDecoder.BLOCK_LENGTH, MassCancelledDecoder.ShardsDecoder.sbeBlockLength());
     private static final Layout FILL =
@@ -55,12 +54,13 @@ final class GatewayFrames {
             FeedHeartbeatDecoder.InstrumentsDecoder.sbeBlockLength());
     private static final Layout HEARTBEAT =
             fixed("Heartbeat", HeartbeatDecoder.BLOCK_LENGTH, HeartbeatDecoder.ShardsDecoder.sbeBlockLength());
-    private static final Layout HEARTBEAT_WITHOUT_CLOCK =
-            heartbeatWithoutClock(HeartbeatDecoder.ShardsDecoder.sbeBlockLength());
-    private static final Layout HEARTBEAT_WITHOUT_ERAS =
-            heartbeatWithoutClock(HeartbeatDecoder.ShardsDecoder.eraEncodingOffset());
-    private static final Layout SNAPSHOT = snapshot(SnapshotPartDecoder.BLOCK_LENGTH);
-    private static final Layout SNAPSHOT_WITHOUT_ERA = snapshot(SnapshotPartDecoder.eraEncodingOffset());
+    private static final Layout HEARTBEAT_WITHOUT_CLOCK = fixed(
+            "Heartbeat", HeartbeatDecoder.clockNsEncodingOffset(), HeartbeatDecoder.ShardsDecoder.sbeBlockLength());
+    private static final Layout SNAPSHOT = fixed(
+            "SnapshotPart",
+            SnapshotPartDecoder.BLOCK_LENGTH,
+            SnapshotPartDecoder.SequencesDecoder.sbeBlockLength(),
+            SnapshotPartDecoder.OrdersDecoder.sbeBlockLength());
 
     private GatewayFrames() {}
 
@@ -78,17 +78,14 @@ final class GatewayFrames {
     }
 
     private static @Nullable Layout layoutOf(MessageHeaderDecoder header) {
-        boolean hasEras = header.version() >= SnapshotPartDecoder.eraSinceVersion();
         boolean hasClock = header.version() >= HeartbeatDecoder.clockNsSinceVersion();
         return switch (header.templateId()) {
-            case AckDecoder.TEMPLATE_ID ->
-                header.version() >= AckDecoder.cancelCauseSinceVersion() ? ACK : ACK_WITHOUT_CAUSE;
+            case AckDecoder.TEMPLATE_ID -> ACK;
             case MassCancelledDecoder.TEMPLATE_ID -> MASS_CANCELLED;
             case FillReportDecoder.TEMPLATE_ID -> FILL;
             case FeedUpdateDecoder.TEMPLATE_ID -> UPDATE;
-            case HeartbeatDecoder.TEMPLATE_ID ->
-                hasClock ? HEARTBEAT : hasEras ? HEARTBEAT_WITHOUT_CLOCK : HEARTBEAT_WITHOUT_ERAS;
-            case SnapshotPartDecoder.TEMPLATE_ID -> hasEras ? SNAPSHOT : SNAPSHOT_WITHOUT_ERA;
+            case HeartbeatDecoder.TEMPLATE_ID -> hasClock ? HEARTBEAT : HEARTBEAT_WITHOUT_CLOCK;
+            case SnapshotPartDecoder.TEMPLATE_ID -> SNAPSHOT;
             case CloseDecoder.TEMPLATE_ID -> CLOSE;
             case InvalidDecoder.TEMPLATE_ID -> INVALID;
             case ListingDecoder.TEMPLATE_ID -> LISTING;
@@ -101,22 +98,6 @@ final class GatewayFrames {
             case FeedHeartbeatDecoder.TEMPLATE_ID -> IDLE;
             default -> null; // A later version may say more.
         };
-    }
-
-    private static Layout ack(int blockLength) {
-        return new Layout("Ack", blockLength, List.of(), 2, ID_PREFIX);
-    }
-
-    private static Layout heartbeatWithoutClock(int entryLength) {
-        return fixed("Heartbeat", HeartbeatDecoder.clockNsEncodingOffset(), entryLength);
-    }
-
-    private static Layout snapshot(int blockLength) {
-        return fixed(
-                "SnapshotPart",
-                blockLength,
-                SnapshotPartDecoder.SequencesDecoder.sbeBlockLength(),
-                SnapshotPartDecoder.OrdersDecoder.sbeBlockLength());
     }
 
     private static Layout fixed(String name, int blockLength, Integer... groupEntryLengths) {

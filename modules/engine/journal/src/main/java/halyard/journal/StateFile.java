@@ -15,8 +15,12 @@ public final class StateFile {
     /** The version of everything in a replica's folder that has no version of its own. */
     public static final int FORMAT_VERSION = 4;
 
+    public static final int OLDEST_FORMAT = 3;
+
     static final String NAME = "state";
     private static final long MAGIC = 0x44524159_4C414801L;
+    private static final int VERSION_AT = 8;
+    private static final int WRITES_AT = 32;
     private static final int CHECKSUM_AT = 124;
 
     private final ReplicaIdentity identity;
@@ -36,12 +40,8 @@ public final class StateFile {
         this.identity = identity;
         segmentSize = newSegmentSize;
         slot = disk.allocateAligned(Disk.BLOCK_SIZE).order(ByteOrder.LITTLE_ENDIAN);
-        try (DiskFile existing = disk.open(NAME)) {
-            for (int i = 0; i < 2; i++) {
-                if (existing.read((long) i * Disk.BLOCK_SIZE, slot.clear()) == Disk.BLOCK_SIZE) {
-                    load();
-                }
-            }
+        if (readNewest(disk, slot)) {
+            load();
         }
         file = disk.openWriteThrough(NAME);
         file.sync(); // What was just read may so far be only in the page cache.
@@ -142,48 +142,58 @@ public final class StateFile {
     /** Whose folder this is, or null if no slot is intact. */
     static @Nullable ReplicaIdentity ownerOf(Disk disk) {
         ByteBuffer slot = disk.allocateAligned(Disk.BLOCK_SIZE).order(ByteOrder.LITTLE_ENDIAN);
-        ReplicaIdentity owner = null;
+        return readNewest(disk, slot) ? readOwner(slot) : null;
+    }
+
+    /** Fills the buffer from the intact slot that was written last. The other may be of the format before. */
+    private static boolean readNewest(Disk disk, ByteBuffer slot) {
+        ByteBuffer read = disk.allocateAligned(Disk.BLOCK_SIZE).order(ByteOrder.LITTLE_ENDIAN);
+        long newest = 0;
         try (DiskFile file = disk.open(NAME)) {
-            for (int i = 0; i < 2 && owner == null; i++) {
-                if (file.read((long) i * Disk.BLOCK_SIZE, slot.clear()) == Disk.BLOCK_SIZE) {
-                    owner = readOwner(slot);
+            for (int i = 0; i < 2; i++) {
+                if (file.read((long) i * Disk.BLOCK_SIZE, read.clear()) != Disk.BLOCK_SIZE
+                        || read.getInt(CHECKSUM_AT) != checksum(read)
+                        || read.getLong(0) != MAGIC) {
+                    continue;
+                }
+                if (read.getInt(VERSION_AT) > FORMAT_VERSION) {
+                    throw unreadable(read.getInt(VERSION_AT), "a later release wrote it");
+                }
+                if (read.getLong(WRITES_AT) > newest) {
+                    newest = read.getLong(WRITES_AT);
+                    slot.clear().put(read.clear());
                 }
             }
         }
-        return owner;
+        return newest > 0;
     }
 
-    private static @Nullable ReplicaIdentity readOwner(ByteBuffer slot) {
-        if (slot.clear().getInt(CHECKSUM_AT) != checksum(slot) || slot.getLong() != MAGIC) {
-            return null;
-        }
-        int version = slot.getInt();
-        if (version < 1 || version > FORMAT_VERSION) {
-            throw new IllegalStateException("the data folder has format " + version
-                    + ", and this release reads formats 1 to " + FORMAT_VERSION);
+    private static ReplicaIdentity readOwner(ByteBuffer slot) {
+        int version = slot.position(VERSION_AT).getInt();
+        if (version < OLDEST_FORMAT) {
+            throw unreadable(version, "run the venue once on release 0.1.0, which converts it");
         }
         return new ReplicaIdentity(slot.getLong(), slot.getInt(), slot.getInt(), slot.getInt());
     }
 
+    private static IllegalStateException unreadable(int version, String advice) {
+        return new IllegalStateException("the data folder has format " + version + ", and this release has format "
+                + FORMAT_VERSION + "; " + advice);
+    }
+
     private void load() {
         ReplicaIdentity owner = readOwner(slot);
-        if (owner == null) {
-            return;
-        }
         if (!owner.equals(identity)) {
             throw new IllegalStateException("the data folder belongs to " + owner + ", not to " + identity);
         }
-        long slotWrites = slot.getLong();
-        if (slotWrites > writes) {
-            writes = slotWrites;
-            segmentSize = slot.getInt();
-            promised = slot.getInt();
-            incarnation = slot.getInt();
-            incomplete = slot.getInt() != 0;
-            syncedAtLeast = slot.getLong();
-            logTag = slot.getLong();
-            dirty = false;
-        }
+        writes = slot.getLong();
+        segmentSize = slot.getInt();
+        promised = slot.getInt();
+        incarnation = slot.getInt();
+        incomplete = slot.getInt() != 0;
+        syncedAtLeast = slot.getLong();
+        logTag = slot.getLong();
+        dirty = false;
     }
 
     private static int checksum(ByteBuffer slot) {

@@ -90,15 +90,38 @@ class StateFileTest {
     @Test
     void aFolderOfALaterFormatIsRefused() {
         promise(1);
+        giveFirstWriteFormat(StateFile.FORMAT_VERSION + 1);
+
+        assertThatThrownBy(this::open).hasMessageContaining("has format " + (StateFile.FORMAT_VERSION + 1));
+    }
+
+    @Test
+    void aFolderOfTooEarlyAFormatIsRefused() {
+        promise(1);
+        giveFirstWriteFormat(2);
+
+        assertThatThrownBy(this::open).hasMessageContainingAll("has format 2", "release 0.1.0");
+        assertThatThrownBy(() -> StateFile.ownerOf(disk)).hasMessageContaining("has format 2");
+    }
+
+    @Test
+    void aConvertedFolderOpensThoughItsOtherSlotIsOfAnEarlierFormat() {
+        promise(1);
+        giveFirstWriteFormat(2);
+        promise(2);
+
+        assertThat(open().promised()).isEqualTo(2);
+        assertThat(StateFile.ownerOf(disk)).isEqualTo(IDENTITY);
+    }
+
+    private void giveFirstWriteFormat(int format) {
         ByteBuffer slot = ByteBuffer.allocate(128).order(ByteOrder.LITTLE_ENDIAN);
         try (DiskFile file = disk.open("state")) {
             file.read(Disk.BLOCK_SIZE, slot);
             var crc = new CRC32C();
-            crc.update(slot.putInt(8, StateFile.FORMAT_VERSION + 1).array(), 0, 124);
+            crc.update(slot.putInt(8, format).array(), 0, 124);
             file.write(Disk.BLOCK_SIZE, slot.putInt(124, (int) crc.getValue()).clear());
         }
-
-        assertThatThrownBy(this::open).hasMessageContaining("has format " + (StateFile.FORMAT_VERSION + 1));
     }
 
     private StateFile open() {

@@ -41,7 +41,7 @@ class StoredFormatsTest {
     private static final List<Action> FLOW =
             IntStream.rangeClosed(1, ACTIONS).mapToObj(FixedFlow::action).toList();
 
-    // From format 2, these follow the flow. They leave its books alone.
+    // These follow the flow. They leave its books alone.
     private static final int SWEPT_ORDERS = 240;
     private static final MassCancel MASS_CANCEL = MassCancel.ofAccount(9, 0, ClientId.of("all-of-9"));
     private static final List<Setting> SETTINGS = List.of(
@@ -51,7 +51,6 @@ class StoredFormatsTest {
             new Setting.Block(3, true),
             new Setting.Rate(2, 500));
 
-    // From format 3.
     private static final Setting ONLY_IN_THE_COMMIT_LOG = new Setting.Rate(4, 700);
     // From format 4.
     private static final List<Setting> SEED = List.of(
@@ -62,7 +61,7 @@ class StoredFormatsTest {
     private final FakeWorld world = new FakeWorld(1);
 
     static IntStream formats() {
-        return IntStream.rangeClosed(1, StateFile.FORMAT_VERSION);
+        return IntStream.rangeClosed(StateFile.OLDEST_FORMAT, StateFile.FORMAT_VERSION);
     }
 
     @ParameterizedTest
@@ -95,16 +94,13 @@ class StoredFormatsTest {
                     .containsExactlyInAnyOrderElementsOf(ShardLink.ordersIn(books));
         }
 
-        if (format >= 2) {
-            assertThat(shard.connect(shard.primary()).rules())
-                    .containsExactlyInAnyOrderElementsOf(Stream.concat(
-                                    Stream.concat(
-                                            SETTINGS.stream(), SEED.stream().filter(unused -> format >= 4)),
-                                    Stream.of(ONLY_IN_THE_COMMIT_LOG).filter(unused -> format >= 3))
-                            .toList());
-            assertThat(shard.connect(shard.primary()).massCancel(9, MASS_CANCEL).cancelled())
-                    .isEqualTo(SWEPT_ORDERS);
-        }
+        assertThat(shard.connect(shard.primary()).rules())
+                .containsExactlyInAnyOrderElementsOf(Stream.concat(
+                                Stream.concat(SETTINGS.stream(), SEED.stream().filter(unused -> format >= 4)),
+                                Stream.of(ONLY_IN_THE_COMMIT_LOG))
+                        .toList());
+        assertThat(shard.connect(shard.primary()).massCancel(9, MASS_CANCEL).cancelled())
+                .isEqualTo(SWEPT_ORDERS);
 
         shard.connect(shard.primary()).define(SEED);
         shard.connect(shard.primary()).define(List.of(new Setting.Listing(1, "FIRST", "0.05", "1")));

@@ -24,8 +24,6 @@ final class Inbox implements PeerLinks.Listener {
             Outbox outbox,
             Consumer<String> diverge) {}
 
-    private static final int SHORTEST_STATUS = StatusDecoder.diskLowEncodingOffset();
-
     private final Standing self;
     private final Journal journal;
     private final Loop loop;
@@ -46,7 +44,7 @@ final class Inbox implements PeerLinks.Listener {
         int body = MessageHeaderDecoder.ENCODED_LENGTH;
         int template = frame.capacity() >= body ? header.wrap(frame, 0).templateId() : 0;
         long nowNs = loop.nanoTime();
-        if (template == StatusDecoder.TEMPLATE_ID && frame.capacity() >= body + SHORTEST_STATUS) {
+        if (template == StatusDecoder.TEMPLATE_ID && frame.capacity() >= body + StatusDecoder.BLOCK_LENGTH) {
             requireKnownCodes(incomingStatus.wrapAndApplyHeader(frame, 0, header));
             if (isOfThisIncarnation(incomingStatus)) {
                 peer.remember(frame, body, nowNs);

@@ -40,9 +40,8 @@ final class Peer {
         said.wrap(saidBytes, 0, StatusDecoder.BLOCK_LENGTH, StatusDecoder.SCHEMA_VERSION);
     }
 
-    /** Fields that an older release doesn't send stay zero. */
     void remember(DirectBuffer status, int offset, long nowNs) {
-        saidBytes.putBytes(0, status, offset, Math.min(status.capacity() - offset, StatusDecoder.BLOCK_LENGTH));
+        saidBytes.putBytes(0, status, offset, StatusDecoder.BLOCK_LENGTH);
         heard = true;
         heardNs = nowNs;
         lastKnownFinal = said.knownFinal();

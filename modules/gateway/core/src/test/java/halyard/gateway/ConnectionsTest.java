@@ -32,22 +32,6 @@ class ConnectionsTest {
     }
 
     @Test
-    void aLogonOfTheFirstVersionStillResumes() {
-        venue.restElsewhere(1, "m", 3);
-        venue.run(5);
-        RawClient client = venue.connect();
-        var logon = ByteBuffer.allocate(34 + KEY.length()).order(ByteOrder.LITTLE_ENDIAN);
-        for (int field : new int[] {2, 1, 1, 0, 1, 18, 1, 0}) { // The header, session, group header and shard.
-            logon.putShort((short) field);
-        }
-        logon.putLong(2).putLong(1).putShort((short) KEY.length()).put(KEY.getBytes(StandardCharsets.UTF_8));
-        client.send(logon.array());
-        venue.run(50);
-
-        assertThat(client.reportNumbers).containsExactly(2L, 3L);
-    }
-
-    @Test
     void aClientOfVersion2HearsOfAFullBookAsOverload() {
         venue.shard.in(Site.NORTH).rejecting = RejectCause.BOOK_FULL;
         RawClient present = venue.logOn(2);

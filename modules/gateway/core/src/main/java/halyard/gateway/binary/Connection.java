@@ -15,7 +15,6 @@ import halyard.gateway.core.ViewPart;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
-import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.runtime.Link;
@@ -38,9 +37,7 @@ final class Connection implements LinkHandler, Client {
     private @Nullable Session session;
     private long heardNs;
     private boolean closed;
-    /** A client of an earlier version gets the nearest codes that it knows. */
-    private boolean knowsControls;
-
+    /** A client of version 2 gets the nearest cause that it knows. */
     private boolean knowsBookFull;
 
     Connection(BinaryServer server, Link link) {
@@ -122,9 +119,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        Outcome outcome = event.result.outcome;
-        server.reports.ack(
-                link, event, knowsControls || !outcome.isByRule() ? outcome : Outcome.REFUSED_WOULD_CROSS, repeat);
+        server.reports.ack(link, event, repeat);
     }
 
     @Override
@@ -134,9 +129,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onListed(List<Instrument> instruments) {
-        if (knowsControls) {
-            server.sessions.listed(link, instruments);
-        }
+        server.sessions.listed(link, instruments);
     }
 
     @Override
@@ -151,11 +144,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
-        RejectCause known = switch (cause) {
-            case RATE_LIMIT -> knowsControls ? cause : RejectCause.OVERLOAD;
-            case BOOK_FULL -> knowsBookFull ? cause : RejectCause.OVERLOAD;
-            default -> cause;
-        };
+        RejectCause known = cause == RejectCause.BOOK_FULL && !knowsBookFull ? RejectCause.OVERLOAD : cause;
         server.reports.reject(link, request, known, retryAfterMs, trySite);
     }
 
@@ -223,7 +212,6 @@ final class Connection implements LinkHandler, Client {
         } else if (server.core.isFull()) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else {
-            knowsControls = logon.knowsControls();
             knowsBookFull = logon.knowsBookFull();
             server.forgetStranger(this);
             server.sessions.accept(link, login.firm());

@@ -22,7 +22,6 @@ import halyard.orders.ClientId;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
-import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
@@ -45,7 +44,7 @@ final class ReportWriter {
     private final OrderStatusReplyEncoder orderStatus = new OrderStatusReplyEncoder();
     private final OpenOrdersEncoder openOrders = new OpenOrdersEncoder();
 
-    void ack(Link link, EventReader event, Outcome outcome, boolean repeat) {
+    void ack(Link link, EventReader event, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
         MutableDirectBuffer frame = link.claim(Frames.ROOM);
@@ -62,7 +61,7 @@ final class ReportWriter {
                 .instrument(action.instrument)
                 .fillCount(result.fillCount)
                 .kind(KindCode.get((short) action.kind.ordinal()))
-                .outcome(OutcomeCode.get((short) outcome.ordinal()))
+                .outcome(OutcomeCode.get((short) result.outcome.ordinal()))
                 .repeat(Frames.bool(repeat))
                 .cancelCause(CancelCauseCode.get((short) event.cancelCause.ordinal()));
         int refId = Frames.putId(frame, ack.limit(), action.clientId);

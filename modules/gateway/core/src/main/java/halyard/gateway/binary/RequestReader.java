@@ -1,7 +1,6 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.Layout;
-import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
 import halyard.clientprotocol.sbe.CloseCode;
@@ -32,17 +31,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and decodes what clients send. */
 final class RequestReader {
+    private static final int OLDEST_VERSION = 2;
     private static final int BOOK_FULL_VERSION = 3;
 
-    record Logon(int session, List<Cursor> cursors, String key, boolean knowsControls, boolean knowsBookFull) {}
+    record Logon(int session, List<Cursor> cursors, String key, boolean knowsBookFull) {}
 
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
     private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
     private static final MassCancel.Scope[] SCOPES = MassCancel.Scope.values();
     private static final int ID_PREFIX = SubmitDecoder.clientIdHeaderLength();
-    private static final Layout LOGON = logonLayout(LogonDecoder.CursorsDecoder.sbeBlockLength());
-    private static final Layout LOGON_WITHOUT_ERAS = logonLayout(LogonDecoder.CursorsDecoder.eraEncodingOffset());
+    private static final Layout LOGON = new Layout(
+            "Logon",
+            LogonDecoder.BLOCK_LENGTH,
+            List.of(LogonDecoder.CursorsDecoder.sbeBlockLength()),
+            1,
+            LogonDecoder.keyHeaderLength());
     private static final Layout PING = new Layout("Ping", PingDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout SUBMIT = submitLayout(SubmitDecoder.BLOCK_LENGTH);
     private static final Layout SUBMIT_WITHOUT_DEADLINE = submitLayout(SubmitDecoder.deadlineNsEncodingOffset());
@@ -50,9 +54,14 @@ final class RequestReader {
             new Layout("OrderStatusRequest", OrderStatusRequestDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout OPEN_ORDERS =
             new Layout("OpenOrdersRequest", OpenOrdersRequestDecoder.BLOCK_LENGTH, List.of(), 0, 0);
-    private static final Layout SUBSCRIBE = subscribeLayout(SubscribeDecoder.CursorsDecoder.sbeBlockLength());
-    private static final Layout SUBSCRIBE_WITHOUT_ERAS =
-            subscribeLayout(SubscribeDecoder.CursorsDecoder.eraEncodingOffset());
+    private static final Layout SUBSCRIBE = new Layout(
+            "Subscribe",
+            SubscribeDecoder.BLOCK_LENGTH,
+            List.of(
+                    SubscribeDecoder.InstrumentsDecoder.sbeBlockLength(),
+                    SubscribeDecoder.CursorsDecoder.sbeBlockLength()),
+            0,
+            0);
     private static final Layout MASS_CANCEL =
             new Layout("MassCancel", MassCancelDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout CANCEL_ON_DISCONNECT =
@@ -76,13 +85,16 @@ final class RequestReader {
         if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
             return "the schema ID must be " + MessageHeaderDecoder.SCHEMA_ID + ", not " + header.schemaId();
         }
+        if (header.version() < OLDEST_VERSION) {
+            return "the protocol's version must be " + OLDEST_VERSION + " or later, not " + header.version();
+        }
         Layout layout = switch (header.templateId()) {
             case SubmitDecoder.TEMPLATE_ID -> hasDeadlines() ? SUBMIT : SUBMIT_WITHOUT_DEADLINE;
             case PingDecoder.TEMPLATE_ID -> PING;
-            case LogonDecoder.TEMPLATE_ID -> hasEras() ? LOGON : LOGON_WITHOUT_ERAS;
+            case LogonDecoder.TEMPLATE_ID -> LOGON;
             case OrderStatusRequestDecoder.TEMPLATE_ID -> ORDER_STATUS;
             case OpenOrdersRequestDecoder.TEMPLATE_ID -> OPEN_ORDERS;
-            case SubscribeDecoder.TEMPLATE_ID -> hasEras() ? SUBSCRIBE : SUBSCRIBE_WITHOUT_ERAS;
+            case SubscribeDecoder.TEMPLATE_ID -> SUBSCRIBE;
             case UnsubscribeDecoder.TEMPLATE_ID -> UNSUBSCRIBE;
             case MassCancelDecoder.TEMPLATE_ID -> MASS_CANCEL;
             case CancelOnDisconnectDecoder.TEMPLATE_ID -> CANCEL_ON_DISCONNECT;
@@ -101,19 +113,10 @@ final class RequestReader {
         var logon = new LogonDecoder().wrapAndApplyHeader(frame, 0, header);
         var cursors = new ArrayList<Cursor>();
         for (var cursor : logon.cursors()) {
-            cursors.add(new Cursor(
-                    cursor.shard(),
-                    cursor.position(),
-                    cursor.reportNumber(),
-                    hasEras() ? cursor.era() : 0,
-                    cursor.seen()));
+            cursors.add(
+                    new Cursor(cursor.shard(), cursor.position(), cursor.reportNumber(), cursor.era(), cursor.seen()));
         }
-        return new Logon(
-                logon.session(),
-                cursors,
-                logon.key(),
-                header.version() >= AckDecoder.cancelCauseSinceVersion(),
-                header.version() >= BOOK_FULL_VERSION);
+        return new Logon(logon.session(), cursors, logon.key(), header.version() >= BOOK_FULL_VERSION);
     }
 
     void dispatch(Session session, Connection connection) {
@@ -208,14 +211,10 @@ final class RequestReader {
         }
         var cursors = new ArrayList<Cursor>();
         for (var cursor : subscribe.cursors()) {
-            cursors.add(new Cursor(cursor.shard(), cursor.position(), 0, hasEras() ? cursor.era() : 0, cursor.seen()));
+            cursors.add(new Cursor(cursor.shard(), cursor.position(), 0, cursor.era(), cursor.seen()));
         }
         session.subscribe(subscribe.request(), instruments.toIntArray(), cursors, subscribe.snapshot() == Bool.YES);
         connection.sendHeartbeat();
-    }
-
-    private boolean hasEras() {
-        return header.version() >= LogonDecoder.CursorsDecoder.eraSinceVersion();
     }
 
     private boolean hasDeadlines() {
@@ -224,15 +223,6 @@ final class RequestReader {
 
     private static Layout submitLayout(int blockLength) {
         return new Layout("Submit", blockLength, List.of(), 2, ID_PREFIX);
-    }
-
-    private static Layout logonLayout(int cursorLength) {
-        return new Layout("Logon", LogonDecoder.BLOCK_LENGTH, List.of(cursorLength), 1, LogonDecoder.keyHeaderLength());
-    }
-
-    private static Layout subscribeLayout(int cursorLength) {
-        List<Integer> groups = List.of(SubscribeDecoder.InstrumentsDecoder.sbeBlockLength(), cursorLength);
-        return new Layout("Subscribe", SubscribeDecoder.BLOCK_LENGTH, groups, 0, 0);
     }
 
     /** Leaves the ID empty if the text is no ID. Returns where the next field starts. */
