@@ -39,12 +39,19 @@ final class TestShard {
     final List<ShardReplica> replicas = new ArrayList<>();
 
     final List<FakeLoop> loops = new ArrayList<>();
+    private final Venue venue;
 
     TestShard(FakeWorld world, List<? extends Disk> disks, ReplicaSettings settings) {
         this(world, disks, List.of(settings, settings, settings));
     }
 
     TestShard(FakeWorld world, List<? extends Disk> disks, List<ReplicaSettings> settings) {
+        this(world, disks, settings, VENUE);
+    }
+
+    /** The venue must have the ID and engines of {@link #VENUE}. */
+    TestShard(FakeWorld world, List<? extends Disk> disks, List<ReplicaSettings> settings, Venue venue) {
+        this.venue = venue;
         this.world = world;
         for (Site site : Site.values()) {
             start(site, disks.get(site.ordinal()), settings.get(site.ordinal()));
@@ -66,7 +73,7 @@ final class TestShard {
         FakeLoop loop = world.newLoop(site.toString(), site.ordinal());
         loops.add(site.ordinal(), loop);
         loop.start(self -> {
-            replicas.add(site.ordinal(), new ShardReplica(VENUE, site, 0, self, disk, settings));
+            replicas.add(site.ordinal(), new ShardReplica(venue, site, 0, self, disk, settings));
             return replicas.get(site.ordinal());
         });
     }
