@@ -121,7 +121,7 @@ class ChangedVenueFileTest {
     @Order(3)
     void anIdThatCollidesWithAListedOneHaltsNothing() throws IOException {
         String id =
-                run("instrument show ZINC").succeeds().lines().toList().get(1).split(" +")[1];
+                run("instrument show ZINC").succeeds().lines().toList().get(1).split(" +", -1)[1];
         String changed =
                 original.replace(TIN, TIN + TIN.replace("id = 2", "id = " + id).replace("TIN", "LEAD"));
         Files.writeString(file, changed);
