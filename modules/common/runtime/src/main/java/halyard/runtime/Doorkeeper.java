@@ -51,6 +51,10 @@ final class Doorkeeper {
         notices = loop::log;
     }
 
+    Security security() {
+        return security;
+    }
+
     void use(Security chosen, Consumer<String> onNotice) {
         security = chosen;
         notices = onNotice;

@@ -43,6 +43,11 @@ public interface ForwardingLoop extends Loop {
     }
 
     @Override
+    default Loop spawn(String name, Function<Loop, Duty> dutyFactory) {
+        return loop().spawn(name, dutyFactory);
+    }
+
+    @Override
     default void log(String line) {
         loop().log(line);
     }

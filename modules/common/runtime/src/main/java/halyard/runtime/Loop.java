@@ -40,6 +40,12 @@ public interface Loop {
         return worker(name);
     }
 
+    /**
+     * Starts a second loop, which shares this one's log and fate: if either stops, both do. The factory runs as that
+     * loop, and this call waits for it. The two talk through {@link Mailbox}es.
+     */
+    Loop spawn(String name, Function<Loop, Duty> dutyFactory);
+
     /** Writes one line to the node's log. Not for the order path. */
     void log(String line);
 

@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -51,7 +52,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final AtomicReference<Function<Loop, Duty>> factory = new AtomicReference<>();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+    private final List<NettyLoop> spawned = new ArrayList<>();
+
     private volatile boolean running = true;
+    private String logName;
     private boolean closing;
     private boolean muted;
     private boolean logsLongTurns;
@@ -76,6 +80,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     NettyLoop(String name, long spinNs, Consumer<Throwable> onFailure, Transport transport) {
         this.name = name;
+        logName = name;
         this.spinNs = spinNs;
         this.onFailure = onFailure;
         // Netty's pools keep a cache only for this kind of thread.
@@ -205,9 +210,23 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public Loop spawn(String spawnedName, Function<Loop, Duty> dutyFactory) {
+        var second = new NettyLoop(spawnedName, spinNs, this::fail);
+        second.logName = logName;
+        second.muted = muted;
+        second.logsLongTurns = logsLongTurns;
+        second.beatNs = beatNs;
+        second.secureWith(sockets.doorkeeper().security());
+        second.wakePromptly();
+        spawned.add(second);
+        second.start(dutyFactory);
+        return second;
+    }
+
+    @Override
     public void log(String line) {
         if (!muted) {
-            System.out.println(logLine(name, line));
+            System.out.println(logLine(logName, line));
         }
     }
 
@@ -304,6 +323,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             if (!started.complete(false) && cause != null) {
                 onFailure.accept(cause);
             }
+            spawned.forEach(NettyLoop::close);
             workers.forEach(ThreadWorker::awaitEnd);
         }
     }
@@ -325,7 +345,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
                 deadlineNs = finishTurn(duty);
                 long tookNs = nanoTime() - (hurries ? nowNs : beganNs);
                 if (tookNs > LONG_TURN_NS && logsLongTurns) {
-                    log("took " + TimeUnit.NANOSECONDS.toMillis(tookNs) + " ms over one turn");
+                    log("took " + TimeUnit.NANOSECONDS.toMillis(tookNs) + " ms over one turn of " + name);
                 }
                 if (beatNs > 0 && deadlineNs > nanoTime()) {
                     LockSupport.parkNanos(Math.min(deadlineNs, Math.max(nowNs, beganNs - beatNs / 2) + beatNs)

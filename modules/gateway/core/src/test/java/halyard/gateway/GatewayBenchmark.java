@@ -14,6 +14,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
@@ -232,6 +233,11 @@ final class GatewayBenchmark implements Loop {
 
     @Override
     public Worker worker(String name) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Loop spawn(String name, Function<Loop, Duty> dutyFactory) {
         throw new UnsupportedOperationException();
     }
 

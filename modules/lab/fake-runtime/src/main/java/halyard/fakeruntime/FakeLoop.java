@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class FakeLoop implements Loop {
     private static final int MIN_TURN_NS = 2_000;
     private static final int MAX_TURN_NS = 20_000;
+    private static final int MAX_SPAWNED_LAG = 20;
 
     final FakeWorld world;
     final SplittableRandom dice;
@@ -34,6 +35,10 @@ public final class FakeLoop implements Loop {
 
     int sendWindowBytes = Integer.MAX_VALUE;
 
+    /** The loop that was started first in its process, which holds what they all share. */
+    private final FakeLoop first;
+
+    private final List<FakeLoop> spawned = new ArrayList<>();
     private final String name;
     private final int zone;
     private final RandomGenerator random;
@@ -64,12 +69,17 @@ public final class FakeLoop implements Loop {
     private record Latency(long minNs, long maxNs) {}
 
     FakeLoop(FakeWorld world, String name, int zone) {
+        this(world, name, zone, null);
+    }
+
+    private FakeLoop(FakeWorld world, String name, int zone, @Nullable FakeLoop parent) {
+        first = parent == null ? this : parent.first;
         this.world = world;
         this.name = name;
         this.zone = zone;
         dice = world.dice.split();
         random = dice.split();
-        clock = new FakeClock(world.timeline, dice);
+        clock = parent == null ? new FakeClock(world.timeline, dice) : parent.clock;
         turnAlarm = world.timeline.newAlarm(() -> {
             if (alive && !paused) {
                 guard(Activity.TURN, turn);
@@ -124,6 +134,7 @@ public final class FakeLoop implements Loop {
     /** Freezes the loop and its workers. Its clock runs on, and connects to it still succeed. */
     public void pause() {
         paused = true;
+        spawned.forEach(FakeLoop::pause);
     }
 
     /** The duty may run before or after the frames that were waiting. */
@@ -132,8 +143,14 @@ public final class FakeLoop implements Loop {
             paused = false;
             dutyFirst = dice.nextBoolean();
             workers.forEach(FakeWorker::resume);
+            spawned.forEach(FakeLoop::resume);
             wake();
         }
+    }
+
+    /** Holds up the loops that this one has spawned, as a long task or a busy core would. This one goes on. */
+    public void stallSpawned(long ns) {
+        spawned.forEach(loop -> loop.busyUntilNs = Math.max(loop.busyUntilNs, world.nowNs() + ns));
     }
 
     public void jumpWallClock(long micros) {
@@ -202,6 +219,16 @@ public final class FakeLoop implements Loop {
     }
 
     @Override
+    public Loop spawn(String unusedName, Function<Loop, Duty> factory) {
+        requireOwnThread();
+        var second = new FakeLoop(world, name, zone, this);
+        spawned.add(second);
+        second.duty = factory.apply(second);
+        second.wake();
+        return second;
+    }
+
+    @Override
     public void log(String line) {
         world.log(name, line);
     }
@@ -231,8 +258,8 @@ public final class FakeLoop implements Loop {
     }
 
     long drawTaskNs(String workerName) {
-        Latency latency = workerLatency;
-        for (Map.Entry<String, Latency> named : latencyByWorker.entrySet()) {
+        Latency latency = first.workerLatency;
+        for (Map.Entry<String, Latency> named : first.latencyByWorker.entrySet()) {
             if (workerName.contains(named.getKey())) {
                 latency = named.getValue();
             }
@@ -247,7 +274,14 @@ public final class FakeLoop implements Loop {
     }
 
     private void turn() {
-        busyUntilNs = world.nowNs() + Math.max(1, (long) (dice.nextInt(MIN_TURN_NS, MAX_TURN_NS) * slowness));
+        if (world.nowNs() < busyUntilNs) {
+            wake();
+            return;
+        }
+        // A spawned loop now and then falls behind, so that seeds interleave the two in many ways.
+        int lag = !equals(first) && dice.nextInt(16) == 0 ? dice.nextInt(1, MAX_SPAWNED_LAG) : 1;
+        busyUntilNs =
+                world.nowNs() + Math.max(1, (long) (dice.nextInt(MIN_TURN_NS, MAX_TURN_NS) * first.slowness * lag));
         if (dutyFirst) {
             dutyFirst = false;
             wake();
@@ -280,7 +314,7 @@ public final class FakeLoop implements Loop {
         try {
             work.run();
         } catch (RuntimeException | Error failure) {
-            if (!dieOf(failure)) {
+            if (!first.dieOf(failure)) {
                 throw new AssertionError(
                         "seed " + world.seed() + ": " + new LogLine(world.nowNs(), name, failure.toString()), failure);
             }
@@ -300,8 +334,11 @@ public final class FakeLoop implements Loop {
     }
 
     private void die(boolean silently) {
-        if (stop(silently) && activity == Activity.IDLE) {
+        if (stop(silently)
+                && activity == Activity.IDLE
+                && spawned.stream().allMatch(each -> each.activity == Activity.IDLE)) {
             workers.forEach(worker -> worker.interrupt(silently));
+            spawned.forEach(each -> each.workers.forEach(worker -> worker.interrupt(silently)));
         }
     }
 
@@ -310,6 +347,7 @@ public final class FakeLoop implements Loop {
             return false;
         }
         alive = false;
+        spawned.forEach(each -> each.stop(silently));
         world.network().unlisten(this, silently);
         List.copyOf(links).forEach(link -> link.abandon(silently));
         return true;

@@ -1,0 +1,169 @@
+package halyard.runtime;
+
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.agrona.BitUtil;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages from one loop to another, in order. A message is some bytes with a tag, or a task. Sending never blocks, so
+ * the sender must bound what it has outstanding. It takes no lock, and in steady use makes no garbage.
+ */
+public final class Mailbox {
+    /** From {@link Receiver#peek}: nothing is waiting. */
+    public static final int EMPTY = -1;
+
+    private static final int TASK = -2;
+    private static final int HEADER_LENGTH = 8;
+    private static final int SPARE_CHUNKS = 16;
+
+    private static final class Chunk {
+        final UnsafeBuffer bytes;
+        volatile int published;
+        volatile @Nullable Chunk next;
+
+        Chunk(int capacity) {
+            bytes = new UnsafeBuffer(new byte[capacity]);
+        }
+    }
+
+    public final Sender sender;
+    public final Receiver receiver;
+
+    private final int chunkBytes;
+    private final Queue<Chunk> spares = new OneToOneConcurrentArrayQueue<>(SPARE_CHUNKS);
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private volatile Runnable wakeReceiver = () -> {};
+
+    public Mailbox(int chunkBytes) {
+        this.chunkBytes = chunkBytes;
+        var first = new Chunk(chunkBytes);
+        sender = new Sender(first);
+        receiver = new Receiver(first);
+    }
+
+    /** Names the loop that a flush wakes. */
+    public void deliverTo(Loop loop) {
+        wakeReceiver = loop::wake;
+    }
+
+    /** For the sending loop alone. */
+    public final class Sender extends Padding {
+        private final UnsafeBuffer claimed = new UnsafeBuffer();
+        private Chunk chunk;
+        private int end;
+        private boolean unflushed;
+
+        private Sender(Chunk first) {
+            chunk = first;
+        }
+
+        /** Room for the next message, from offset 0. Valid until any other call. */
+        public MutableDirectBuffer claim(int maxLength) {
+            int needed = BitUtil.align(HEADER_LENGTH + maxLength, HEADER_LENGTH);
+            if (needed > chunk.bytes.capacity() - end) {
+                startChunk(needed);
+            }
+            claimed.wrap(chunk.bytes.byteArray(), end + HEADER_LENGTH, maxLength);
+            return claimed;
+        }
+
+        /** The tag may not be negative. */
+        public void commit(int tag, int length) {
+            Objects.checkFromIndexSize(0, length, claimed.capacity());
+            chunk.bytes.putInt(end, tag);
+            chunk.bytes.putInt(end + Integer.BYTES, length);
+            end += BitUtil.align(HEADER_LENGTH + length, HEADER_LENGTH);
+            unflushed = true;
+        }
+
+        /** Has the receiver run a task, in its place among the messages. For what is rare. */
+        public void post(Runnable task) {
+            tasks.add(task);
+            claim(0);
+            commit(TASK, 0);
+        }
+
+        /** Shows the receiver all that was sent, and wakes it. */
+        public void flush() {
+            if (unflushed) {
+                unflushed = false;
+                chunk.published = end;
+                wakeReceiver.run();
+            }
+        }
+
+        private void startChunk(int needed) {
+            Chunk next = needed <= chunkBytes ? spares.poll() : null;
+            next = next != null ? next : new Chunk(Math.max(needed, chunkBytes));
+            chunk.published = end;
+            chunk.next = next;
+            chunk = next;
+            end = 0;
+        }
+    }
+
+    /** For the receiving loop alone. */
+    public final class Receiver extends Padding {
+        private final UnsafeBuffer message = new UnsafeBuffer();
+        private Chunk chunk;
+        private int at;
+        private int limit;
+
+        private Receiver(Chunk first) {
+            chunk = first;
+        }
+
+        /** Runs the tasks that come first, and returns the tag of the message after them, or {@link #EMPTY}. */
+        public int peek() {
+            while (at < limit || findMore()) {
+                int tag = chunk.bytes.getInt(at);
+                if (tag != TASK) {
+                    message.wrap(chunk.bytes.byteArray(), at + HEADER_LENGTH, chunk.bytes.getInt(at + Integer.BYTES));
+                    return tag;
+                }
+                at += HEADER_LENGTH;
+                tasks.remove().run();
+            }
+            return EMPTY;
+        }
+
+        /** The message that {@link #peek} found. It ends where the message ends. */
+        public DirectBuffer message() {
+            return message;
+        }
+
+        /** Moves past that message. Its bytes stay valid until the next {@link #peek}. */
+        public void remove() {
+            at += BitUtil.align(HEADER_LENGTH + message.capacity(), HEADER_LENGTH);
+        }
+
+        private boolean findMore() {
+            while (true) {
+                Chunk next = chunk.next; // Read first: a chunk that has a successor has its last length.
+                limit = chunk.published;
+                if (at < limit || next == null) {
+                    return at < limit;
+                }
+                if (chunk.bytes.capacity() == chunkBytes) {
+                    chunk.published = 0;
+                    chunk.next = null;
+                    spares.offer(chunk);
+                }
+                chunk = next;
+                at = 0;
+            }
+        }
+    }
+
+    /** Keeps one end's fields off the other's cache line. */
+    @SuppressWarnings({"UnusedVariable", "MultiVariableDeclaration"})
+    private static class Padding {
+        private long p0, p1, p2, p3, p4, p5, p6, p7;
+    }
+}
