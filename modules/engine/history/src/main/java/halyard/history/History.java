@@ -7,6 +7,7 @@ import halyard.orders.Fill;
 import halyard.orders.Result;
 import halyard.runtime.Disk;
 import halyard.runtime.Loop;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -112,6 +113,17 @@ public final class History implements AutoCloseable {
      */
     public void prefetch(int account, int instrument, ClientId id) {
         index.prefetch(account, instrument, id);
+    }
+
+    /** Safe from any thread. It covers every block that was appended before the call. */
+    public IdScreen screen() {
+        return index.screen();
+    }
+
+    /** Whether all that a screen has answered so far is true. Safe from any thread. */
+    public boolean isCurrent(IdScreen screen) {
+        VarHandle.acquireFence();
+        return screen.equals(index.screen());
     }
 
     /** Hits are confirmed against the whole ID in the log. */

@@ -29,11 +29,10 @@ final class IdFilter {
 
     private final Storage storage;
     private final Runs runs;
-    private final int lineBits;
+
     private final int maxSlabs;
-    private final int directoryShift;
-    /** By the first bits of a hash. A range without a slab is not loaded yet, and may hold anything. */
-    private final @Nullable Slab[] directory;
+
+    private View view;
 
     private @Nullable IoBuffer spare;
     private @Nullable RunCursor cursor;
@@ -46,39 +45,20 @@ final class IdFilter {
         this.storage = storage;
         this.runs = runs;
         HistorySettings settings = storage.settings;
-        lineBits = Integer.numberOfTrailingZeros(settings.slabBytes() / LINE_BYTES);
+
         maxSlabs = (int) Math.min(1 << 20, settings.filterBytes() / settings.slabBytes() - 1);
-        directory = new Slab[BitUtil.findNextPositivePowerOfTwo(maxSlabs)];
-        directoryShift = IdHasher.BITS - Integer.numberOfTrailingZeros(directory.length);
+        view = new View(
+                new Slab[BitUtil.findNextPositivePowerOfTwo(maxSlabs)],
+                Integer.numberOfTrailingZeros(settings.slabBytes() / LINE_BYTES));
     }
 
-    boolean mayHold(long hash) {
-        Slab slab = slabOf(hash);
-        if (slab == null) {
-            return true;
-        }
-        int line = line(slab, hash);
-        long choices = choices(hash);
-        long present = 1;
-        for (int word = 0; word < LINE_WORDS; word++, choices >>>= 6) {
-            present &= slab.bits.getLong(line + word * Long.BYTES) >>> choices;
-        }
-        return present != 0;
-    }
-
-    /** Loads the lines of these hashes into the cache, all at once. The result means nothing, but must be kept. */
-    long warm(long[] hashes, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            Slab slab = slabOf(hashes[i]);
-            sum += slab == null ? 0 : slab.bits.getLong(line(slab, hashes[i]));
-        }
-        return sum;
+    View view() {
+        return view;
     }
 
     /** For the indexer's thread. */
     void add(long hash) {
-        Slab slab = slabOf(hash);
+        Slab slab = view.slabOf(hash);
         if (slab != null) {
             add(slab, hash);
         }
@@ -96,31 +76,77 @@ final class IdFilter {
         if (slabCount == 0) {
             loadDepth = Long.numberOfTrailingZeros(Long.highestOneBit(wanted));
         }
-        Slab old = slabOf(nextHash);
+        Slab old = view.slabOf(nextHash);
         return old == null || slabCount < wanted ? new Build(old) : null;
     }
 
-    private @Nullable Slab slabOf(long hash) {
-        return directory[(int) (hash >>> directoryShift)];
-    }
-
     private void add(Slab slab, long hash) {
-        int at = line(slab, hash);
+        int at = view.line(slab, hash);
         long choices = choices(hash);
         for (int word = 0; word < LINE_WORDS; word++, choices >>>= 6, at += Long.BYTES) {
             slab.bits.putLong(at, slab.bits.getLong(at) | 1L << choices);
         }
     }
 
-    /** Lines follow the order of hashes, so that a sorted run is added in one sweep. */
-    private int line(Slab slab, long hash) {
-        return (int) ((hash - slab.firstHash) >>> (IdHasher.BITS - slab.depth - lineBits)) * LINE_BYTES;
-    }
-
     /** Six bits for each word of the line, which pick one of its bits. */
     private static long choices(long hash) {
         long mixed = hash * 0x9E3779B97F4A7C15L;
         return ((mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L) >>> 16;
+    }
+
+    /** The slabs at one moment. Any thread may read it, until the filter has a later view. */
+    static final class View {
+        /** By the first bits of a hash. A range without a slab is not loaded yet, and may hold anything. */
+        private final @Nullable Slab[] directory;
+
+        private final int directoryShift;
+        private final int lineBits;
+
+        private View(@Nullable Slab[] directory, int lineBits) {
+            this.directory = directory;
+            this.lineBits = lineBits;
+            directoryShift = IdHasher.BITS - Integer.numberOfTrailingZeros(directory.length);
+        }
+
+        boolean mayHold(long hash) {
+            Slab slab = slabOf(hash);
+            if (slab == null) {
+                return true;
+            }
+            int line = line(slab, hash);
+            long choices = choices(hash);
+            long present = 1;
+            for (int word = 0; word < LINE_WORDS; word++, choices >>>= 6) {
+                present &= slab.bits.getLong(line + word * Long.BYTES) >>> choices;
+            }
+            return present != 0;
+        }
+
+        /** Loads the lines of these hashes into the cache, all at once. The result means nothing, but must be kept. */
+        long warm(long[] hashes, int count) {
+            long sum = 0;
+            for (int i = 0; i < count; i++) {
+                Slab slab = slabOf(hashes[i]);
+                sum += slab == null ? 0 : slab.bits.getLong(line(slab, hashes[i]));
+            }
+            return sum;
+        }
+
+        private View with(Slab slab) {
+            @Nullable Slab[] changed = directory.clone();
+            int last = (int) (slab.lastHash() >>> directoryShift);
+            Arrays.fill(changed, (int) (slab.firstHash >>> directoryShift), last + 1, slab);
+            return new View(changed, lineBits);
+        }
+
+        private @Nullable Slab slabOf(long hash) {
+            return directory[(int) (hash >>> directoryShift)];
+        }
+
+        /** Lines follow the order of hashes, so that a sorted run is added in one sweep. */
+        private int line(Slab slab, long hash) {
+            return (int) ((hash - slab.firstHash) >>> (IdHasher.BITS - slab.depth - lineBits)) * LINE_BYTES;
+        }
     }
 
     private final class Build implements Job {
@@ -149,8 +175,7 @@ final class IdFilter {
                 return;
             }
             for (Slab slab : made) {
-                int last = (int) (slab.lastHash() >>> directoryShift);
-                Arrays.fill(directory, (int) (slab.firstHash >>> directoryShift), last + 1, slab);
+                view = view.with(slab);
                 nextHash = (slab.lastHash() + 1) & IdHasher.MAX_HASH;
             }
             spare = old == null ? null : old.memory;

@@ -29,6 +29,8 @@ final class IdIndex {
     private int prefetchedCount;
     private boolean awaitsEndOfGroup;
     private long groupsAwaited;
+    private volatile IdScreen screen;
+    private long screenChanges;
 
     IdIndex(Storage storage, EventLog log, long hashSeed) {
         tail = log.tail;
@@ -42,6 +44,20 @@ final class IdIndex {
         merger = new Merger(storage, hasher, runs);
         probes = new Probes(storage, log, runs);
         Arrays.setAll(prefetched, i -> new IdKey());
+        screen = indexer.screen(hasher);
+    }
+
+    IdScreen screen() {
+        return screen;
+    }
+
+    /** Must come before anything that may reuse a table or a slab, and after each block. */
+    private void renewScreen() {
+        long changes = recent.changes() + indexer.jobsEnded();
+        if (changes != screenChanges) {
+            screenChanges = changes;
+            screen = indexer.screen(hasher);
+        }
     }
 
     /** Indexes the block that was just appended to the tail. */
@@ -65,12 +81,14 @@ final class IdIndex {
 
     /** Indexes the block that was just appended to the tail, by its entries. */
     void add(EntryScanner entries) {
+        renewScreen();
         recent.add(entries);
         probes.onAppended(entries);
         onAppended();
     }
 
     private void onAppended() {
+        renewScreen();
         if (awaitsEndOfGroup) {
             awaitsEndOfGroup = false;
             groupsAwaited++;
@@ -173,6 +191,7 @@ final class IdIndex {
     long work(long nowNs) {
         finishPrefetches();
         recent.release(runs.end());
+        renewScreen();
         long deadlineNs = Math.min(indexer.work(nowNs), mergesHeld ? Long.MAX_VALUE : merger.work(nowNs, tail.end()));
         runs.work();
         return Math.min(deadlineNs, probes.work(nowNs));

@@ -55,16 +55,26 @@ final class Indexer {
 
     /** False if the filter rules the hash out of the log up to {@link Runs#end}, holes included. */
     boolean mayHold(long hash) {
-        return runs.end() > 0 && filter.mayHold(hash);
+        return runs.end() > 0 && filter.view().mayHold(hash);
     }
 
     void warm(long[] hashes, int count) {
-        loaded = filter.warm(hashes, count);
+        loaded = filter.view().warm(hashes, count);
     }
 
     /** True if the marks rule the ID out likewise. */
     boolean isAboveMarks(int account, ClientId id) {
         return marks.end() >= runs.end() && marks.isAbove(account, id);
+    }
+
+    IdScreen screen(IdHasher hasher) {
+        return new IdScreen(
+                hasher,
+                filter.view(),
+                marks.end() >= runs.end() ? marks : null,
+                recent.unindexed(),
+                runs.end(),
+                hasCaughtUp());
     }
 
     long work(long nowNs) {

@@ -27,6 +27,11 @@ final class RecentIds {
     /** The index of the first table that the runs don't cover. */
     private int firstUnindexed;
 
+    private long changes;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
+
     RecentIds(Storage storage, Tail tail) {
         this.storage = storage;
         this.settings = storage.settings;
@@ -43,8 +48,19 @@ final class RecentIds {
         return start;
     }
 
+    /** Goes up whenever {@link #start} or {@link #unindexed} changes. */
+    long changes() {
+        return changes;
+    }
+
+    /** The tables that the runs don't cover. */
+    RecentTable[] unindexed() {
+        return tables.subList(firstUnindexed, tables.size()).toArray(RecentTable[]::new);
+    }
+
     /** Only before the first {@link #add}. */
     void startAt(long offset) {
+        changes++;
         start = offset;
         active.start = offset;
         active.end = offset;
@@ -56,7 +72,7 @@ final class RecentIds {
             startTable(entries.count);
         }
         RecentTable table = active;
-        table.warm(entries.hashes, entries.count);
+        loaded = table.warm(entries.hashes, entries.count);
         for (int i = 0; i < entries.count; i++) {
             if (!repeatsReservation(entries.hashes[i], entries.places[i])) {
                 table.add(entries.hashes[i], entries.places[i]);
@@ -70,7 +86,7 @@ final class RecentIds {
 
     void warm(long[] hashes, int count) {
         for (int i = firstUnindexed; i < tables.size(); i++) {
-            tables.get(i).warm(hashes, count);
+            loaded += tables.get(i).warm(hashes, count);
         }
     }
 
@@ -117,6 +133,7 @@ final class RecentIds {
     void release(long indexedEnd) {
         while (unindexedTables() > 1 && tables.get(firstUnindexed).end <= indexedEnd) {
             firstUnindexed++;
+            changes++;
         }
         while (firstUnindexed > 0 && (tables.get(0).end <= tail.start() || tables.size() > 3)) {
             RecentTable table = tables.remove(0);
@@ -161,6 +178,7 @@ final class RecentIds {
         active = next != null ? next : smallTable(room);
         active.start = from;
         tables.add(active);
+        changes++;
     }
 
     private RecentTable smallTable(int room) {

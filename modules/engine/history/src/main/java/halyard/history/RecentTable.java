@@ -19,9 +19,6 @@ final class RecentTable {
     private final int mask;
     private final int shift;
 
-    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
-    private long loaded;
-
     RecentTable(Storage storage, int capacity) {
         this.capacity = capacity;
         int slotCount = BitUtil.findNextPositivePowerOfTwo(2 * capacity);
@@ -38,12 +35,12 @@ final class RecentTable {
     }
 
     /** Loads the slots of these hashes into the cache. One of many misses in a tight loop costs a tenth of one alone. */
-    void warm(long[] hashes, int hashCount) {
+    long warm(long[] hashes, int hashCount) {
         long sum = 0;
         for (int i = 0; i < hashCount; i++) {
             sum += entry(home(hashes[i]));
         }
-        loaded = sum;
+        return sum;
     }
 
     void add(long hash, long place) {
