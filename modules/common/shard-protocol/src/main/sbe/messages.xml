@@ -41,14 +41,10 @@
   <sbe:message name="Ping" id="2" description="Sent twice a second. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
     <field name="sentNs" id="1" type="int64" sinceVersion="2" description="The sender's own clock, so that a held-up attempt shows on a link that was idle."/>
   </sbe:message>
-  <sbe:message name="Submit" id="3" description="One attempt. It ends in the event stream, in a Reject, in a Repeat, or with its epoch.">
-    <field name="attempt" id="1" type="int64" description="Echoed in Reject and Repeat."/>
-    <field name="epoch" id="2" type="int32" description="Only the primary of this epoch may sequence it. With 0, any replica just looks the ID up."/>
-    <field name="sentNs" id="3" type="int64" description="The gateway's own clock, so that time spent in socket buffers shows."/>
-    <field name="resubmission" id="4" type="Bool"/>
-    <field name="graceMs" id="6" type="int32" sinceVersion="1" description="The session's grace period for cancel-on-disconnect, or 0. A new order puts it in force."/>
-    <field name="lifeNs" id="7" type="int64" sinceVersion="2" description="How long after sentNs a new order or a replace may still be sequenced, or 0 for no limit."/>
-    <data name="action" id="5" type="Bytes" description="Action.write"/>
+  <sbe:message name="Submits" id="3" description="Attempts, in order. Each ends in the event stream, in a Reject, in a Repeat, or with its epoch. Those with an epoch need credit.">
+    <field name="epoch" id="1" type="int32" description="Only the primary of this epoch may sequence them. With 0, any replica just looks the IDs up."/>
+    <field name="sentNs" id="2" type="int64" description="The gateway's own clock, so that time spent in socket buffers shows."/>
+    <data name="attempts" id="3" type="Bytes" description="SubmitEntry.write and Action.write, repeated"/>
   </sbe:message>
   <sbe:message name="Follow" id="4" description="Starts the live Events on this link, in place of any earlier Follow.">
     <field name="historyOffset" id="1" type="int64" description="A block's offset in the history. It may lie ahead of this replica."/>
@@ -95,10 +91,10 @@
     <field name="upTo" id="1" type="int64" description="No part starts at or past this byte."/>
   </sbe:message>
 
-  <sbe:message name="SubmitMassCancel" id="15" description="Like Submit, and always looked up. It ends with its sweep, in the event stream or in a Repeat, or else in a Reject.">
-    <field name="attempt" id="1" type="int64"/>
-    <field name="epoch" id="2" type="int32"/>
-    <field name="sentNs" id="3" type="int64"/>
+  <sbe:message name="SubmitMassCancel" id="15" description="Like an attempt of Submits, but it needs no credit and is always looked up. It ends with its sweep, in the event stream or in a Repeat, or else in a Reject.">
+    <field name="epoch" id="1" type="int32"/>
+    <field name="sentNs" id="2" type="int64"/>
+    <field name="attempt" id="3" type="int64"/>
     <field name="session" id="4" type="int32"/>
     <data name="request" id="5" type="Bytes" description="MassCancel.write"/>
   </sbe:message>
@@ -189,8 +185,9 @@
     <field name="historyOffset" id="2" type="int64" description="Where the history ended at the checkpoint."/>
     <data name="bytes" id="3" type="Bytes"/>
   </sbe:message>
-  <sbe:message name="FairRate" id="32" description="From an overloaded primary, every few milliseconds. It holds for 100 ms.">
-    <field name="perSecond" id="1" type="int32" description="The most new orders that a gateway should pass on for one session, and for one instrument. 0 lifts the limit."/>
+  <sbe:message name="Credit" id="32" description="How many of this link's attempts the replica has released so far. A gateway keeps the rest within a window for each kind.">
+    <field name="orders" id="1" type="int64" description="New orders and replaces."/>
+    <field name="urgent" id="2" type="int64" description="Cancels and reduces."/>
   </sbe:message>
   <sbe:message name="ShardRules" id="33" description="A link that follows gets all definitions and rate limits at once, and the new definitions and all rate limits before the event of each change.">
     <field name="position" id="1" type="int64" description="Where they were true."/>

@@ -2,8 +2,8 @@ package halyard.shardprotocol;
 
 import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
+import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
-import halyard.shardprotocol.sbe.FairRateDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
@@ -41,7 +41,7 @@ public final class ReplicaFrames {
             case ReplicaStatusDecoder.TEMPLATE_ID ->
                 holds(frame, header, ReplicaStatusDecoder.BLOCK_LENGTH, TEXT) && hasKnownPhase(frame);
             case RejectDecoder.TEMPLATE_ID -> holds(frame, header, RejectDecoder.BLOCK_LENGTH, NO_DATA);
-            case FairRateDecoder.TEMPLATE_ID -> holds(frame, header, FairRateDecoder.BLOCK_LENGTH, NO_DATA);
+            case CreditDecoder.TEMPLATE_ID -> holds(frame, header, CreditDecoder.BLOCK_LENGTH, NO_DATA);
             case FilteredDecoder.TEMPLATE_ID -> holds(frame, header, FilteredDecoder.BLOCK_LENGTH, NO_DATA);
             case RepeatDecoder.TEMPLATE_ID -> holds(frame, header, RepeatDecoder.BLOCK_LENGTH, BYTES);
             case RefusalDecoder.TEMPLATE_ID -> holds(frame, header, RefusalDecoder.BLOCK_LENGTH, TEXT);

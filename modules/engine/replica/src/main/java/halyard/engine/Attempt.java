@@ -1,12 +1,13 @@
 package halyard.engine;
 
+import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
 
 /** An action that a gateway has sent, with whom to answer. Mutable and reused. */
 final class Attempt {
     final Action action = new Action();
-    Replies replies;
+    RelayedLink from;
     long number;
     /** The only epoch that may sequence it. */
     int epoch;
@@ -14,26 +15,44 @@ final class Attempt {
     boolean resubmission;
     /** Its session's grace period for cancel-on-disconnect, or 0. */
     int graceMs;
-    /** When it would have arrived if no buffer had held it up. */
-    long arrivedNs;
-    /** How long after {@link #arrivedNs} it may still be sequenced, if it is a new order or a replace. */
-    long lifeNs;
+    /** After this it may not be sequenced. */
+    long expiresNs;
 
-    long queuedNs;
-    /** For a repeat of an action in flight: that action's batch. */
-    long awaitedBatch;
-    /** What to answer if its ID turns out to be new. */
-    RejectCause missCause = RejectCause.OVERLOAD;
+    // For KnownIds.
+    long ownHash;
+    long refHash;
+    IdState ownInHistory = IdState.PENDING;
+    IdState refInHistory = IdState.PENDING;
+    /** What is known of the history covers the IDs that were sequenced before this number. */
+    long historyReaches;
 
-    Attempt(Replies replies) {
-        this.replies = replies;
+    // For HeldAttempts.
+    long ticket;
+    long heldNs;
+    boolean isHeld;
+    /** The matcher has been asked about its IDs, and has yet to answer. */
+    boolean isAsked;
+
+    Attempt(RelayedLink from) {
+        this.from = from;
     }
 
-    boolean hasExpired(long nowNs) {
-        return !action.kind.isUrgent() && nowNs - arrivedNs > lifeNs;
+    void set(Attempt other) {
+        action.set(other.action);
+        from = other.from;
+        number = other.number;
+        epoch = other.epoch;
+        resubmission = other.resubmission;
+        graceMs = other.graceMs;
+        expiresNs = other.expiresNs;
+        ownHash = other.ownHash;
+        refHash = other.refHash;
+        ownInHistory = other.ownInHistory;
+        refInHistory = other.refInHistory;
+        historyReaches = other.historyReaches;
     }
 
     void reject(RejectCause cause) {
-        replies.reject(number, cause);
+        from.direct.reject(number, cause);
     }
 }

@@ -7,19 +7,19 @@ import org.jspecify.annotations.Nullable;
 final class Catchup {
     private static final long CALL_TURN_NS = 2_000_000;
 
-    private final ReplicaParts parts;
+    private final MatcherParts parts;
     private final Checkpoints checkpoints;
     private final Need copy = new Need();
     private final Need repair = new Need();
 
-    Catchup(ReplicaParts parts, Checkpoints checkpoints) {
+    Catchup(MatcherParts parts, Checkpoints checkpoints) {
         this.parts = parts;
         this.checkpoints = checkpoints;
     }
 
     /** Returns the next deadline. */
     long work(long nowNs) {
-        Site source = parts.replication().checkpointSource();
+        Site source = parts.sequencer().standing().checkpointSource();
         if (source != null && copy.isFree(nowNs)) {
             copy.call = new CheckpointCopy(parts, source, checkpoints);
         } else if (!parts.matcher().hasWholeHistory() && copy.isFree(nowNs)) {
@@ -40,7 +40,7 @@ final class Catchup {
         private int calls;
 
         boolean isFree(long nowNs) {
-            return call == null && nowNs >= notBeforeNs && !parts.replication().isDiverged();
+            return call == null && nowNs >= notBeforeNs && !parts.sequencer().isDiverged();
         }
 
         /** The nearest first, and then each in turn. */

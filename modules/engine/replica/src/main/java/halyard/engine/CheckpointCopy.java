@@ -32,7 +32,7 @@ final class CheckpointCopy extends HistoryCopy {
     private @Nullable DiskFile file;
     private @Nullable MatchedState loaded;
 
-    CheckpointCopy(ReplicaParts parts, Site peer, Checkpoints checkpoints) {
+    CheckpointCopy(MatcherParts parts, Site peer, Checkpoints checkpoints) {
         super(parts, peer);
         this.checkpoints = checkpoints;
         proof = new HistoryProof(parts, this);
@@ -109,7 +109,7 @@ final class CheckpointCopy extends HistoryCopy {
         checkpoints.install(NAME, state.journalOffset, state.historyOffset, fileLength, () -> {
             tasks--;
             if (state.journalOffset > parts.matcher().offset()) {
-                parts.replication().adopt(state.anchor());
+                parts.sequencer().adopt(state.anchor());
                 parts.matcher().jumpTo(state);
                 parts.loop().log("jumps to position " + state.position);
             }
@@ -122,16 +122,21 @@ final class CheckpointCopy extends HistoryCopy {
      * be the only way to get a block that is damaged on the peer.
      */
     private void onLoaded() {
-        checked = true;
         MatchedState state = loaded;
         if (state == null) {
             end();
-        } else if (parts.journal().holdsInTail(state.anchor())) {
-            parts.replication().adopt(state.anchor());
-            end();
-        } else {
-            proof.begin(state);
+            return;
         }
+        tasks++;
+        parts.sequencer().adoptIfReached(state.anchor(), reached -> {
+            tasks--;
+            checked = true;
+            if (reached) {
+                end();
+            } else {
+                proof.begin(state);
+            }
+        });
     }
 
     private void onWorker(Runnable task, Runnable then) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Has a fresh checkpoint written for a peer that is far behind, and sends it as far as the peer has room. */
 final class CheckpointSender {
-    private final ReplicaParts parts;
+    private final MatcherParts parts;
     private final Checkpoints checkpoints;
     private final Replies replies;
     private long upTo;
@@ -22,7 +22,7 @@ final class CheckpointSender {
     private byte[] part = new byte[0];
     private int partLength;
 
-    CheckpointSender(ReplicaParts parts, Checkpoints checkpoints, Replies replies) {
+    CheckpointSender(MatcherParts parts, Checkpoints checkpoints, Replies replies) {
         this.parts = parts;
         this.checkpoints = checkpoints;
         this.replies = replies;

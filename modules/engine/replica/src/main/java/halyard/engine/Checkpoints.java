@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when to write a checkpoint, and puts a finished one in place once the history under it is on disk. */
 final class Checkpoints {
-    private final ReplicaParts parts;
+    private final MatcherParts parts;
     private final Worker worker;
     private @Nullable CheckpointWriter writer;
     private boolean installing;
@@ -15,7 +15,7 @@ final class Checkpoints {
     private long historyOffset;
     private long dueAtOffset;
 
-    Checkpoints(ReplicaParts parts, Worker worker) {
+    Checkpoints(MatcherParts parts, Worker worker) {
         this.parts = parts;
         this.worker = worker;
         onInstalled(parts.matcher().offset(), parts.matcher().state().historyOffset, 0);
@@ -60,7 +60,7 @@ final class Checkpoints {
         if (writer == null) {
             ShardMatcher matcher = parts.matcher();
             boolean due = requested || matcher.offset() >= dueAtOffset;
-            if (!due || !matcher.hasWholeHistory() || parts.replication().isDiverged()) {
+            if (!due || !matcher.hasWholeHistory() || parts.sequencer().isDiverged()) {
                 return Long.MAX_VALUE;
             }
             requested = false;

@@ -5,6 +5,7 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
+import halyard.runtime.Loop;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -35,23 +36,28 @@ final class Controls {
         }
     }
 
-    private final ReplicaParts parts;
+    private final Loop loop;
+    private final int shard;
+    private final int shardCount;
+    private final MatcherView matcher;
     private final Sequencer sequencer;
     private final Admission admission;
     private final Guards guards;
-    private final Sweeper sweeper;
-    private final SeedCheck seedCheck;
+
     private final ArrayDeque<Command> commands = new ArrayDeque<>();
-    /** The epoch that the commands and the sweeper's rounds belong to, or 0. */
+    /** The epoch that the commands belong to, or 0. */
     private int epoch;
 
-    Controls(ReplicaParts parts, Sequencer sequencer, Admission admission) {
-        this.parts = parts;
+    private int seedsBeingChecked;
+
+    Controls(Loop loop, int shard, int shardCount, MatcherView matcher, Sequencer sequencer, Admission admission) {
+        this.loop = loop;
+        this.shard = shard;
+        this.shardCount = shardCount;
+        this.matcher = matcher;
         this.sequencer = sequencer;
         this.admission = admission;
         guards = sequencer.guards();
-        seedCheck = new SeedCheck(parts);
-        sweeper = new Sweeper(parts.matcher(), sequencer);
     }
 
     /** Answers once the settings are final. Throws {@link IllegalArgumentException} for one that can't be this shard's. */
@@ -69,11 +75,19 @@ final class Controls {
     /** Every gateway offers the same until it hears of it, so one seed at a time is enough. */
     void onSeed(List<Setting> offered) {
         offered.forEach(this::requireValid);
-        if (seedCheck.admits(offered) && isOpen() && commands.stream().allMatch(command -> command.replies != null)) {
-            List<Setting> fresh = seedCheck.withoutKnown(offered);
-            if (!fresh.isEmpty()) {
-                commands.add(new Command(fresh, null));
-            }
+        if (!offered.stream().allMatch(Setting.Definition.class::isInstance)) {
+            throw new MalformedDataException("a seed holds only definitions");
+        }
+        if (seedsBeingChecked < MAX_COMMANDS) {
+            seedsBeingChecked++;
+            matcher.ask(stage -> stage.seedCheck().newsIn(offered), this::onSeedChecked);
+        }
+    }
+
+    private void onSeedChecked(List<Setting> fresh) {
+        seedsBeingChecked--;
+        if (!fresh.isEmpty() && isOpen() && commands.stream().allMatch(command -> command.replies != null)) {
+            commands.add(new Command(fresh, null));
         }
     }
 
@@ -89,22 +103,17 @@ final class Controls {
         }
     }
 
-    /** Whether what was just matched may have left work. */
-    boolean hasNews() {
-        return isOpen() && (sweeper.hasNews() || !commands.isEmpty());
-    }
-
     /** Returns the next deadline. */
     long work(long nowNs) {
-        seedCheck.work();
+
         if (epoch != 0 && !sequencer.isReadyIn(epoch)) {
             epoch = 0;
-            sweeper.reset();
+
             commands.forEach(command -> command.answer("it stopped leading, and the change may or may not stand"));
             commands.clear();
         }
         if (epoch == 0 && admission.isOpen()) {
-            epoch = parts.replication().epoch();
+            epoch = admission.epoch();
         }
         if (!isOpen()) {
             guards.onClosed();
@@ -114,7 +123,20 @@ final class Controls {
             disconnect(guards.look(nowNs));
         }
         long deadline = commands.isEmpty() ? Long.MAX_VALUE : serveCommands(nowNs);
-        return Math.min(Math.min(deadline, guards.nextLookNs()), sweeper.work(nowNs));
+        journalSweeps();
+        return Math.min(deadline, guards.nextLookNs());
+    }
+
+    private void journalSweeps() {
+        int count = 0;
+        for (; !matcher.sweepEntries.isEmpty() && sequencer.hasRoom(true); count++) {
+            sequencer.append(matcher.sweepEntries.removeFirst());
+        }
+        if (count > 0) {
+            int inEpoch = epoch;
+            int journaled = count;
+            matcher.tell(stage -> stage.sweeper().onJournaled(inEpoch, journaled));
+        }
     }
 
     private boolean isOpen() {
@@ -130,9 +152,8 @@ final class Controls {
         }
         if (count > 0) {
             String others = count == 1 ? "" : ", and of " + (count - 1) + " more sessions";
-            parts.loop()
-                    .log("cancels on disconnect the orders of firm %d's session %d%s"
-                            .formatted(SessionKey.firm(absent[0]), SessionKey.number(absent[0]), others));
+            loop.log("cancels on disconnect the orders of firm %d's session %d%s"
+                    .formatted(SessionKey.firm(absent[0]), SessionKey.number(absent[0]), others));
         }
     }
 
@@ -149,7 +170,7 @@ final class Controls {
         }
         while (!commands.isEmpty()
                 && commands.getFirst().left.isEmpty()
-                && commands.getFirst().lastBatch < parts.matcher().offset()) {
+                && commands.getFirst().lastBatch < matcher.offset()) {
             commands.removeFirst().answer(null);
         }
         return nowNs + RETRY_NS;
@@ -164,9 +185,7 @@ final class Controls {
         if (setting instanceof Setting.Guard) {
             throw new IllegalArgumentException("only a session itself asks for cancel-on-disconnect");
         }
-        if (!setting.isOfFirm()
-                && setting.subject() != 0
-                && Sharding.shardOf(setting.subject(), parts.venue().shardCount()) != parts.shard()) {
+        if (!setting.isOfFirm() && setting.subject() != 0 && Sharding.shardOf(setting.subject(), shardCount) != shard) {
             throw new IllegalArgumentException("the instrument is in another shard");
         }
         if (setting instanceof Setting.Listing listing) {

@@ -1,5 +1,8 @@
 package halyard.engine;
 
+import halyard.replication.Replication;
+import halyard.runtime.Disk;
+import halyard.runtime.Loop;
 import halyard.runtime.Worker;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -14,7 +17,10 @@ final class DiskSpace {
     private static final int BYTES_IN_A_CHECKPOINT = 96;
     private static final long INTERVAL_NS = 250_000_000;
 
-    private final ReplicaParts parts;
+    private final Loop loop;
+    private final Replication replication;
+    private final Census census;
+    private final long reserved;
     private final AtomicLong ordersOnDisk;
     private final Worker worker;
     private final Runnable measure;
@@ -26,11 +32,14 @@ final class DiskSpace {
     private long dueNs;
 
     /** Blocks. {@code ordersOnDisk} sums the open orders of all the replicas that share the disk. */
-    DiskSpace(ReplicaParts parts, AtomicLong ordersOnDisk) {
-        this.parts = parts;
+    DiskSpace(Loop loop, Disk disk, Replication replication, Census census, long reserved, AtomicLong ordersOnDisk) {
+        this.loop = loop;
+        this.replication = replication;
+        this.census = census;
+        this.reserved = reserved;
         this.ordersOnDisk = ordersOnDisk;
-        worker = parts.loop().worker("space");
-        measure = () -> freeBytes = parts.disk().freeBytes();
+        worker = loop.worker("space");
+        measure = () -> freeBytes = disk.freeBytes();
         measure.run();
         onMeasured();
     }
@@ -52,24 +61,24 @@ final class DiskSpace {
     }
 
     private void onMeasured() {
-        long reserved = parts.settings().reservedDiskBytes();
-        long orders = parts.matcher().census().openOrders();
+
+        long orders = census.openOrders();
         long forClosingOrders =
                 ordersOnDisk.addAndGet(orders - ownOrders) * (BYTES_FOR_A_CANCEL + BYTES_IN_A_CHECKPOINT);
         ownOrders = orders;
         if (low != isUnder(reserved + forClosingOrders, low)) {
             low = !low;
-            parts.replication().setDiskLow(low);
-            parts.history().holdMerges(low);
-            parts.loop().log(low ? "the disk is nearly full" : "the disk has room again");
+            replication.setDiskLow(low);
+
+            loop.log(low ? "the disk is nearly full" : "the disk has room again");
         }
         if (full != isUnder(reserved / 8, full)) {
             full = !full;
-            parts.replication().setResting(full);
-            parts.loop().log(full ? "the disk is full, so it stops serving until there is room" : "takes part again");
+            replication.setResting(full);
+            loop.log(full ? "the disk is full, so it stops serving until there is room" : "takes part again");
         }
-        parts.replication().capacities().setDisk(freeBytes - reserved - forClosingOrders, freeBytes - reserved / 4);
-        dueNs = parts.loop().nanoTime() + INTERVAL_NS;
+        replication.capacities().setDisk(freeBytes - reserved - forClosingOrders, freeBytes - reserved / 4);
+        dueNs = loop.nanoTime() + INTERVAL_NS;
     }
 
     /** Checkpoints come and go, and must not make a disk on the edge flap. */

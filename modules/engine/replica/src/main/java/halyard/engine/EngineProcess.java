@@ -98,7 +98,8 @@ public final class EngineProcess {
         long giveUpNs = System.nanoTime() + FLUSH_WAIT_NS;
         var unflushed = new ArrayList<>(running);
         while (!unflushed.isEmpty() && System.nanoTime() < giveUpNs) {
-            unflushed.removeIf(each -> CompletableFuture.supplyAsync(each.replica::flushHistory, each.loop::execute)
+            unflushed.removeIf(each -> CompletableFuture.completedFuture(each.replica)
+                    .thenComposeAsync(ShardReplica::flushHistory, each.loop::execute)
                     .completeOnTimeout(false, giveUpNs - System.nanoTime(), TimeUnit.NANOSECONDS)
                     .join());
             LockSupport.parkNanos(HANDOVER_POLL_NS);

@@ -3,7 +3,6 @@ package halyard.engine;
 import halyard.events.EventBlock;
 import halyard.history.History;
 import halyard.orders.Era;
-import halyard.replication.Replication;
 
 /**
  * A history can be ahead of its own journal after a crash or damage. Matching then only repeats what is there, unless
@@ -14,13 +13,13 @@ final class EraGuard {
     static final String STALE = "its history holds events that an operator's override gave up";
 
     private final History history;
-    private final Replication replication;
+    private final SequencerView sequencer;
     private boolean reading;
     private int clearedEpoch;
 
-    EraGuard(History history, Replication replication) {
+    EraGuard(History history, SequencerView sequencer) {
         this.history = history;
-        this.replication = replication;
+        this.sequencer = sequencer;
     }
 
     /** Whether a batch of this epoch may be matched now. */
@@ -31,14 +30,14 @@ final class EraGuard {
                 || epoch == clearedEpoch) {
             return true;
         }
-        if (!reading && !replication.isDiverged()) {
+        if (!reading && !sequencer.isDiverged()) {
             reading = true;
             history.read(state.historyOffset, EventBlock.MAX_LENGTH, (offset, blocks, length) -> {
                 reading = false;
                 if (length > 0 && EventBlock.epoch(blocks, 0) == epoch) {
                     clearedEpoch = epoch;
                 } else if (length > 0) {
-                    replication.diverge(STALE);
+                    sequencer.diverge(STALE);
                 }
             });
         }

@@ -1,6 +1,7 @@
 package halyard.engine;
 
 import halyard.replication.ReadBarrier;
+import halyard.replication.Replication;
 import java.util.ArrayDeque;
 
 /** Answers one link's QueryFresh: it waits for the {@link ReadBarrier}'s offset, and then for the matcher to pass it. */
@@ -10,16 +11,18 @@ final class FreshPositions {
 
     private record Question(long request, long round, long askedNs, long offset) {}
 
-    private final ReplicaParts parts;
+    private final Replication replication;
+    private final MatcherView matcher;
     private final ReadBarrier barrier;
     private final Replies replies;
     private final ArrayDeque<Question> awaitingPeer = new ArrayDeque<>();
     private final ArrayDeque<Question> awaitingMatcher = new ArrayDeque<>();
 
-    FreshPositions(ReplicaParts parts, Replies replies) {
-        this.parts = parts;
+    FreshPositions(Replication replication, MatcherView matcher, Replies replies) {
+        this.replication = replication;
+        this.matcher = matcher;
         this.replies = replies;
-        barrier = parts.replication().readBarrier();
+        barrier = replication.readBarrier();
     }
 
     void ask(long request, long nowNs) {
@@ -50,15 +53,16 @@ final class FreshPositions {
 
     private boolean answer(Question question, long nowNs) {
         long offset = Math.min(question.offset, barrier.freshOffset(question.round));
-        if (!parts.isServing() || parts.matcher().offset() < offset) {
+        if (!matcher.isServing(replication) || matcher.offset() < offset) {
             return failIfHopeless(question, nowNs);
         }
-        replies.fresh(question.request, parts.matcher().state().position);
+        replies.fresh(question.request, matcher.progress.position);
         return true;
     }
 
     private boolean failIfHopeless(Question question, long nowNs) {
-        boolean hopeless = !parts.isServing() || barrier.isAlone(nowNs) || nowNs - question.askedNs > MAX_WAIT_NS;
+        boolean hopeless =
+                !matcher.isServing(replication) || barrier.isAlone(nowNs) || nowNs - question.askedNs > MAX_WAIT_NS;
         if (hopeless) {
             replies.queryFailed(question.request);
         }

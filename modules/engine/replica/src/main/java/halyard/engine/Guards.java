@@ -1,8 +1,8 @@
 package halyard.engine;
 
 import halyard.orders.Control;
-import halyard.orders.Rules;
 import halyard.orders.Setting;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 
@@ -30,9 +30,9 @@ final class Guards {
         return watches.isEmpty();
     }
 
-    void reset(Rules matched) {
+    void reset(List<Setting.Guard> matched) {
         watches.clear();
-        matched.guards().forEach(this::note);
+        matched.forEach(this::note);
     }
 
     /** Hears each control that follows the matched ones. */

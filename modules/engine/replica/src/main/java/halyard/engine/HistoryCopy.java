@@ -20,7 +20,7 @@ class HistoryCopy extends PeerCall {
     private long nextOffset;
     private long nextGrantNs;
 
-    HistoryCopy(ReplicaParts parts, Site peer) {
+    HistoryCopy(MatcherParts parts, Site peer) {
         super(parts, peer);
         window = (long) CHUNKS_IN_FLIGHT * parts.settings().chunkBytes();
     }

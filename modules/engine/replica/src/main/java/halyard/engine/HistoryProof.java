@@ -11,13 +11,13 @@ import org.agrona.DirectBuffer;
  * override. It is enough that the last of them is the peer's too, at the same offset.
  */
 final class HistoryProof {
-    private final ReplicaParts parts;
+    private final MatcherParts parts;
     private final PeerCall call;
     private boolean done;
     private long offset = -1;
     private int checksum;
 
-    HistoryProof(ReplicaParts parts, PeerCall call) {
+    HistoryProof(MatcherParts parts, PeerCall call) {
         this.parts = parts;
         this.call = call;
         done = parts.history().end() <= parts.matcher().state().historyOffset;
@@ -43,7 +43,7 @@ final class HistoryProof {
         } else if (page.historyOffset() == offset && EventBlock.checksum(frame, first) == checksum) {
             done = true;
         } else {
-            parts.replication().diverge(EraGuard.STALE);
+            parts.sequencer().diverge(EraGuard.STALE);
             call.end();
         }
     }

@@ -10,7 +10,7 @@ final class HistoryRepair extends PeerCall {
     private final long offset;
     private boolean asked;
 
-    HistoryRepair(ReplicaParts parts, Site peer, long offset) {
+    HistoryRepair(MatcherParts parts, Site peer, long offset) {
         super(parts, peer);
         this.offset = offset;
     }

@@ -16,8 +16,8 @@ record MemoryBudget(long totalBytes, long idBytes, long orders) {
     private static final long MB = 1 << 20;
     /** The commit log, sockets, spare pages and the warm-up's venue. */
     private static final long BUFFERS_OF_THE_NODE = 256 * MB;
-    /** Mostly the journal's tail. */
-    private static final long BUFFERS_OF_A_SHARD = 48 * MB;
+    /** Mostly the journal's tail, and the least of the sequencer's IDs. */
+    private static final long BUFFERS_OF_A_SHARD = 60 * MB;
 
     private static final int PARTS_FOR_ONE_OF_IDS = 3;
     /** A replica that copies a checkpoint holds its old books too, and a sweep of a whole book is held as events. */

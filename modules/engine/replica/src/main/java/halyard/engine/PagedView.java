@@ -30,7 +30,7 @@ final class PagedView {
     private boolean scanned;
     private long activeNs;
 
-    PagedView(QueryOrdersDecoder query, ReplicaParts parts, Replies replies) {
+    PagedView(QueryOrdersDecoder query, MatcherParts parts, Replies replies) {
         request = query.request();
         this.replies = replies;
         MatchedState state = parts.matcher().state();

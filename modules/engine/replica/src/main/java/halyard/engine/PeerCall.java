@@ -25,7 +25,7 @@ abstract class PeerCall implements LinkHandler {
     private static final long PING_INTERVAL_NS = 500_000_000;
     private static final long MAX_IDLE_NS = 30_000_000_000L;
 
-    final ReplicaParts parts;
+    final MatcherParts parts;
     final Site peer;
     final MessageHeaderEncoder header = new MessageHeaderEncoder();
     final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
@@ -38,7 +38,7 @@ abstract class PeerCall implements LinkHandler {
     private long usefulNs;
     private long pingNs;
 
-    PeerCall(ReplicaParts parts, Site peer) {
+    PeerCall(MatcherParts parts, Site peer) {
         this.parts = parts;
         this.peer = peer;
         maxSilenceNs = parts.timeouts().deadLinkNs();

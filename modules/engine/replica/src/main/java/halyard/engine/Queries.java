@@ -21,7 +21,7 @@ final class Queries {
 
     private record OrderQuery(long request, int account, int instrument, ClientId id) {}
 
-    private final ReplicaParts parts;
+    private final MatcherParts parts;
     private final Replies replies;
     private final ArrayDeque<PagedView> views = new ArrayDeque<>();
     private final List<OrderQuery> awaitingDisk = new ArrayList<>();
@@ -37,7 +37,7 @@ final class Queries {
 
     private int sentDefinitions;
 
-    Queries(ReplicaParts parts, Replies replies) {
+    Queries(MatcherParts parts, Replies replies) {
         this.parts = parts;
         this.replies = replies;
     }
@@ -49,7 +49,7 @@ final class Queries {
         boolean matched = parts.matcher().hasWholeHistory()
                 && message.position() <= parts.matcher().state().position;
         boolean evenIfRecovering = byOffset || matched;
-        if (reads == MAX_READS || (evenIfRecovering ? parts.replication().isDiverged() : !parts.isServing())) {
+        if (reads == MAX_READS || (evenIfRecovering ? parts.sequencer().isDiverged() : !parts.isServing())) {
             replies.queryFailed(request);
             return;
         }

@@ -8,7 +8,8 @@ import halyard.venue.Tuning;
  * A replica's sizes.
  *
  * @param maxInFlightBytes the most that may be sequenced and not yet matched; it must be the same on all replicas
- * @param maxWaiting the most attempts that may wait to be sequenced, and the most repeats that may wait
+ * @param maxWaiting the most attempts that the sequencer may hold, and the most that may wait to be looked up
+ * @param latestIds how many IDs the sequencer itself remembers, a power of two
  * @param checkpointBytes the least journal between two checkpoints, and what is kept from before the last
  * @param maxKeptBytes the most journal that is kept for a peer that is away
  * @param chunkBytes the unit in which checkpoints, views and copies move
@@ -21,6 +22,7 @@ public record ReplicaSettings(
         HistorySettings history,
         int maxInFlightBytes,
         int maxWaiting,
+        int latestIds,
         long checkpointBytes,
         long maxKeptBytes,
         int chunkBytes,
@@ -28,17 +30,25 @@ public record ReplicaSettings(
         long reservedDiskBytes,
         long maxOpenOrders) {
 
+    /** Enough for all that may be in flight. */
+    private static final int FEWEST_LATEST_IDS = 1 << 18;
+
+    private static final int MOST_LATEST_IDS = 1 << 24;
+
     /** For a replica that no memory budget binds. An engine's replicas always have one. */
     public static ReplicaSettings of(Tuning tuning) {
         return of(tuning, (long) tuning.idMemoryMb() << 20, Integer.MAX_VALUE);
     }
 
     static ReplicaSettings of(Tuning tuning, long idBytes, long maxOpenOrders) {
+        int latestIds = (int) Math.min(MOST_LATEST_IDS, Math.max(FEWEST_LATEST_IDS, Long.highestOneBit(idBytes / 256)));
+        long historyBytes = idBytes - (long) latestIds * SequencedIds.BYTES_A_PLACE;
         return new ReplicaSettings(
                 JournalSettings.withSegmentMb(tuning.journalSegmentMb()),
-                HistorySettings.forMemory(idBytes),
+                HistorySettings.forMemory(Math.max(HistorySettings.MIN_MEMORY_BYTES, historyBytes)),
                 4 << 20,
                 1 << 17,
+                latestIds,
                 (2L * tuning.journalSegmentMb()) << 20,
                 512 << 20,
                 128 << 10,
@@ -53,12 +63,18 @@ public record ReplicaSettings(
                 history,
                 maxInFlightBytes,
                 maxWaiting,
+                latestIds,
                 checkpointBytes,
                 maxKeptBytes,
                 chunkBytes,
                 markEvery,
                 reservedDiskBytes,
                 orders);
+    }
+
+    /** How many attempts are released to a gateway at a time. */
+    int creditStep() {
+        return Math.max(1, maxWaiting / 512);
     }
 
     /** With more journal than this left to match, a takeover might need over 2 seconds. */
@@ -73,6 +89,7 @@ public record ReplicaSettings(
                 HistorySettings.tiny(),
                 3 << 10,
                 64,
+                512,
                 4 << 10,
                 16 << 10,
                 256,

@@ -9,12 +9,13 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
+import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CheckpointPartEncoder;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
+import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
-import halyard.shardprotocol.sbe.FairRateEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
@@ -46,7 +47,7 @@ final class Replies {
     private final Link link;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final RejectEncoder reject = new RejectEncoder();
-    private final FairRateEncoder fairRate = new FairRateEncoder();
+    private final CreditEncoder credit = new CreditEncoder();
     private final RepeatEncoder repeat = new RepeatEncoder();
     private final EventsEncoder events = new EventsEncoder();
     private final ReplicaStatusEncoder status = new ReplicaStatusEncoder();
@@ -66,9 +67,10 @@ final class Replies {
         link.commit(reject.limit());
     }
 
-    void fairRate(int perSecond) {
-        link.commit(fairRate.wrapAndApplyHeader(claim(0), 0, header)
-                .perSecond(perSecond)
+    void credit(long orders, long urgent) {
+        link.commit(credit.wrapAndApplyHeader(claim(0), 0, header)
+                .orders(orders)
+                .urgent(urgent)
                 .limit());
     }
 
@@ -126,17 +128,16 @@ final class Replies {
         commitBlocks(events.wrapAndApplyHeader(claim(length), 0, header).historyOffset(offset), offset, blocks, length);
     }
 
-    void status(Phase phase, ReplicaParts replica, String note) {
-        MatchedState state = replica.matcher().state();
+    void status(Phase phase, Replication replication, Progress state, long openOrders, String note) {
         status.wrapAndApplyHeader(claim(note.length() * 3), 0, header)
                 .phase(phase)
-                .epoch(replica.replication().epoch())
+                .epoch(replication.epoch())
                 .position(state.position)
                 .historyOffset(state.historyOffset)
-                .lagBytes(replica.replication().furthestEnd() - state.journalOffset)
-                .openOrders(state.books.openOrderCount())
-                .orderCapacity(replica.replication().capacities().ordersOfShard())
-                .diskRoomBytes(replica.replication().capacities().orderRoomBytes())
+                .lagBytes(replication.furthestEnd() - state.journalOffset)
+                .openOrders(openOrders)
+                .orderCapacity(replication.capacities().ordersOfShard())
+                .diskRoomBytes(replication.capacities().orderRoomBytes())
                 .note(note);
         link.commit(status.limit());
     }

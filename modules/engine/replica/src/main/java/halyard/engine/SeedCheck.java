@@ -1,7 +1,6 @@
 package halyard.engine;
 
 import halyard.orders.Definitions;
-import halyard.orders.MalformedDataException;
 import halyard.orders.Setting;
 import halyard.venue.InvalidVenueException;
 import halyard.venue.Seed;
@@ -9,13 +8,13 @@ import java.util.List;
 
 /** Holds this engine's venue file against the journal, and against the seed that a gateway offers. */
 final class SeedCheck {
-    private final ReplicaParts parts;
+    private final MatcherParts parts;
     private final Seed own;
     private boolean caughtUp;
     private String lastObjection = "";
 
     /** Throws {@link InvalidVenueException} if the file contradicts the checkpoint. */
-    SeedCheck(ReplicaParts parts) {
+    SeedCheck(MatcherParts parts) {
         this.parts = parts;
         own = new Seed(parts.venue());
         own.requireAgreesWith(journal());
@@ -29,15 +28,15 @@ final class SeedCheck {
         }
     }
 
+    /** What may be journaled of a gateway's definitions. */
+    List<Setting> newsIn(List<Setting> offered) {
+        return admits(offered) ? withoutKnown(offered) : List.of();
+    }
+
     /** The first seed gives all older entries their meaning, so one machine's file is not enough for it. */
-    boolean admits(List<Setting> offered) {
+    private boolean admits(List<Setting> offered) {
         var definitions = new Definitions();
-        for (Setting setting : offered) {
-            if (!(setting instanceof Setting.Definition definition)) {
-                throw new MalformedDataException("a seed holds only definitions");
-            }
-            definitions.add(definition);
-        }
+        offered.forEach(setting -> definitions.add((Setting.Definition) setting));
         try {
             if (!journal().isSeeded()) {
                 own.requireAgreesWith(definitions);
@@ -55,7 +54,7 @@ final class SeedCheck {
     }
 
     /** A gateway that lags offers what is there already. */
-    List<Setting> withoutKnown(List<Setting> offered) {
+    private List<Setting> withoutKnown(List<Setting> offered) {
         return offered.stream()
                 .filter(setting -> journal().admits((Setting.Definition) setting))
                 .toList();

@@ -1,7 +1,5 @@
 package halyard.engine;
 
-import halyard.history.History;
-import halyard.history.IdState;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
@@ -11,58 +9,66 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
 import halyard.orders.MassCancel;
-import halyard.orders.RejectCause;
-import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Loop;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** On the primary: looks an action's IDs up, and appends it to the journal with what the lookups found. */
+/** On the primary: appends actions and controls to the journal in batches, and keeps note of all that it has appended. */
 final class Sequencer {
     private static final int SHORTEST_ENTRY = 6;
 
     private final Loop loop;
     private final Journal journal;
     private final JournalReader tail;
-    private final History history;
-    private final ShardMatcher matcher;
     private final Replication replication;
-    private final Repeats repeats;
-    private final InFlightIds inFlight;
-    private final Lookahead lookahead;
+    private final MatcherView matcher;
+    private final KnownIds ids;
+    private final UnmatchedBatches unmatched = new UnmatchedBatches();
     private final Guards guards = new Guards();
     private final SweepRoom sweepRoom;
-    private final Room room;
     private final int maxInFlightBytes;
     private final UnsafeBuffer batch;
     private final ByteWriter out = new ByteWriter();
     private final ByteReader inherited = new ByteReader();
     private final Action inheritedAction = new Action();
-    private int epoch;
-    private long idsKnownUpTo;
-    private boolean ready;
-    private boolean shedding;
 
-    Sequencer(ReplicaParts parts, Repeats repeats, Room room) {
-        this.room = room;
-        this.repeats = repeats;
-        loop = parts.loop();
-        journal = parts.journal();
-        history = parts.history();
-        matcher = parts.matcher();
-        replication = parts.replication();
+    private int epoch;
+    private State state = State.NOT_LEADING;
+    private long idsKnownUpTo;
+    private int attemptsInBatch;
+
+    private enum State {
+        NOT_LEADING,
+        /** What is final reaches the history by being matched. */
+        AWAITING_MATCHER,
+        AWAITING_START,
+        /** The rest of the journal, which is bounded, is read here. */
+        INHERITING,
+        READY
+    }
+
+    Sequencer(
+            Loop loop,
+            Journal journal,
+            Replication replication,
+            MatcherView matcher,
+            KnownIds ids,
+            int maxInFlightBytes) {
+        this.loop = loop;
+        this.journal = journal;
+        this.replication = replication;
+        this.matcher = matcher;
+        this.ids = ids;
+        this.maxInFlightBytes = maxInFlightBytes;
         tail = journal.newReader();
-        maxInFlightBytes = parts.settings().maxInFlightBytes();
-        inFlight = new InFlightIds(maxInFlightBytes / 16, loop.random().nextLong());
-        lookahead = new Lookahead(parts, inFlight);
         sweepRoom = new SweepRoom(matcher);
         batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
         out.wrap(batch, Batch.HEADER_LENGTH);
     }
 
-    Lookahead lookahead() {
-        return lookahead;
+    KnownIds ids() {
+        return ids;
     }
 
     Guards guards() {
@@ -73,81 +79,90 @@ final class Sequencer {
         return sweepRoom;
     }
 
-    /** Whether it leads this epoch, and its lookups cover the whole journal. */
+    /** Whether it leads, and knows the IDs of the whole journal. */
+    boolean isReady() {
+        return state == State.READY && leadsStill();
+    }
+
     boolean isReadyIn(int wantedEpoch) {
-        return ready && wantedEpoch == epoch && leadsStill();
+        return wantedEpoch == epoch && isReady();
     }
 
-    /** Cancels can't pass what waits for the matcher, so under overload less may. Otherwise a whole burst must fit. */
-    void setShedding(boolean shedding) {
-        this.shedding = shedding;
+    /** Once the matcher is here, it has matched all that was appended so far. */
+    long end() {
+        return journal.end() + (out.offset() > Batch.HEADER_LENGTH ? 1 : 0);
     }
 
-    /** Follows the replica's role. Call it after {@link #seal}. */
+    /** The attempts that gateways may not have their credit back for. A quarter of the room is for the credit that is out. */
+    long backlog(long nowNs) {
+        if (!isReady()) {
+            return 0;
+        }
+        return journal.end() - matcher.offset() > maxInFlightBytes - maxInFlightBytes / 4
+                ? Integer.MAX_VALUE
+                : Credits.backlog(unmatched, matcher.questionsUnseen(), nowNs);
+    }
+
+    /** Follows the replica's role and the matcher's progress. */
     void work() {
-        if (epoch != 0 && !leadsStill()) {
+        if (state != State.NOT_LEADING && !leadsStill()) {
+            state = State.NOT_LEADING;
             epoch = 0;
-            ready = false;
-            out.wrap(batch, Batch.HEADER_LENGTH);
-            repeats.onEpochEnded();
+            startBatch();
+            matcher.lead(0);
         }
-        if (epoch == 0 && replication.isPrimary()) {
+        if (state == State.NOT_LEADING && replication.isPrimary()) {
+            state = State.AWAITING_MATCHER;
             epoch = replication.epoch();
-            inFlight.clear();
-            sweepRoom.clear();
-            idsKnownUpTo = 0;
         }
-        room.refresh();
-        inFlight.forgetBefore(matcher.offset());
-        if (epoch != 0 && !ready) {
-            learnInheritedIds();
+        if (state == State.AWAITING_MATCHER
+                && matcher.offset() >= journal.knownFinal()
+                && matcher.progress.hasWholeHistory) {
+            state = State.AWAITING_START;
+            matcher.lead(epoch);
+        }
+        MatcherView.Start start = matcher.start();
+        if (state == State.AWAITING_START && start != null) {
+            state = State.INHERITING;
+            idsKnownUpTo = start.journalOffset();
+            ids.restart(start.historyOffset());
+            unmatched.restart(ids.nextNumber());
+            guards.reset(start.guards());
+            sweepRoom.clear();
+        }
+        if (state == State.INHERITING) {
+            inherit();
+        }
+        if (state == State.READY) {
+            followMatcher();
         }
     }
 
-    /**
-     * The last eighth of the room is kept for cancels and reduces. While the matcher is behind, attempts wait where
-     * they can still be rejected.
-     */
+    /** The last eighth of the room is kept for cancels and reduces. */
     boolean hasRoom(boolean urgent) {
         long batchEnd = journal.end() + out.offset() + Action.MAX_ENCODED_LENGTH + Batch.HEADER_LENGTH;
         return batchEnd <= journal.appendLimit()
                 && batchEnd - matcher.offset() <= maxInFlightBytes - (urgent ? 0 : maxInFlightBytes / 8)
-                && journal.knownFinal() - matcher.offset()
-                        <= maxInFlightBytes / (shedding ? 128 : 32) * (urgent ? 2L : 1L)
-                && inFlight.free() >= (urgent ? 2 : inFlight.capacity() / 8);
+                && ids.hasRoom(urgent);
     }
 
-    /** Sequences an attempt or passes it on as a repeat. Returns false if that must wait for a disk read. */
-    boolean offer(Attempt attempt) {
+    /** Needs {@link #hasRoom}, and an ID that is known to be new. */
+    void append(Attempt attempt) {
         Action action = attempt.action;
-        if (awaitsFirstAttempt(attempt)) {
-            return true;
-        }
-        IdState own = history.lookUp(action.account, action.instrument, action.clientId);
-        if (own == IdState.SEQUENCED) {
-            repeats.lookUp(attempt, RejectCause.OVERLOAD);
-            return true;
-        }
         if (MassCancel.isStandIn(action)) {
-            return offerMassCancel(attempt, own);
+            append(new Control.StartMassCancel(action.session, MassCancel.fromStandIn(action)));
+            return;
         }
-        IdState named = action.kind == ActionKind.CANCEL ? lookUpRef(action) : IdState.SEQUENCED;
-        if (own == IdState.PENDING || named == IdState.PENDING) {
-            return false;
-        }
-        if (lacksRoom(attempt, named == IdState.SEQUENCED)) {
-            return true;
-        }
-        action.reservation = action.kind == ActionKind.NEW
-                ? own == IdState.RESERVED || inFlight.isReserved(action, action.clientId)
-                : named != IdState.SEQUENCED;
-        if (attempt.graceMs != 0 || !guards.isEmpty()) {
-            guard(attempt);
+        // The guard goes first, so that no order is ever final without it. Both fit in the room of the longest action.
+        if ((attempt.graceMs != 0 || !guards.isEmpty())
+                && action.kind == ActionKind.NEW
+                && !guards.hear(action.session, attempt.graceMs)) {
+            append(new Setting.Guard(action.session, attempt.graceMs));
         }
         makeRoomInBatch();
         action.write(out);
-        inFlight.add(action, journal.end());
-        return true;
+        ids.add(attempt);
+        attemptsInBatch++;
     }
 
     /** Needs {@link #hasRoom}. Returns the offset of the control's batch. */
@@ -158,22 +173,18 @@ final class Sequencer {
         return journal.end();
     }
 
-    /** If the attempt's ID is in flight, has it answered as a repeat once that is final, and returns true. */
-    boolean awaitsFirstAttempt(Attempt attempt) {
-        long firstBatch =
-                isReadyIn(epoch) ? inFlight.batchOf(attempt.action, attempt.action.clientId) : InFlightIds.ABSENT;
-        if (firstBatch != InFlightIds.ABSENT) {
-            repeats.await(attempt, firstBatch);
-        }
-        return firstBatch != InFlightIds.ABSENT;
-    }
-
     /** Appends what has been sequenced as one batch. */
     void seal() {
         if (out.offset() > Batch.HEADER_LENGTH && leadsStill()) {
             journal.stampAndAppend(batch, out.offset(), epoch, loop.wallMicros());
+            unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), loop.nanoTime());
         }
+        startBatch();
+    }
+
+    private void startBatch() {
         out.wrap(batch, Batch.HEADER_LENGTH);
+        attemptsInBatch = 0;
     }
 
     private void makeRoomInBatch() {
@@ -182,45 +193,13 @@ final class Sequencer {
         }
     }
 
-    /** The guard goes first, so that no order is ever final without it. Both fit in the room of the longest action. */
-    private void guard(Attempt attempt) {
-        Action action = attempt.action;
-        if (action.kind == ActionKind.NEW && !guards.hear(action.session, attempt.graceMs)) {
-            append(new Setting.Guard(action.session, attempt.graceMs));
-        }
-    }
-
-    private boolean offerMassCancel(Attempt attempt, IdState own) {
-        Action standIn = attempt.action;
-        if (own == IdState.PENDING) {
-            return false;
-        }
-        if (matcher.state().sweeps.has(standIn)) {
-            repeats.lookUp(attempt, RejectCause.OVERLOAD);
-        } else if (!sweepRoom.admitsMassCancel(SessionKey.firm(standIn.session))) {
-            attempt.reject(RejectCause.OVERLOAD);
-        } else if (!lacksRoom(attempt, true)) {
-            append(new Control.StartMassCancel(standIn.session, MassCancel.fromStandIn(standIn)));
-        }
-        return true;
-    }
-
-    /** Rejects the attempt if so. */
-    private boolean lacksRoom(Attempt attempt, boolean targetIsKnown) {
-        RejectCause cause = room.refusal(attempt.action, targetIsKnown);
-        if (cause != null) {
-            attempt.reject(cause);
-        }
-        return cause != null;
-    }
-
     private void note(Control control, long batchOffset) {
         guards.note(control);
         sweepRoom.note(control, batchOffset);
         if (control instanceof Control.StartMassCancel start) {
             var standIn = new Action();
             start.request().toStandIn(start.session(), standIn);
-            inFlight.add(standIn, batchOffset);
+            ids.add(standIn);
         }
     }
 
@@ -228,26 +207,17 @@ final class Sequencer {
         return replication.isPrimary() && replication.epoch() == epoch;
     }
 
-    private IdState lookUpRef(Action cancel) {
-        boolean seen = cancel.refId.equals(cancel.clientId)
-                || matcher.state().books.isOpen(cancel.account, cancel.instrument, cancel.refId)
-                || inFlight.batchOf(cancel, cancel.refId) != InFlightIds.ABSENT;
-        return seen ? IdState.SEQUENCED : history.lookUp(cancel.account, cancel.instrument, cancel.refId);
+    private void followMatcher() {
+        unmatched.advance(journal.knownFinal(), matcher.offset());
+        ids.onMatched(unmatched.firstUnmatchedId(), matcher.progress.historyOffset);
     }
 
-    /** What is final reaches the history by being matched. The rest, which is bounded, is read here. */
-    private void learnInheritedIds() {
-        if (matcher.offset() < journal.knownFinal() || !matcher.hasWholeHistory()) {
-            return;
-        }
-        if (idsKnownUpTo <= matcher.offset()) {
-            idsKnownUpTo = matcher.offset();
-            guards.reset(matcher.state().books.rules());
-        }
+    private void inherit() {
         while (idsKnownUpTo < journal.end()) {
+            followMatcher();
             int at = tail.find(idsKnownUpTo);
             int length = at < 0 ? 0 : Batch.length(tail.buffer(), at);
-            if (at < 0 || inFlight.free() < 2 * length / SHORTEST_ENTRY) {
+            if (at < 0 || !ids.hasRoomFor(length / SHORTEST_ENTRY)) {
                 return;
             }
             inherited.wrap(tail.buffer(), at + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
@@ -256,11 +226,12 @@ final class Sequencer {
                     note(Control.read(inherited), idsKnownUpTo);
                 } else {
                     inheritedAction.read(inherited);
-                    inFlight.add(inheritedAction, idsKnownUpTo);
+                    ids.add(inheritedAction);
                 }
             }
             idsKnownUpTo += length;
+            unmatched.add(idsKnownUpTo, 0, ids.nextNumber(), loop.nanoTime());
         }
-        ready = true;
+        state = State.READY;
     }
 }

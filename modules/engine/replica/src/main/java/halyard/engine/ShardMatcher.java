@@ -3,43 +3,37 @@ package halyard.engine;
 import halyard.events.EventBlock;
 import halyard.history.History;
 import halyard.journal.Batch;
-import halyard.journal.Journal;
-import halyard.journal.JournalReader;
 import halyard.orders.Action;
 import halyard.orders.Fill;
 import halyard.orders.Result;
-import halyard.replication.Replication;
+import halyard.runtime.Mailbox;
 import org.agrona.DirectBuffer;
 
 /** Runs final batches through the books and appends the events to the history. It runs alike on all three replicas. */
 final class ShardMatcher implements BatchMatcher.Sink {
-    // Short turns let the gateways work on the start of a burst while its end is matched.
-    private static final int BYTES_A_TURN = 2 << 10;
-    private static final int SLICES_OF_A_BACKLOG = 8;
-    private static final int MAX_BYTES_A_TURN = 128 << 10;
     private static final int LONG_GROUP_BLOCKS = 4;
+    /** Where a batch starts in its message. */
+    private static final int BATCH = Long.BYTES;
 
-    private final Journal journal;
-    private final JournalReader reader;
+    private final Mailbox.Receiver feed;
     private final History history;
-    private final Replication replication;
+    private final SequencerView sequencer;
     private final int markEvery;
     private final EraGuard eraGuard;
-    private final BatchMatcher batches = new BatchMatcher(this);
     private final Census census;
+    private final BatchMatcher batches = new BatchMatcher(this);
     private MatchedState state;
     private Runnable duringLongGroup = () -> {};
     private int blocksInGroup;
 
-    ShardMatcher(MatchedState state, Journal journal, History history, Replication replication, int markEvery) {
+    ShardMatcher(MatchedState state, Crossing crossing, History history, SequencerView sequencer, int markEvery) {
         this.state = state;
-        this.journal = journal;
         this.history = history;
-        this.replication = replication;
+        this.sequencer = sequencer;
         this.markEvery = markEvery;
+        feed = crossing.batches.receiver;
+        eraGuard = new EraGuard(history, sequencer);
         census = new Census(state);
-        reader = journal.newReader();
-        eraGuard = new EraGuard(history, replication);
     }
 
     /** Sets what to do now and then amid the events of an action with very many fills. It must not read the books. */
@@ -70,25 +64,32 @@ final class ShardMatcher implements BatchMatcher.Sink {
         census.publish(state);
     }
 
-    /** Returns whether more could be matched at once. */
-    boolean work() {
-        long stopAt = offset()
-                + Math.min(MAX_BYTES_A_TURN, BYTES_A_TURN + (journal.knownFinal() - offset()) / SLICES_OF_A_BACKLOG);
-        while (offset() < journal.knownFinal() && hasWholeHistory() && !history.isBackedUp()) {
-            if (offset() >= stopAt) {
-                return true;
+    /** Whether the next batch is here, and may be matched now. */
+    boolean hasWork() {
+        while (feed.peek() != Mailbox.EMPTY) {
+            if (feed.message().getLong(0) == offset()) {
+                return hasWholeHistory()
+                        && !history.isBackedUp()
+                        && eraGuard.allows(Batch.epoch(feed.message(), BATCH), state);
             }
-            int batch = reader.find(offset());
-            if (batch == JournalReader.UNREADABLE) {
-                throw new IllegalStateException(
-                        "the journal is damaged at byte " + offset() + "; a restart repairs it from a peer");
+            if (feed.message().getLong(0) > offset()) {
+                throw new IllegalStateException("the matcher was not sent the batch at byte " + offset());
             }
-            if (batch == JournalReader.PENDING || !eraGuard.allows(Batch.epoch(reader.buffer(), batch), state)) {
-                break;
-            }
-            match(reader.buffer(), batch);
+            feed.remove(); // A jump has passed it.
         }
         return false;
+    }
+
+    /** Matches whole batches until about so many bytes are done. */
+    void work(int bytes) {
+        for (long stopAt = offset() + bytes; offset() < stopAt && hasWork(); feed.remove()) {
+            long before = state.position;
+            batches.match(state, feed.message(), BATCH);
+            if (state.position / markEvery != before / markEvery) {
+                sequencer.mark(state.position, state.digest());
+            }
+        }
+        census.publish(state);
     }
 
     @Override
@@ -107,15 +108,6 @@ final class ShardMatcher implements BatchMatcher.Sink {
         blocksInGroup = EventBlock.continuesGroup(block, 0) ? blocksInGroup + 1 : 1;
         if (blocksInGroup % LONG_GROUP_BLOCKS == 0) {
             duringLongGroup.run();
-        }
-    }
-
-    private void match(DirectBuffer buffer, int batch) {
-        long before = state.position;
-        batches.match(state, buffer, batch);
-        census.publish(state);
-        if (state.position / markEvery != before / markEvery) {
-            replication.mark(state.position, state.digest());
         }
     }
 }

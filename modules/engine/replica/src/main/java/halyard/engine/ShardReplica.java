@@ -1,50 +1,46 @@
 package halyard.engine;
 
+import halyard.history.History;
 import halyard.journal.CommitLog;
 import halyard.journal.Journal;
+import halyard.journal.ReplicaIdentity;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Disk;
 import halyard.runtime.Duty;
-import halyard.runtime.Link;
-import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import halyard.runtime.Worker;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.Venue;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * One shard's replica in one site, on one thread. An action's way through it: {@link Caller} reads it, {@link
- * Admission} lets it in, {@link Sequencer} journals it, {@link Replication} makes it final, {@link ShardMatcher} matches
- * it, and {@link EventStream} sends the events to the gateways.
+ * One shard's replica in one site. This is its first thread, the sequencer's, which owns the sockets, the journal and the
+ * latest IDs. {@link Caller} reads an action, {@link Admission} looks its IDs up, {@link Sequencer} journals it, {@link
+ * Replication} makes it final, and {@link MatcherFeed} hands it to the second thread, the {@link MatchingStage}. The
+ * events come back through {@link MatcherView}.
  */
 public final class ShardReplica implements Duty {
     private static final int MAX_FRAME = 1 << 20;
-    private static final int MAX_CALLERS = 1024;
+    /** A backlog of so many steps of credit means that gateways are holding orders back. */
+    private static final int OVERLOAD_STEPS = 48;
 
-    private final ReplicaParts parts;
+    private final Loop loop;
+    private final ReplicaSettings settings;
+    private final Journal journal;
     private final Replication replication;
-    private final ShardMatcher matcher;
-    private final Repeats repeats;
+    private final MatcherView matcher;
+    private final MatcherFeed feed;
     private final Sequencer sequencer;
     private final DiskSpace space;
     private final Room room;
     private final Admission admission;
-    private final Arrivals arrivals;
     private final Controls controls;
-    private final Checkpoints checkpoints;
-    private final Catchup catchup;
-    private final List<Caller> callers = new ArrayList<>();
-    private final long statusIntervalNs;
-    private Phase announcedPhase = Phase.RECOVERING;
-    private int announcedEpoch;
-    private long announcedFairRates;
-    private String announcedNote = "";
-    private long logNoteNs = Long.MAX_VALUE;
-    private long nextStatusNs;
+    private final Callers callers;
+    /** The other thread's. */
+    private final MatcherParts matcherParts;
+
+    private SequencerView.Standing standing = SequencerView.Standing.AT_START;
     private long lastTurnNs;
 
     /** A replica that shares its disk with no other, and so keeps the commit log in its own folder. */
@@ -66,50 +62,76 @@ public final class ShardReplica implements Duty {
             CommitLog log,
             AtomicLong ordersOnDisk,
             ReplicaSettings settings) {
-        parts = ReplicaParts.open(venue, site, shard, loop, disk, log, settings);
-        replication = parts.replication();
-        matcher = parts.matcher();
-        matcher.duringLongGroup(this::publishAtOnce);
-        Worker files = loop.worker("checkpoints");
-        repeats = new Repeats(parts.history(), matcher, settings.maxWaiting());
+        this.loop = loop;
+        this.settings = settings;
+        MatchedState state = CheckpointFile.readLatest(disk, loop.random().nextLong(), loop);
+        var identity = new ReplicaIdentity(venue.id(), venue.shardCount(), shard, site.ordinal());
+        journal = new Journal(loop, disk.folder("journal"), log, settings.journal(), identity, state.anchor());
+        replication = new Replication(venue, site, shard, loop, journal);
         replication.capacities().setOrders(settings.maxOpenOrders());
-        room = new Room(parts.journal(), replication, matcher.census());
-        sequencer = new Sequencer(parts, repeats, room);
-        space = new DiskSpace(parts, ordersOnDisk);
-        admission = new Admission(parts, sequencer, repeats);
-        arrivals = new Arrivals(loop, admission, sequencer.lookahead());
-        controls = new Controls(parts, sequencer, admission);
-        checkpoints = new Checkpoints(parts, files);
-        catchup = new Catchup(parts, checkpoints);
-        statusIntervalNs = venue.tuning().takeoverTimeoutNs() / 4;
+        loop.log("starts at position " + state.position + ", with " + (journal.end() - state.journalOffset)
+                + " bytes of journal after it");
+
+        var crossing = new Crossing(2 * settings.chunkBytes());
+        matcher = new MatcherView(crossing, settings.maxWaiting());
+        var sequencerView = new SequencerView(crossing, matcher, replication, journal);
+        var started = new CompletableFuture<MatchingStage>();
+        crossing.connect(loop, loop.spawn("matcher-" + shard, second -> {
+            var history =
+                    new History(second, disk.folder("history"), settings.history(), venue.id(), state.historyOffset);
+            var books = new ShardMatcher(state, crossing, history, sequencerView, settings.markEvery());
+            started.complete(new MatchingStage(
+                    new MatcherParts(venue, site, shard, second, disk, settings, history, books, sequencerView),
+                    crossing));
+            return started.join();
+        }));
+        matcher.attach(started.join());
+        matcherParts = started.join().parts();
+
+        Census census = matcherParts.matcher().census();
+        var ids = new KnownIds(
+                new SequencedIds(settings.latestIds(), loop.random().nextLong()), matcherParts.history());
+        feed = new MatcherFeed(journal, crossing);
+        sequencer = new Sequencer(loop, journal, replication, matcher, ids, settings.maxInFlightBytes());
+        room = new Room(journal, replication, census);
+        space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);
+        admission = new Admission(replication, sequencer, matcher, room, settings.maxWaiting());
+        controls = new Controls(loop, shard, venue.shardCount(), matcher, sequencer, admission);
+        var arrivals = new Arrivals(admission, shard, venue.shardCount());
+        var credits = new Credits(settings.creditStep());
+        callers = new Callers(
+                new Caller.Desk(venue, shard, loop, replication, matcher, arrivals, credits, controls),
+                census,
+                this::note);
         lastTurnNs = loop.nanoTime();
-        loop.listen(venue.replicaAddress(shard, site), MAX_FRAME, this::accept);
+        matcher.read(admission, lastTurnNs);
+        loop.listen(venue.replicaAddress(shard, site), MAX_FRAME, callers::accept);
     }
 
     @Override
     public long work(long nowNs) {
-        parts.journal().poll();
-        arrivals.flush(nowNs);
+        journal.poll();
         sequencer.seal();
         replication.decide(nowNs, matcher.offset());
-        sequencer.work();
-        if (nowNs - lastTurnNs > statusIntervalNs) {
-            replication.act(nowNs); // After a pause, the peers must hear from it before it works off the backlog.
-        }
-        long deadline = admission.work(nowNs);
-        deadline = Math.min(deadline, controls.work(nowNs));
-        sequencer.seal();
-        deadline = Math.min(deadline, replication.act(nowNs));
+        feedMatcher(nowNs);
+        long deadline = replication.act(nowNs);
 
         long matchedBefore = matcher.offset();
-        boolean more = !space.isFull() && !replication.isBeingFilled(nowNs) && matcher.work();
-        more |= repeats.work(matcher.offset());
-        // Matching frees room, and may be all that a new primary was waiting for.
-        more |= matcher.offset() != matchedBefore
-                && ((replication.isPrimary() && admission.isHeldUp())
-                        || !replication.hasCaughtUp()
-                        || controls.hasNews());
-        deadline = Math.min(deadline, serveCallers(nowNs));
+        long endBefore = journal.end();
+        boolean more = matcher.read(admission, nowNs);
+        sequencer.seal();
+        sequencer.work();
+        room.refresh();
+        deadline = Math.min(deadline, Math.min(admission.work(nowNs), controls.work(nowNs)));
+        sequencer.seal();
+        if (journal.end() != endBefore) {
+            deadline = Math.min(deadline, replication.act(nowNs));
+        }
+        feedMatcher(nowNs);
+        more |= matcher.offset() != matchedBefore && !replication.hasCaughtUp();
+
+        long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * callers.statusIntervalNs());
+        deadline = Math.min(deadline, callers.work(currentPhase(nowNs), sequencer.backlog(nowNs), nowNs, ownPauseNs));
         deadline = Math.min(deadline, keepHouse(nowNs));
         lastTurnNs = nowNs;
         return more ? nowNs : deadline;
@@ -117,134 +139,79 @@ public final class ShardReplica implements Duty {
 
     /** Passes the shard to a peer if this replica leads it and one is fit. */
     public void handOver() {
-        replication.handOver(null, parts.loop().nanoTime());
+        replication.handOver(null, loop.nanoTime());
     }
 
-    /** See {@link halyard.history.History#flush}. */
-    public boolean flushHistory() {
-        return parts.history().flush();
+    /** See {@link History#flush}. */
+    public CompletableFuture<Boolean> flushHistory() {
+        var flushed = new CompletableFuture<Boolean>();
+        matcher.tell(stage -> flushed.complete(stage.parts().history().flush()));
+        return flushed;
     }
 
     public Phase phase() {
-        return announcedPhase;
+        return callers.phase();
     }
 
     public int epoch() {
-        return announcedEpoch;
+        return callers.epoch();
     }
 
-    /** The last position that was matched. */
-    public long position() {
-        return matcher.state().position;
-    }
-
-    /** Covers the books and every event up to {@link #position}. */
-    public long stateDigest() {
-        return matcher.state().digest();
-    }
-
-    /** The end of the last batch that was matched. */
+    /** The end of the last batch that is known here to have been matched. */
     public long matchedOffset() {
         return matcher.offset();
     }
 
     /** For reading only, on the loop's thread. */
     public Journal journal() {
-        return parts.journal();
+        return journal;
+    }
+
+    /** The last position that was matched. Like the next two, it is only for a runtime that has one real thread. */
+    public long position() {
+        return matcherParts.matcher().state().position;
+    }
+
+    /** Covers the books and every event up to {@link #position}. */
+    public long stateDigest() {
+        return matcherParts.matcher().state().digest();
     }
 
     /** How often a question about an ID has gone to disk. */
     public long diskLookups() {
-        return parts.history().diskLookups();
+        return matcherParts.history().diskLookups();
     }
 
-    private LinkHandler accept(Link link) {
-        var caller = new Caller(parts, arrivals, controls, checkpoints, link);
-        callers.add(caller);
-        if (callers.size() > MAX_CALLERS) {
-            link.close();
+    private void feedMatcher(long nowNs) {
+        if (!standing.isOf(replication, space)) {
+            var latest = SequencerView.Standing.of(replication, space);
+            standing = latest;
+            matcher.tell(stage -> stage.onStanding(latest));
         }
-        return caller;
-    }
-
-    private long serveCallers(long nowNs) {
-        Phase phase = currentPhase(nowNs);
-        boolean announce = nowNs >= nextStatusNs || phase != announcedPhase || replication.epoch() != announcedEpoch;
-        if (announce) {
-            nextStatusNs = nowNs + statusIntervalNs;
-            announcedPhase = phase;
-            announcedEpoch = replication.epoch();
-            announceNote(note(nowNs), nowNs);
+        if (!space.isFull() && !replication.isBeingFilled(nowNs)) {
+            feed.work(matcher.offset());
         }
-        long deadline = nextStatusNs;
-        boolean serving = parts.isServing();
-        boolean fairRateDue = announcedFairRates != admission.fairRateChanges();
-        announcedFairRates = admission.fairRateChanges();
-        for (int i = callers.size() - 1; i >= 0; i--) {
-            Caller caller = callers.get(i);
-            if (caller.isFinished()) {
-                callers.remove(i);
-                continue;
-            }
-            deadline = Math.min(deadline, caller.publish(nowNs, serving));
-            if (fairRateDue) {
-                caller.sendFairRate(admission.fairRate());
-            }
-            if (announce || caller.isStatusDue()) {
-                caller.sendStatus(phase, announcedNote);
-            }
-        }
-        return deadline;
-    }
-
-    /** Lets the gateways work on the first fills of a sweep while the rest are being written. */
-    private void publishAtOnce() {
-        for (int i = 0; i < callers.size() && parts.isServing(); i++) {
-            callers.get(i).publishAtOnce(lastTurnNs);
-        }
-    }
-
-    /** A note that lasts is logged too, because it may be all that tells an operator why a shard is halted. */
-    private void announceNote(String note, long nowNs) {
-        if (!note.equals(announcedNote)) {
-            announcedNote = note;
-            logNoteNs =
-                    note.isEmpty() ? Long.MAX_VALUE : nowNs + parts.timeouts().deadLinkNs();
-        } else if (nowNs >= logNoteNs) {
-            logNoteNs = Long.MAX_VALUE;
-            parts.loop().log("note: " + note);
-        }
+        matcher.flush();
     }
 
     private long keepHouse(long nowNs) {
-        long deadline = space.isFull() ? Long.MAX_VALUE : Math.min(checkpoints.work(nowNs), catchup.work(nowNs));
-        long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * statusIntervalNs);
-        long neededByPeers = replication.neededByPeersFrom();
-        int gateways = 0;
-        for (int i = 0; i < callers.size(); i++) {
-            deadline = callers.get(i).work(nowNs, ownPauseNs) ? nowNs : deadline;
-            neededByPeers = Math.min(neededByPeers, callers.get(i).neededFrom());
-            gateways += callers.get(i).isLiveGateway() ? 1 : 0;
+        space.work(nowNs);
+        if (space.isFull()) {
+            return Long.MAX_VALUE;
         }
-        replication.setGateways(gateways);
-        ReplicaSettings settings = parts.settings();
-        long replayFrom = checkpoints.journalOffset();
+        long neededByPeers = Math.min(replication.neededByPeersFrom(), matcher.progress.neededByCopiesFrom);
+        long replayFrom = matcher.progress.replayFrom;
         long keepFrom = Math.max(
                 replayFrom - settings.maxKeptBytes(),
                 Math.min(neededByPeers, replayFrom - settings.checkpointBytes() / 2));
-        space.work(nowNs);
-        if (space.isFull()) {
-            return deadline;
-        }
-        deadline = Math.min(deadline, parts.journal().work(nowNs, Math.max(0, keepFrom)));
-        return Math.min(deadline, parts.history().work(nowNs));
+        return journal.work(nowNs, Math.max(0, keepFrom));
     }
 
     private Phase currentPhase(long nowNs) {
         if (replication.isDiverged()) {
             return Phase.DIVERGED;
         }
-        if (!parts.isServing()) {
+        if (!matcher.isServing(replication)) {
             return Phase.RECOVERING;
         }
         if (admission.isOpen()) {
@@ -253,7 +220,8 @@ public final class ShardReplica implements Duty {
         return replication.hearsPrimary(nowNs) ? Phase.BACKUP : Phase.SEEKING;
     }
 
-    private String note(long nowNs) {
+    private String note() {
+        long nowNs = loop.nanoTime();
         if (space.isFull() && !replication.isDiverged()) {
             return "stopped serving until its disk has room";
         }
@@ -268,9 +236,11 @@ public final class ShardReplica implements Duty {
         if (space.isLow()) {
             return "its disk is nearly full";
         }
-        if (replication.furthestEnd() - matcher.offset() > parts.settings().riskyLagBytes()) {
+        if (replication.furthestEnd() - matcher.offset() > settings.riskyLagBytes()) {
             return "so far behind that a takeover might need over 2 seconds";
         }
-        return admission.isShedding() ? "overloaded, and rejecting new orders" : "";
+        return sequencer.backlog(nowNs) > (long) OVERLOAD_STEPS * settings.creditStep()
+                ? "overloaded, so its gateways hold new orders back or reject them"
+                : "";
     }
 }

@@ -15,11 +15,11 @@ final class SweepRoom {
 
     private record Start(long batchOffset, int firm) {}
 
-    private final ShardMatcher matcher;
+    private final MatcherView matcher;
     private final ArrayDeque<Start> unmatched = new ArrayDeque<>();
     private final Int2IntCounterMap unmatchedByFirm = new Int2IntCounterMap(0);
 
-    SweepRoom(ShardMatcher matcher) {
+    SweepRoom(MatcherView matcher) {
         this.matcher = matcher;
     }
 
@@ -42,7 +42,7 @@ final class SweepRoom {
     /** A firm may have only as many as are still free, so however many it sends, it leaves room for the others. */
     boolean admitsMassCancel(int firm) {
         int free = free(2);
-        return matcher.state().sweeps.countOf(firm) + unmatchedByFirm.get(firm) < free;
+        return matcher.sweepsByFirm().getOrDefault(firm, 0) + unmatchedByFirm.get(firm) < free;
     }
 
     boolean admitsDisconnect() {
@@ -62,8 +62,10 @@ final class SweepRoom {
         while (!unmatched.isEmpty() && unmatched.getFirst().batchOffset < matcher.offset()) {
             unmatchedByFirm.decrementAndGet(unmatched.removeFirst().firm);
         }
-        MatchedState state = matcher.state();
-        int capacity = Math.max(LEAST, Math.min(MOST, MOST_NUMBERS / state.books.instrumentLimit()));
-        return capacity / 8 * (8 - reservedEighths) - state.sweeps.all().size() - unmatched.size();
+        int underWay = matcher.sweepsByFirm().values().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+        int capacity = Math.max(LEAST, Math.min(MOST, MOST_NUMBERS / matcher.progress.instrumentLimit));
+        return capacity / 8 * (8 - reservedEighths) - underWay - unmatched.size();
     }
 }

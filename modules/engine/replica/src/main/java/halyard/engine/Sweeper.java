@@ -21,12 +21,13 @@ final class Sweeper {
 
     private static final long BURST_NS = 1024 * ENTRY_NS;
     private static final long REST_NS = 200_000;
+    private static final int MAX_UNJOURNALED = 1024;
     // Several at once, so that a small sweep doesn't wait for a huge one.
     private static final int MAX_ROUNDS = 32;
     private static final int MAX_ROUNDS_OF_A_FIRM = 4;
 
     private final ShardMatcher matcher;
-    private final Sequencer sequencer;
+    private final SequencerView sequencer;
     private final ArrayDeque<SweepRound> rounds = new ArrayDeque<>();
     /** The sweeps that have had a round in this epoch. */
     private final Set<Long> begun = new HashSet<>();
@@ -35,26 +36,32 @@ final class Sweeper {
     /** When the allowance of entries would be whole again. */
     private long wholeNs;
 
-    Sweeper(ShardMatcher matcher, Sequencer sequencer) {
+    private List<Control> entries = new ArrayList<>();
+    private int unjournaled;
+    private int epoch;
+
+    Sweeper(ShardMatcher matcher, SequencerView sequencer) {
         this.matcher = matcher;
         this.sequencer = sequencer;
     }
 
-    void reset() {
+    /** Starts afresh for an epoch, or with 0 rests. */
+    void lead(int ledEpoch) {
+        epoch = ledEpoch;
+        unjournaled = 0;
         rounds.forEach(SweepRound::close);
         rounds.clear();
         begun.clear();
         seenChanges = -1;
     }
 
-    /** Whether a sweep has started or ended since the last turn. */
-    boolean hasNews() {
-        return seenChanges != matcher.state().sweeps.changes();
+    void onJournaled(int inEpoch, int count) {
+        unjournaled -= inEpoch == epoch ? count : 0;
     }
 
     /** Returns the next deadline. */
     long work(long nowNs) {
-        if (hasNews()) {
+        if (epoch != 0 && seenChanges != matcher.state().sweeps.changes()) {
             beginRounds();
         }
         if (rounds.isEmpty()) {
@@ -69,6 +76,10 @@ final class Sweeper {
                 append(round.takeEntry());
             }
         }
+        if (!entries.isEmpty()) {
+            sequencer.journalSweepEntries(epoch, entries);
+            entries = new ArrayList<>();
+        }
         rounds.addLast(rounds.removeFirst());
         if (rounds.removeIf(SweepRound::isDone)) {
             beginRounds();
@@ -77,12 +88,13 @@ final class Sweeper {
     }
 
     private boolean mayAppend(long nowNs) {
-        return wholeNs - nowNs < BURST_NS && sequencer.hasRoom(true);
+        return wholeNs - nowNs < BURST_NS && unjournaled < MAX_UNJOURNALED;
     }
 
     private void append(@Nullable Control entry) {
         if (entry != null) {
-            sequencer.append(entry);
+            entries.add(entry);
+            unjournaled++;
             wholeNs += ENTRY_NS;
         }
     }

@@ -5,9 +5,10 @@ import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.agrona.collections.Int2IntCounterMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The sweeps that have started and not ended, as of the last batch that was matched. */
@@ -26,7 +27,7 @@ final class Sweeps {
 
     private final TreeMap<Long, Sweep> byId = new TreeMap<>();
     private final Set<Name> massCancels = new HashSet<>();
-    private final Int2IntCounterMap countsByFirm = new Int2IntCounterMap(0);
+
     private long changes;
 
     /** Oldest first. */
@@ -44,8 +45,9 @@ final class Sweeps {
         return massCancels.contains(Name.of(standIn));
     }
 
-    int countOf(int firm) {
-        return countsByFirm.get(firm);
+    /** A copy, with only the firms that have any. */
+    Map<Integer, Integer> countsByFirm() {
+        return byId.values().stream().collect(Collectors.toMap(Sweep::firm, sweep -> 1, Integer::sum));
     }
 
     /** Goes up whenever a sweep starts or ends. */
@@ -55,7 +57,7 @@ final class Sweeps {
 
     void add(Sweep sweep) {
         changes++;
-        countsByFirm.incrementAndGet(sweep.firm());
+
         byId.put(sweep.id, sweep);
         if (sweep.cause == CancelCause.MASS_CANCEL) {
             massCancels.add(Name.of(sweep));
@@ -64,7 +66,7 @@ final class Sweeps {
 
     void remove(Sweep sweep) {
         changes++;
-        countsByFirm.decrementAndGet(sweep.firm());
+
         byId.remove(sweep.id);
         if (sweep.cause == CancelCause.MASS_CANCEL) {
             massCancels.remove(Name.of(sweep));

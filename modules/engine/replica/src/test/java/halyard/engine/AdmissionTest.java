@@ -4,13 +4,14 @@ import static halyard.engine.TestShard.MS;
 import static halyard.engine.TestShard.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import halyard.orders.Side;
 import halyard.venue.Tuning;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,31 +37,45 @@ class AdmissionTest {
     }
 
     @Test
-    void aCancelPassesItsSessionsBacklogAndAReduceDoesNot() {
-        IntStream.range(0, 3000).forEach(unused -> send(1));
+    void aSessionThatWaitsForTheMatcherHoldsUpNoOtherAndOnlyItsCancelsPass() {
+        primaryLoop().stallSpawned(50 * MS);
+        link.sendMassCancel(1, MassCancel.ofAccount(9, 0, ClientId.of("needs-the-matcher")));
+        String own = send(1);
         link.submit(change(ActionKind.REDUCE, 1, "own-reduce"));
+        String other = send(2);
+        world.runFor(10 * MS);
         link.submit(change(ActionKind.CANCEL, 1, "cancel"));
-        link.submit(change(ActionKind.REDUCE, 2, "other-reduce"));
 
-        shard.await(() -> link.matched.size() == 3003);
+        shard.await(() -> link.matched.size() == 4);
 
-        assertThat(link.matched.subList(0, 1000)).contains("cancel", "other-reduce");
-        assertThat(link.matched).last().isEqualTo("own-reduce");
+        assertThat(link.matched).containsExactly(other, "cancel", own, "own-reduce");
     }
 
     @Test
-    void aFloodingSessionTakesTheRejectsAndEveryAttemptIsAnswered() {
-        var quiet = new ArrayList<String>();
-        for (int ms = 0; ms < 1000; ms++) {
-            IntStream.range(0, 200).forEach(unused -> send(1));
-            quiet.add(send(2));
-            world.runFor(MS);
-        }
+    void creditComesBackOnlyAsTheMatcherAdvancesAndItsStallCostsNoTakeover() {
+        int epoch = shard.replicas.get(shard.primary().ordinal()).epoch();
+        primaryLoop().stallSpawned(400 * MS);
+        world.runFor(MS);
+        IntStream.range(0, 50).forEach(unused -> send(1));
+        world.runFor(300 * MS);
+        assertThat(link.ordersReleased).isZero();
 
-        shard.await(() -> link.matched.size() + link.rejected.size() == ids);
+        world.runFor(200 * MS);
 
-        assertThat(link.rejected.size()).isGreaterThan(ids / 3);
-        assertThat(new HashSet<>(link.matched).containsAll(quiet)).isTrue();
+        assertThat(link.ordersReleased).isEqualTo(50);
+        assertThat(link.matched).hasSize(50);
+        assertThat(shard.replicas).extracting(ShardReplica::epoch).containsOnly(epoch);
+    }
+
+    @Test
+    void whatOnlyWaitsForASlowDiskIsReleasedAhead() {
+        shard.loops.forEach(loop -> loop.setWorkerLatency("sync", 200 * MS, 200 * MS));
+        IntStream.range(0, 50).forEach(unused -> send(1));
+        link.submit(change(ActionKind.CANCEL, 1, "cancel"));
+        world.runFor(100 * MS);
+
+        assertThat(link.matched).isEmpty();
+        assertThat(List.of(link.ordersReleased, link.urgentReleased)).containsExactly(50L, 1L);
     }
 
     @Test
@@ -79,27 +94,27 @@ class AdmissionTest {
     }
 
     @Test
-    void theCancelsThatAGatewayHeldForOneSessionAllFit() {
-        for (int i = 0; i < 80_000; i++) {
+    void allTheCancelsThatAFarGatewayHasCreditForFit() {
+        for (int i = 0; i < 32_768; i++) {
             link.submit(change(ActionKind.CANCEL, 1, "held-" + i));
         }
         link.submit(change(ActionKind.REDUCE, 1, "reduce"));
 
-        shard.await(() -> link.matched.size() + link.rejected.size() == 80_001);
+        shard.await(() -> link.matched.size() + link.rejected.size() == 32_769);
 
         assertThat(link.rejected).isEmpty();
     }
 
     @Test
     void anOrderThatWaitedTooLongBehindReducesIsRejectedAndTheyAreNot() {
-        for (int i = 0; i < 60_000; i++) {
+        for (int i = 0; i < 32_768; i++) {
             link.submit(change(ActionKind.REDUCE, 1, "reduce-" + i));
         }
         send(1);
 
-        shard.await(() -> link.matched.size() + link.rejected.size() == 60_001);
+        shard.await(() -> link.matched.size() + link.rejected.size() == 32_769);
 
-        assertThat(link.rejected).containsExactly(60_000L);
+        assertThat(link.rejected).containsExactly(32_768L);
     }
 
     @Test
@@ -187,6 +202,10 @@ class AdmissionTest {
         assertThat(link.rejected).isEmpty();
     }
 
+    private FakeLoop primaryLoop() {
+        return shard.loops.get(shard.primary().ordinal());
+    }
+
     private String send(int session) {
         String id = "order-" + ++ids;
         Action action = order(session, id, Side.BUY, 1, 100);
@@ -210,6 +229,7 @@ class AdmissionTest {
                 usual.history(),
                 3 << 10,
                 usual.maxWaiting(),
+                usual.latestIds(),
                 usual.checkpointBytes(),
                 usual.maxKeptBytes(),
                 usual.chunkBytes(),

@@ -36,7 +36,7 @@ class MemoryBudgetTest {
     @Test
     void tooLittleMemoryIsRefusedWithWhatIsNeeded() {
         assertThatThrownBy(() -> MemoryBudget.divide(512 * MB, 512 * MB, 4, Tuning.DEFAULT))
-                .hasMessageContaining("at least 640 MB")
+                .hasMessageContaining("at least 688 MB")
                 .hasMessageContaining("has 512");
         assertThatThrownBy(() -> MemoryBudget.divide(2048 * MB, 64 * MB, 4, Tuning.DEFAULT))
                 .hasMessageContaining("a heap of at least 128 MB");

@@ -21,9 +21,11 @@ import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
+import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
@@ -38,8 +40,8 @@ import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
-import halyard.shardprotocol.sbe.SubmitEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
+import halyard.shardprotocol.sbe.SubmitsEncoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -64,8 +66,12 @@ final class ShardLink implements LinkHandler {
     boolean closed;
     /** How long each attempt from now on seems to have been held up on its way. */
     long delayNs;
-    /** How long after they are sent its orders may be sequenced, or 0. */
-    long lifeNs;
+    /** How long after they are sent its orders may be sequenced. */
+    long lifeNs = Long.MAX_VALUE;
+    /** The new orders that the replica has released. */
+    long ordersReleased;
+    /** The same for cancels and reduces. */
+    long urgentReleased;
     /** The numbers of the attempts that were rejected, which count from 0 in the order sent. */
     final Set<Long> rejected = new HashSet<>();
 
@@ -144,16 +150,17 @@ final class ShardLink implements LinkHandler {
     long submit(Action action) {
         var bytes = new ExpandableArrayBuffer();
         var writer = new ByteWriter().wrap(bytes, 0);
+        var entry = new SubmitEntry();
+        entry.attempt = attempts;
+        entry.resubmission = true;
+        entry.lifeNs = lifeNs;
+        entry.write(writer);
         action.write(writer);
-        send(frame -> new SubmitEncoder()
+        send(frame -> new SubmitsEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
-                .attempt(attempts)
                 .epoch(replica.epoch())
                 .sentNs(loop.nanoTime() - delayNs)
-                .resubmission(Bool.YES)
-                .graceMs(0)
-                .lifeNs(lifeNs)
-                .putAction(bytes, 0, writer.offset())
+                .putAttempts(bytes, 0, writer.offset())
                 .limit());
         return attempts++;
     }
@@ -189,21 +196,24 @@ final class ShardLink implements LinkHandler {
     /** Sends it twice, so that it is answered as a repeat once it has ended. */
     Control.Swept massCancel(int session, MassCancel request) {
         answered = false;
+        sendMassCancel(session, request);
+        sendMassCancel(session, request);
+        shard.await(() -> answered);
+        return Objects.requireNonNull(events.endedMassCancel());
+    }
+
+    void sendMassCancel(int session, MassCancel request) {
         var bytes = new ExpandableArrayBuffer();
         var writer = new ByteWriter().wrap(bytes, 0);
         request.write(writer);
-        for (int i = 0; i < 2; i++) {
-            send(frame -> new SubmitMassCancelEncoder()
-                    .wrapAndApplyHeader(frame, 0, out)
-                    .attempt(attempts++)
-                    .epoch(replica.epoch())
-                    .sentNs(loop.nanoTime())
-                    .session(session)
-                    .putRequest(bytes, 0, writer.offset())
-                    .limit());
-        }
-        shard.await(() -> answered);
-        return Objects.requireNonNull(events.endedMassCancel());
+        send(frame -> new SubmitMassCancelEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .attempt(attempts++)
+                .epoch(replica.epoch())
+                .sentNs(loop.nanoTime())
+                .session(session)
+                .putRequest(bytes, 0, writer.offset())
+                .limit());
     }
 
     Repeat resubmit(Action action) {
@@ -240,6 +250,11 @@ final class ShardLink implements LinkHandler {
                     }
                     answered = events.endsGroup;
                 }
+            }
+            case CreditDecoder.TEMPLATE_ID -> {
+                var credit = new CreditDecoder().wrapAndApplyHeader(frame, 0, in);
+                ordersReleased = credit.orders();
+                urgentReleased = credit.urgent();
             }
             case RejectDecoder.TEMPLATE_ID -> {
                 var reject = new RejectDecoder().wrapAndApplyHeader(frame, 0, in);

@@ -4,7 +4,8 @@ package halyard.gateway;
  * A gateway's limits.
  *
  * @param pendingAttempts unanswered attempts for each shard; a quarter is kept for cancels and reduces
- * @param replicaBacklogBytes unsent bytes towards a replica above which new orders are rejected; cancels get double
+ * @param credit attempts of each kind that a nearby replica may have taken and not released
+ * @param replicaBacklogBytes unsent bytes towards a replica above which what needs no credit is rejected
  * @param recentBytes how much of each shard's latest history is kept, so that short catch-ups need no replica
  * @param streamBacklogBytes unsent bytes towards a client above which its streams wait for it
  * @param clientBacklogBytes unsent bytes at which a client is closed
@@ -15,6 +16,7 @@ package halyard.gateway;
  */
 public record GatewaySettings(
         int pendingAttempts,
+        int credit,
         int replicaBacklogBytes,
         int recentBytes,
         int streamBacklogBytes,
@@ -25,9 +27,23 @@ public record GatewaySettings(
         int queries) {
 
     public static final GatewaySettings DEFAULT =
-            new GatewaySettings(1 << 18, 2 << 20, 8 << 20, 1 << 20, 64 << 20, 512 << 20, 20_000, 4096, 16_384);
+            new GatewaySettings(1 << 18, 4096, 4 << 20, 8 << 20, 1 << 20, 64 << 20, 512 << 20, 20_000, 4096, 16_384);
 
     /** Small enough that a simulation reaches the limits. */
     public static final GatewaySettings TINY =
-            new GatewaySettings(256, 16 << 10, 16 << 10, 8 << 10, 1 << 20, 8 << 20, 64, 16, 128);
+            new GatewaySettings(256, 8, 32 << 10, 16 << 10, 8 << 10, 1 << 20, 8 << 20, 64, 16, 128);
+
+    public GatewaySettings withCredit(int attempts) {
+        return new GatewaySettings(
+                pendingAttempts,
+                attempts,
+                replicaBacklogBytes,
+                recentBytes,
+                streamBacklogBytes,
+                clientBacklogBytes,
+                totalBacklogBytes,
+                sessions,
+                strangers,
+                queries);
+    }
 }

@@ -16,10 +16,11 @@ import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
-import halyard.shardprotocol.sbe.FairRateEncoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
@@ -38,7 +39,7 @@ import halyard.shardprotocol.sbe.RejectEncoder;
 import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
-import halyard.shardprotocol.sbe.SubmitDecoder;
+import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
@@ -81,6 +82,10 @@ final class ScriptedReplica implements Duty {
     int confirmsAhead;
 
     int pagesRead;
+    /** It matches, and sends no events. */
+    boolean holdingEvents;
+    /** It gives no credit back by itself. */
+    boolean withholding;
 
     private final ScriptedShard shard;
     private final List<Peer> peers = new ArrayList<>();
@@ -109,11 +114,9 @@ final class ScriptedReplica implements Duty {
         wake();
     }
 
-    void announceFairRate(int perSecond) {
-        peers.forEach(peer -> peer.send(frame -> new FairRateEncoder()
-                .wrapAndApplyHeader(frame, 0, out)
-                .perSecond(perSecond)
-                .limit()));
+    /** Releases up to so many more attempts of each kind on each link, while it is {@link #withholding}. */
+    void release(int orders, int urgent) {
+        peers.forEach(peer -> peer.release(orders, urgent));
         wake();
     }
 
@@ -135,7 +138,9 @@ final class ScriptedReplica implements Duty {
             statusDueNs = nowNs + 40_000_000;
             peers.forEach(Peer::sendStatus);
         }
-        peers.forEach(Peer::sendEvents);
+        if (!holdingEvents) {
+            peers.forEach(Peer::sendEvents);
+        }
         return statusDueNs;
     }
 
@@ -143,6 +148,8 @@ final class ScriptedReplica implements Duty {
         private final Link link;
         private final MessageHeaderDecoder in = new MessageHeaderDecoder();
         private final Map<Long, ArrayDeque<byte[]>> views = new HashMap<>();
+        private final long[] taken = new long[2];
+        private final long[] released = new long[2];
         private int following = -1;
 
         Peer(Link link) {
@@ -177,7 +184,7 @@ final class ScriptedReplica implements Duty {
                     }
                 }
                 case UnfollowDecoder.TEMPLATE_ID -> following = -1;
-                case SubmitDecoder.TEMPLATE_ID -> submit(new SubmitDecoder().wrapAndApplyHeader(frame, 0, in));
+                case SubmitsDecoder.TEMPLATE_ID -> take(new SubmitsDecoder().wrapAndApplyHeader(frame, 0, in));
                 case ReadHistoryDecoder.TEMPLATE_ID -> read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in));
                 case QueryFreshDecoder.TEMPLATE_ID ->
                     confirm(new QueryFreshDecoder()
@@ -229,22 +236,44 @@ final class ScriptedReplica implements Duty {
             }
         }
 
-        private void submit(SubmitDecoder submit) {
-            var action = new Action();
-            action.read(bytesAt(submit.buffer(), submit.limit()));
-            attempts.add(action.clientId + "@" + submit.epoch());
+        void release(int orders, int urgent) {
+            released[0] = Math.min(taken[0], released[0] + orders);
+            released[1] = Math.min(taken[1], released[1] + urgent);
+            send(frame -> new CreditEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .orders(released[0])
+                    .urgent(released[1])
+                    .limit());
+        }
+
+        private void take(SubmitsDecoder submits) {
+            var entry = new SubmitEntry();
+            for (ByteReader entries = bytesAt(submits.buffer(), submits.limit()); entries.hasMore(); ) {
+                var action = new Action();
+                entry.read(entries);
+                action.read(entries);
+                taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
+                submit(entry.attempt, submits.epoch(), action);
+            }
+            if (!withholding) {
+                release(Integer.MAX_VALUE, Integer.MAX_VALUE);
+            }
+        }
+
+        private void submit(long number, int sentTo, Action action) {
+            attempts.add(action.clientId + "@" + sentTo);
             if (swallowing) {
                 return;
             }
             ScriptedShard.Group group = shard.find(action);
-            RejectCause cause = phase != Phase.PRIMARY || submit.epoch() == 0
+            RejectCause cause = phase != Phase.PRIMARY || sentTo == 0
                     ? RejectCause.NO_PRIMARY
-                    : submit.epoch() != epoch ? RejectCause.EPOCH_ENDED : rejecting;
+                    : sentTo != epoch ? RejectCause.EPOCH_ENDED : rejecting;
             if (group != null) {
                 for (byte[] part : group.parts()) {
                     send(frame -> new RepeatEncoder()
                             .wrapAndApplyHeader(frame, 0, out)
-                            .attempt(submit.attempt())
+                            .attempt(number)
                             .position(group.position())
                             .epoch(group.epoch())
                             .timeMicros(group.position())
@@ -254,7 +283,7 @@ final class ScriptedReplica implements Duty {
             } else if (cause != null) {
                 send(frame -> new RejectEncoder()
                         .wrapAndApplyHeader(frame, 0, out)
-                        .attempt(submit.attempt())
+                        .attempt(number)
                         .cause((short) cause.ordinal())
                         .limit());
             } else {

@@ -38,7 +38,7 @@ final class TestVenue {
     private final GatewayNode node;
 
     TestVenue(Site site) {
-        this(site, GatewaySettings.TINY, 1);
+        this(site, GatewaySettings.TINY.withCredit(GatewaySettings.TINY.pendingAttempts()), 1);
     }
 
     TestVenue(Site site, GatewaySettings settings, long seed) {

@@ -1,6 +1,7 @@
 package halyard.fuzz;
 
 import halyard.runtime.Address;
+import halyard.runtime.Duty;
 import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -80,7 +82,29 @@ final class GarblingLoop implements ForwardingLoop {
 
     @Override
     public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
-        return loop.connect(address, maxFrameLength, new LinkHandler() {
+        return connectFrom(loop, address, maxFrameLength, handler);
+    }
+
+    /** A replica calls its peers from its second loop. */
+    @Override
+    public Loop spawn(String name, Function<Loop, Duty> dutyFactory) {
+        return loop.spawn(
+                name,
+                second -> dutyFactory.apply(new ForwardingLoop() {
+                    @Override
+                    public Loop loop() {
+                        return second;
+                    }
+
+                    @Override
+                    public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
+                        return connectFrom(second, address, maxFrameLength, handler);
+                    }
+                }));
+    }
+
+    private Link connectFrom(Loop dialler, Address address, int maxFrameLength, LinkHandler handler) {
+        return dialler.connect(address, maxFrameLength, new LinkHandler() {
             @Override
             public void onOpen(Link link) {
                 handler.onOpen(link);

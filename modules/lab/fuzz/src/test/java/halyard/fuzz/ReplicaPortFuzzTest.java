@@ -9,6 +9,7 @@ import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
+import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
 import halyard.shardprotocol.sbe.CopyHistoryEncoder;
@@ -25,22 +26,23 @@ import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
-import halyard.shardprotocol.sbe.SubmitDecoder;
-import halyard.shardprotocol.sbe.SubmitEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
+import halyard.shardprotocol.sbe.SubmitsDecoder;
+import halyard.shardprotocol.sbe.SubmitsEncoder;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What gateways, operators and copying peers send to a replica. */
 class ReplicaPortFuzzTest {
-    private static final int EPOCH_AT = MessageHeaderEncoder.ENCODED_LENGTH + SubmitEncoder.epochEncodingOffset();
+    private static final int EPOCH_AT = MessageHeaderEncoder.ENCODED_LENGTH + SubmitsEncoder.epochEncodingOffset();
 
-    private static final Set<Integer> SUBMITS = Set.of(SubmitDecoder.TEMPLATE_ID, SubmitMassCancelDecoder.TEMPLATE_ID);
+    private static final Set<Integer> SUBMITS = Set.of(SubmitsDecoder.TEMPLATE_ID, SubmitMassCancelDecoder.TEMPLATE_ID);
 
     private static @Nullable FuzzedVenue shared;
 
@@ -168,10 +170,15 @@ class ReplicaPortFuzzTest {
     }
 
     private static byte[] submit(Action action) {
-        byte[] bytes = Actions.encode(List.of(action));
-        return Frames.encode(frame -> new SubmitEncoder()
+        var bytes = new ExpandableArrayBuffer();
+        var writer = new ByteWriter().wrap(bytes, 0);
+        var entry = new SubmitEntry();
+        entry.lifeNs = Long.MAX_VALUE;
+        entry.write(writer);
+        action.write(writer);
+        return Frames.encode(frame -> new SubmitsEncoder()
                 .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
-                .putAction(bytes, 0, bytes.length)
+                .putAttempts(bytes, 0, writer.offset())
                 .limit());
     }
 }

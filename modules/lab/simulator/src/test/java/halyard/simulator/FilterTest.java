@@ -188,7 +188,7 @@ final class FilterTest {
                         }
                         return method.invoke(loop, arguments);
                     });
-            core = new GatewayCore(venue.venue, site, counting, GatewaySettings.TINY);
+            core = new GatewayCore(venue.venue, site, counting, GatewaySettings.TINY.withCredit(64));
             loop.start(self -> core);
         }
 

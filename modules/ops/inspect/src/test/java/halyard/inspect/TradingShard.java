@@ -15,12 +15,12 @@ import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
-import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.Phase;
-import halyard.shardprotocol.sbe.SubmitEncoder;
+import halyard.shardprotocol.sbe.SubmitsEncoder;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
@@ -165,16 +165,16 @@ final class TradingShard implements LinkHandler {
     private void submit(Link to, Action action, int epoch) {
         var bytes = new ExpandableArrayBuffer();
         var writer = new ByteWriter().wrap(bytes, 0);
+        var entry = new SubmitEntry();
+        entry.attempt = attempts++;
+        entry.lifeNs = Long.MAX_VALUE;
+        entry.write(writer);
         action.write(writer);
-        to.commit(new SubmitEncoder()
+        to.commit(new SubmitsEncoder()
                 .wrapAndApplyHeader(to.claim(256), 0, header)
-                .attempt(attempts++)
                 .epoch(epoch)
                 .sentNs(caller.nanoTime())
-                .resubmission(Bool.NO)
-                .graceMs(0)
-                .lifeNs(0)
-                .putAction(bytes, 0, writer.offset())
+                .putAttempts(bytes, 0, writer.offset())
                 .limit());
     }
 

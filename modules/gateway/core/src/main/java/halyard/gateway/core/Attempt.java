@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
     /** In place of an epoch: any replica just looks the ID up. */
     static final int LOOKUP = 0;
-    /** In place of an epoch: not sent, and waiting for a primary. */
+    /** In place of an epoch: not sent, and waiting in the {@link Backlog}. */
     static final int HELD = -1;
 
     final Action action = new Action();
@@ -37,6 +37,19 @@ final class Attempt {
     /** Why it was only looked up. */
     RejectCause lookupCause = RejectCause.OVERLOAD;
 
+    // For the Backlog.
+    Lane.@Nullable Line line;
+
+    @Nullable
+    Attempt ahead;
+
+    @Nullable
+    Attempt behind;
+
+    long queuedAs;
+    boolean isHeldCancel;
+
+    // For the AttemptTable.
     int bucket;
 
     @Nullable

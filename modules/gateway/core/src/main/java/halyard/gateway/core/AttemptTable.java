@@ -1,15 +1,35 @@
 package halyard.gateway.core;
 
 import halyard.orders.Action;
+import halyard.orders.SessionKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.BitUtil;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's unanswered attempts, by number, by ID and by age. It grows to its working size and then makes no garbage. */
 final class AttemptTable {
     private static final int SLOT_BITS = 24;
+    private static final int QUIET_PENDING = 32;
+
+    /** Pending attempts by kind, of one firm or of all. */
+    static final class Share {
+        private int orders;
+        private int urgent;
+
+        private void count(Action action, int change) {
+            if (action.kind.isUrgent()) {
+                urgent += change;
+            } else {
+                orders += change;
+            }
+        }
+    }
+
+    private final Share all = new Share();
+    private final Int2ObjectHashMap<Share> byFirm = new Int2ObjectHashMap<>();
 
     private final int shard;
     private final int capacity;
@@ -31,16 +51,24 @@ final class AttemptTable {
     }
 
     /**
-     * Whether the session may add an attempt and leave {@code reservedEighths} of the table alone. It may have only
-     * as many as are still free, so however loud it is, it leaves half of the room to others.
+     * New orders leave a quarter of the table to cancels and reduces. A firm may have only as many of a kind as places
+     * are still free, so however loud it is, it leaves room to others. Beyond that it may cancel each of its orders,
+     * and a quiet session of its own goes on.
      */
-    boolean admits(Session session, int reservedEighths) {
-        int room = capacity - capacity / 8 * reservedEighths - (slots.size() - free.size());
-        return session.pendingAttempts[shard] < room;
+    boolean admits(Session session, boolean urgent) {
+        Share share = shareOf(session);
+        int free = capacity - all.orders - all.urgent;
+        int room = urgent ? free : Math.min(free, capacity - capacity / 4 - all.orders);
+        return room > 0 && ((urgent ? share.urgent - share.orders : share.orders) < room || isQuiet(session));
     }
 
-    boolean isFull() {
-        return slots.size() - free.size() == capacity;
+    /** For a resubmission that is only looked up, when {@link #admits} says no. It leaves an eighth of the table. */
+    boolean admitsLookup(Session session) {
+        return shareOf(session).orders < capacity - capacity / 8 - all.orders - all.urgent;
+    }
+
+    boolean isQuiet(Session session) {
+        return session.pendingAttempts[shard] <= Math.min(QUIET_PENDING, capacity / 32);
     }
 
     Attempt add(Session session, Action action) {
@@ -51,6 +79,8 @@ final class AttemptTable {
         }
         attempt.session = session;
         session.pendingAttempts[shard]++;
+        shareOf(session).count(action, 1);
+        all.count(action, 1);
         attempt.action.set(action);
         attempt.bucket = bucketOf(action);
         attempt.nextInBucket = buckets[attempt.bucket];
@@ -109,6 +139,8 @@ final class AttemptTable {
             attempt.newer.older = attempt.older;
         }
         attempt.owner().pendingAttempts[shard]--;
+        shareOf(attempt.owner()).count(attempt.action, -1);
+        all.count(attempt.action, -1);
         attempt.session = null;
         renumber(attempt);
         free.add(attempt);
@@ -121,6 +153,15 @@ final class AttemptTable {
             count += at.isFor(action) ? 1 : 0;
         }
         return count >= limit;
+    }
+
+    private Share shareOf(Session session) {
+        Share share = session.shares[shard];
+        if (share == null) {
+            share = byFirm.computeIfAbsent(SessionKey.firm(session.key), (int firm) -> new Share());
+            session.shares[shard] = share;
+        }
+        return share;
     }
 
     private int bucketOf(Action action) {

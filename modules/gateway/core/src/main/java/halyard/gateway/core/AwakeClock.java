@@ -24,6 +24,11 @@ final class AwakeClock {
         return busyNs;
     }
 
+    /** When this turn began, on the loop's own clock. */
+    long turnNs() {
+        return lastTurnNs;
+    }
+
     long since(long thenNs) {
         return nowNs - thenNs;
     }

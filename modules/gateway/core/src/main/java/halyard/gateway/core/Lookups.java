@@ -95,7 +95,7 @@ final class Lookups {
             return false;
         }
         if (asked.size() >= context.settings().queries()
-                || link.requests.backlog() > 2L * context.settings().replicaBacklogBytes()) {
+                || link.requests.backlog() > context.settings().replicaBacklogBytes()) {
             listener.onFailed(RejectCause.OVERLOAD);
             return false;
         }

@@ -168,7 +168,7 @@ final class MassCancels {
         if (to == null
                 || (to.equals(part.link) && to.generation == part.generation && epoch == part.epoch)
                 || context.clock().nowNs() < part.notBeforeNs
-                || to.requests.backlog() > 3L * context.settings().replicaBacklogBytes()) {
+                || to.requests.backlog() > 2L * context.settings().replicaBacklogBytes()) {
             return;
         }
         sent.remove(part.number);

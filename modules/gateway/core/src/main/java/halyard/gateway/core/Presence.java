@@ -38,7 +38,7 @@ final class Presence {
             ReplicaLink primary = shard.replicas.primary();
             // Beyond the room of every attempt, so that a flood of orders can't pass for a disconnect.
             if (primary != null
-                    && primary.requests.backlog() < 4L * context.settings().replicaBacklogBytes()) {
+                    && primary.requests.backlog() < 3L * context.settings().replicaBacklogBytes()) {
                 primary.requests.presence(guards);
             }
         }

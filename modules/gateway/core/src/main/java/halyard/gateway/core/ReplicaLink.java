@@ -11,8 +11,8 @@ import halyard.runtime.Dials;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ReplicaFrames;
+import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
-import halyard.shardprotocol.sbe.FairRateDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.Phase;
@@ -57,7 +57,7 @@ final class ReplicaLink implements LinkHandler {
     private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
     private final EventsDecoder events = new EventsDecoder();
     private final RejectDecoder reject = new RejectDecoder();
-    private final FairRateDecoder fairRate = new FairRateDecoder();
+    private final CreditDecoder credit = new CreditDecoder();
     private final RepeatDecoder repeat = new RepeatDecoder();
     private @Nullable Link link;
     private long heardNs;
@@ -70,7 +70,7 @@ final class ReplicaLink implements LinkHandler {
         this.clock = context.clock();
         this.shard = shard;
         this.site = site;
-        requests = new ReplicaRequests(shard.interests);
+        requests = new ReplicaRequests(context.loop(), shard.interests, context.creditWith(site));
         Address address = context.venue().route(context.site(), context.venue().replicaAddress(shard.index, site));
         dials = new Dials(
                 () -> context.loop().connect(address, MAX_FRAME_LENGTH, this),
@@ -193,9 +193,7 @@ final class ReplicaLink implements LinkHandler {
                 reject.wrapAndApplyHeader(frame, 0, header);
                 shard.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
             }
-            case FairRateDecoder.TEMPLATE_ID ->
-                shard.router.onFairRate(
-                        this, fairRate.wrapAndApplyHeader(frame, 0, header).perSecond());
+            case CreditDecoder.TEMPLATE_ID -> requests.onCredit(credit.wrapAndApplyHeader(frame, 0, header));
             case FilteredDecoder.TEMPLATE_ID -> {
                 filterVersion = Math.max(
                         filterVersion,

@@ -3,9 +3,11 @@ package halyard.gateway.core;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
 import halyard.runtime.Link;
-import halyard.shardprotocol.sbe.Bool;
+import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
 import halyard.shardprotocol.sbe.FilterEncoder;
@@ -19,7 +21,6 @@ import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
-import halyard.shardprotocol.sbe.SubmitEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.UnfollowEncoder;
 import halyard.venue.Venue;
@@ -32,24 +33,56 @@ import org.jspecify.annotations.Nullable;
 /** Encodes what a gateway sends to a replica. Without a link, it is dropped. */
 final class ReplicaRequests {
     private static final int ROOM = 64 + Action.MAX_ENCODED_LENGTH;
-    private static final int LENGTH_PREFIX = SubmitEncoder.actionHeaderLength();
+    private static final int LENGTH_PREFIX = Integer.BYTES;
     private static final int MAX_TOPICS_IN_A_MESSAGE = 16_384;
 
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
-    private final SubmitEncoder submit = new SubmitEncoder();
+    private final SubmitBatch batch = new SubmitBatch();
     private final PingEncoder ping = new PingEncoder();
     private final ByteWriter out = new ByteWriter();
     private final Gate gate = new Gate();
     private final Interests interests;
+    private final Loop loop;
+    private final int window;
     private @Nullable Link link;
 
-    ReplicaRequests(Interests interests) {
+    // Attempts on the present link, by kind.
+    private long ordersSent;
+    private long urgentSent;
+    private long ordersReleased;
+    private long urgentReleased;
+
+    /** It may have {@code window} attempts of each kind that the replica has not released. */
+    ReplicaRequests(Loop loop, Interests interests, int window) {
+        this.loop = loop;
+        this.window = window;
         this.interests = interests;
     }
 
     void use(@Nullable Link open) {
         link = open;
         gate.clear();
+        batch.finish();
+        ordersSent = 0;
+        urgentSent = 0;
+        ordersReleased = 0;
+        urgentReleased = 0;
+    }
+
+    /** How many more attempts of a kind may be sent now. */
+    int credit(boolean urgent) {
+        return (int) Math.max(0, window - (urgent ? urgentSent - urgentReleased : ordersSent - ordersReleased));
+    }
+
+    void onCredit(CreditDecoder credit) {
+        if (credit.orders() < ordersReleased
+                || credit.orders() > ordersSent
+                || credit.urgent() < urgentReleased
+                || credit.urgent() > urgentSent) {
+            throw new MalformedDataException("it released attempts that it was not sent");
+        }
+        ordersReleased = credit.orders();
+        urgentReleased = credit.urgent();
     }
 
     boolean isOpen() {
@@ -73,20 +106,40 @@ final class ReplicaRequests {
         commit(ping.wrapAndApplyHeader(claim(ROOM), 0, header).sentNs(sentNs).limit());
     }
 
-    void submit(Attempt attempt, long sentNs) {
-        MutableDirectBuffer frame = claim(ROOM);
-        submit.wrapAndApplyHeader(frame, 0, header)
-                .attempt(attempt.number)
-                .epoch(attempt.epoch)
-                .sentNs(sentNs)
-                .resubmission(attempt.resubmission ? Bool.YES : Bool.NO)
-                .graceMs(attempt.graceMs)
-                .lifeNs(attempt.expiresNs - sentNs);
-        attempt.action.write(out.wrap(frame, submit.limit() + LENGTH_PREFIX));
-        commitAttempt(frame, submit.limit(), attempt.action.session);
+    /** It leaves with the rest of this turn's, at {@link #flushAttempts} or once they fill a message. */
+    void submit(Attempt attempt, long nowNs) {
+        long awaited = interests.awaitedBy(attempt.action.session);
+        if (awaited != 0 || !batch.suits(attempt)) {
+            flushAttempts();
+        }
+        if (batch.isEmpty()) {
+            loop.wake(); // This turn's flush may be over.
+        }
+        batch.add(attempt, nowNs);
+        if (attempt.epoch != Attempt.LOOKUP) {
+            urgentSent += attempt.action.kind.isUrgent() ? 1 : 0;
+            ordersSent += attempt.action.kind.isUrgent() ? 0 : 1;
+        }
+        if (awaited != 0) {
+            gate.hold(awaited, batch.frame(), batch.finish());
+        } else if (batch.isFull() && link != null) {
+            flushAttempts();
+            link.flush();
+        } else if (link == null) {
+            batch.finish();
+        }
+    }
+
+    void flushAttempts() {
+        if (!batch.isEmpty()) {
+            int length = batch.finish();
+            claim(length).putBytes(0, batch.frame(), 0, length);
+            commit(length);
+        }
     }
 
     void massCancel(long number, int epoch, long sentNs, int session, MassCancel request) {
+        flushAttempts();
         MutableDirectBuffer frame = claim(ROOM);
         var message = new SubmitMassCancelEncoder()
                 .wrapAndApplyHeader(frame, 0, header)

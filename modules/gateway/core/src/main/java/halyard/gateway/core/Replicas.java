@@ -17,6 +17,8 @@ final class Replicas {
     private final ReplicaLink[] links = new ReplicaLink[Site.COUNT];
 
     private final Pace[] paces = new Pace[Site.COUNT];
+    private final Pace streamPace;
+    private boolean streamIsBehind;
     private @Nullable ReplicaLink primary;
     private @Nullable ReplicaLink source;
     private int streamEpoch;
@@ -31,7 +33,10 @@ final class Replicas {
         List<Site> byDistance = List.of(
                 context.site(), context.site().nearest(), sites.iterator().next());
         Arrays.setAll(links, i -> new ReplicaLink(context, shard, byDistance.get(i)));
-        Arrays.setAll(paces, i -> new Pace(clock));
+        Arrays.setAll(paces, i -> new Pace(clock, 2));
+        // Longer, so that a replica that lags is left before the stream is blamed.
+        streamPace = new Pace(clock, 3);
+        streamPace.lagging = false;
     }
 
     /** Where attempts go. */
@@ -46,6 +51,11 @@ final class Replicas {
         return source;
     }
 
+    /** Whether this gateway can't read events as fast as they are made. Loud sessions must then not add to them. */
+    boolean isStreamBehind() {
+        return streamIsBehind;
+    }
+
     void work() {
         for (ReplicaLink link : links) {
             link.work();
@@ -53,6 +63,12 @@ final class Replicas {
         choose();
         if (source != null) {
             shard.interests.sendChanges(source.requests);
+        }
+    }
+
+    void flushAttempts() {
+        for (ReplicaLink link : links) {
+            link.requests.flushAttempts();
         }
     }
 
@@ -149,6 +165,7 @@ final class Replicas {
         for (ReplicaLink link : links) {
             front = link.isServing() ? Math.max(front, link.position) : front;
         }
+        streamIsBehind = !streamPace.keepsUp(shard.streams.position(), front);
         ReplicaLink best = null;
         for (int i = links.length - 1; i >= 0; i--) {
             if (!links[i].isServing()) {
@@ -173,11 +190,14 @@ final class Replicas {
     /** Judges a replica by how long it takes to reach a position that another has reported. */
     private static final class Pace {
         private final AwakeClock clock;
+        private final int timeouts;
         private long target;
         private long targetNs;
         private boolean lagging = true;
 
-        Pace(AwakeClock clock) {
+        /** It lags once it takes so many timeouts. */
+        Pace(AwakeClock clock, int timeouts) {
+            this.timeouts = timeouts;
             this.clock = clock;
         }
 
@@ -192,7 +212,7 @@ final class Replicas {
                 // The two thresholds differ, so that a replica on the edge doesn't flap.
                 lagging &= tookNs > clock.timeoutNs();
                 aimAt(front);
-            } else if (tookNs > 2 * clock.timeoutNs()) {
+            } else if (tookNs > timeouts * clock.timeoutNs()) {
                 lagging = true;
             }
             return !lagging || position >= front;

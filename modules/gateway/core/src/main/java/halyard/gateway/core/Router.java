@@ -5,27 +5,18 @@ import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
-import org.agrona.collections.LongArrayQueue;
 
 /** Sends a shard's attempts and gives each exactly one answer. It says "not sequenced" only when that is certain. */
 final class Router {
     // Clients are promised an explicit answer within two seconds.
     private static final long ANSWER_LIMIT_NS = 1_500_000_000;
-    /** Longer than a primary keeps an order waiting, and soon enough to save the rest from the answer limit. */
-    private static final long BEHIND_NS = 500_000_000;
 
     private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
-    private static final int QUIET_PENDING = 32;
-    // Eighths of the table that each kind of attempt must leave free.
-    private static final int NEW_ORDERS_LEAVE = 2;
-    private static final int LOOKUPS_LEAVE = 1;
-    // How far each kind may fill a link. A reduce can't be held, so it has room that held cancels don't take.
-    private static final int LOUD_SHARE = 1;
-    private static final int FAVOURED_SHARE = 2;
-    private static final int REDUCE_SHARE = 3;
+
     /** In place of an epoch: sequenced, so no takeover ends it, but its session has yet to be sent the ack. */
     private static final int AWAITING_REPORT = Integer.MAX_VALUE;
 
@@ -35,18 +26,15 @@ final class Router {
     private final Int2ObjectHashMap<Session> sessions;
     private final AttemptTable table;
     private final ShardRules rules;
-    private final Throttle throttle;
-    /** The numbers of held cancels. Those that have been answered since are skipped. */
-    private final LongArrayQueue held = new LongArrayQueue();
+    private final Backlog backlog;
+    private final Lane.Exit sendWaiting = this::sendWaiting;
+    private final Lane.Exit shedOrder = this::shedOrder;
     /** The numbers of attempts that get a copy of the group now being read. */
     private final LongArrayList awaitingCopy = new LongArrayList();
 
     private final RepeatedGroup copy = new RepeatedGroup();
     private int newestEpoch;
-    /** The stream has shown an attempt that came this late, or older ones were only then sent. */
-    private long currentAsOfNs;
-    /** Acks are so late, on their way or in this gateway's sockets, that loud sessions must not add to them. */
-    private boolean behind;
+    private boolean hadPrimary;
 
     Router(Context context, int shard, Replicas replicas, ShardRules rules, Int2ObjectHashMap<Session> sessions) {
         this.rules = rules;
@@ -54,7 +42,7 @@ final class Router {
         this.shard = shard;
         this.replicas = replicas;
         this.sessions = sessions;
-        throttle = new Throttle(context, shard);
+        backlog = new Backlog(context.clock(), shard);
         table = new AttemptTable(
                 shard,
                 context.settings().pendingAttempts(),
@@ -65,15 +53,9 @@ final class Router {
         long nowNs = context.loop().nanoTime();
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
-        boolean assured = urgent && throttle.assures(session);
-        boolean admitted = assured
-                ? !table.isFull()
-                : withinRate
-                        && (urgent || nowNs < expiresNs)
-                        && (!behind || isQuiet(session))
-                        && table.admits(session, urgent ? 0 : NEW_ORDERS_LEAVE)
-                        && throttle.passes(session, action);
-        if (!(admitted || (resubmission && table.admits(session, LOOKUPS_LEAVE)))
+        boolean admitted =
+                withinRate && (urgent || isInTime(session, action, expiresNs - nowNs)) && table.admits(session, urgent);
+        if (!(admitted || (resubmission && table.admitsLookup(session)))
                 || table.isCrowded(action, MAX_ATTEMPTS_AT_ONE_ACTION)) {
             session.reject(request, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT, null);
             return;
@@ -86,15 +68,27 @@ final class Router {
         attempt.arrivedNs = context.clock().busyNs();
         attempt.receivedNs = nowNs;
         attempt.expiresNs = expiresNs;
+
         ReplicaLink primary = replicas.primary();
-        ReplicaLink source = replicas.source();
-        if (admitted && primary != null && hasRoom(primary, linkShare(attempt)) && (urgent || held.isEmpty())) {
-            send(attempt, primary, primary.epoch, attempt.receivedNs);
-        } else if (resubmission && source != null && hasRoom(source, FAVOURED_SHARE)) {
-            attempt.lookupCause = withinRate ? ownCause() : RejectCause.RATE_LIMIT;
-            send(attempt, source, Attempt.LOOKUP);
+        if (!admitted || primary == null) {
+            turnAway(attempt, withinRate ? ownCause() : RejectCause.RATE_LIMIT);
+        } else if (primary.requests.credit(urgent) > 0 && backlog.isClearFor(attempt)) {
+            send(attempt, primary, primary.epoch, nowNs);
         } else {
-            holdOrReject(attempt, ownCause());
+            enqueue(attempt, false);
+        }
+    }
+
+    /** A mass cancel may pass nothing of its own session's. What waits is rejected if it adds risk, and else sent. */
+    void clearWayFor(Session session) {
+        for (Attempt attempt = backlog.firstOf(session);
+                attempt != null && replicas.primary() != null;
+                attempt = backlog.firstOf(session)) {
+            if (attempt.action.kind.isUrgent()) {
+                sendWaiting(attempt);
+            } else {
+                shedOrder(attempt);
+            }
         }
     }
 
@@ -118,13 +112,7 @@ final class Router {
         } else {
             reject(attempt, cause);
         }
-        releaseHeld();
-    }
-
-    void onFairRate(ReplicaLink from, int perSecond) {
-        if (from.equals(replicas.primary())) {
-            throttle.onFairRate(perSecond);
-        }
+        serveBacklog();
     }
 
     void onRepeat(long number, RepeatedGroup group) {
@@ -172,34 +160,36 @@ final class Router {
                 if (attempt.owner().isOpen()) {
                     holdOrReject(attempt, RejectCause.EPOCH_ENDED);
                 } else {
-                    table.remove(attempt);
+                    forget(attempt);
                 }
             }
         }
-        releaseHeld();
+        serveBacklog();
     }
 
-    /** Sends the cancels that are waiting for a primary, if there is one. */
-    void releaseHeld() {
+    /** Sends what is waiting, as far as there is a primary and credit. Only cancels outlast a primary. */
+    void serveBacklog() {
         ReplicaLink primary = replicas.primary();
-        if (primary != null && primary.epoch > newestEpoch) {
+        if (primary == null) {
+            if (hadPrimary) {
+                hadPrimary = false;
+                backlog.forEach(this::keepOnlyCancel);
+            }
+            return;
+        }
+        hadPrimary = true;
+        if (primary.epoch > newestEpoch) {
             newestEpoch = primary.epoch;
-            currentAsOfNs = context.clock().busyNs();
+
             resendDoubtfulCancels(primary);
         }
-        while (!held.isEmpty()) {
-            Attempt attempt = table.find(held.peekLong());
-            if (attempt != null) {
-                if (primary == null || !hasRoom(primary, FAVOURED_SHARE)) {
-                    return;
-                }
-                send(attempt, primary, primary.epoch);
-            }
-            held.pollLong();
+        if (!backlog.isEmpty()) {
+            backlog.serve(primary.requests, sendWaiting);
         }
     }
 
-    void work() {
+    /** Returns how long it can wait for its next turn. */
+    long work() {
         for (Attempt attempt = table.oldest();
                 attempt != null && context.clock().busyNs() - attempt.arrivedNs > ANSWER_LIMIT_NS;
                 attempt = table.oldest()) {
@@ -207,14 +197,13 @@ final class Router {
                 reject(attempt, causeOfUnsent(attempt));
             } else {
                 attempt.owner().unknown(attempt.request);
-                table.remove(attempt);
+                forget(attempt);
             }
         }
-        releaseHeld();
-        Attempt oldest = table.oldest();
-        behind = oldest != null
-                && oldest.epoch == newestEpoch
-                && context.clock().busyNs() - Math.max(oldest.arrivedNs, currentAsOfNs) > BEHIND_NS;
+        serveBacklog();
+        backlog.forEachOverdue(context.clock().turnNs(), shedOrder);
+
+        return backlog.isEmpty() || !hadPrimary ? Long.MAX_VALUE : Backlog.LOOK_NS;
     }
 
     /**
@@ -222,9 +211,7 @@ final class Router {
      * behind those. Sending one twice is safe, because its ID is sequenced only once.
      */
     private void resendDoubtfulCancels(ReplicaLink primary) {
-        for (Attempt attempt = table.oldest();
-                attempt != null && hasRoom(primary, FAVOURED_SHARE);
-                attempt = attempt.newer) {
+        for (Attempt attempt = table.oldest(); attempt != null && hasRoom(primary); attempt = attempt.newer) {
             if (attempt.action.kind == ActionKind.CANCEL
                     && attempt.epoch > Attempt.LOOKUP
                     && attempt.epoch < primary.epoch
@@ -243,9 +230,9 @@ final class Router {
             if (!attempt.isFor(event.action)) {
                 continue;
             }
-            currentAsOfNs = Math.max(currentAsOfNs, attempt.arrivedNs);
+
             if (!attempt.owner().isOpen()) {
-                table.remove(attempt);
+                forget(attempt);
             } else if (reportIsAnswer) {
                 reportIsAnswer = false;
                 leaveToReport(attempt, streams.sentLiveAck());
@@ -261,6 +248,7 @@ final class Router {
         if (sent) {
             forgetAcked(attempt);
         } else {
+            backlog.remove(attempt);
             table.renumber(attempt);
             attempt.epoch = AWAITING_REPORT;
             attempt.doubtfulEpoch = 0;
@@ -269,7 +257,7 @@ final class Router {
 
     private void forgetAcked(Attempt attempt) {
         context.meters().onAck(context.loop().nanoTime() - attempt.receivedNs);
-        table.remove(attempt);
+        forget(attempt);
     }
 
     private void send(Attempt attempt, ReplicaLink to, int epoch) {
@@ -282,22 +270,74 @@ final class Router {
         to.requests.submit(attempt, nowNs);
     }
 
+    private boolean isInTime(Session session, Action order, long lifeNs) {
+        return lifeNs > 0
+                && (!replicas.isStreamBehind() || table.isQuiet(session))
+                && !backlog.turnsAway(session, order.instrument);
+    }
+
+    private void enqueue(Attempt attempt, boolean held) {
+        table.renumber(attempt);
+        attempt.epoch = Attempt.HELD;
+        backlog.add(attempt, held);
+    }
+
+    private void sendWaiting(Attempt attempt) {
+        ReplicaLink primary = Objects.requireNonNull(replicas.primary());
+        long nowNs = context.loop().nanoTime();
+        if (attempt.action.kind.isUrgent()
+                || (nowNs < attempt.expiresNs && attempt.owner().isOpen())) {
+            backlog.remove(attempt);
+            send(attempt, primary, primary.epoch, nowNs);
+        } else {
+            shedOrder(attempt);
+        }
+    }
+
+    private void shedOrder(Attempt attempt) {
+        if (!attempt.action.kind.isUrgent()) {
+            backlog.remove(attempt);
+            turnAway(attempt, RejectCause.OVERLOAD);
+        }
+    }
+
+    private void keepOnlyCancel(Attempt attempt) {
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            backlog.markAsHeld(attempt);
+        } else {
+            backlog.remove(attempt);
+            turnAway(attempt, ownCause());
+        }
+    }
+
+    /** A resubmission is looked up all the same, so that it gets its first outcome if it has one. */
+    private void turnAway(Attempt attempt, RejectCause cause) {
+        ReplicaLink source = replicas.source();
+        if (attempt.resubmission && source != null && hasRoom(source)) {
+            attempt.lookupCause = cause;
+            send(attempt, source, Attempt.LOOKUP);
+        } else {
+            holdOrReject(attempt, cause);
+        }
+    }
+
     /** A cancel names its order, so it may be late or early. A held reduce could swap places with a replace. */
     private void holdOrReject(Attempt attempt, RejectCause cause) {
-        if (attempt.action.kind != ActionKind.CANCEL) {
-            reject(attempt, cause);
-        } else if (held.size() >= context.settings().pendingAttempts() / 2) {
-            reject(attempt, RejectCause.OVERLOAD);
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            enqueue(attempt, cause != RejectCause.OVERLOAD);
         } else {
-            table.renumber(attempt);
-            attempt.epoch = Attempt.HELD;
-            held.addLong(attempt.number);
+            reject(attempt, cause);
         }
+    }
+
+    private void forget(Attempt attempt) {
+        backlog.remove(attempt);
+        table.remove(attempt);
     }
 
     private void reject(Attempt attempt, RejectCause cause) {
         attempt.owner().reject(attempt.request, cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
-        table.remove(attempt);
+        forget(attempt);
     }
 
     /** Why this gateway itself did not send an attempt to be sequenced. */
@@ -310,19 +350,8 @@ final class Router {
         return attempt.epoch == Attempt.LOOKUP && replicas.primary() != null ? attempt.lookupCause : ownCause();
     }
 
-    private boolean hasRoom(ReplicaLink link, long share) {
-        return link.requests.backlog() < share * context.settings().replicaBacklogBytes();
-    }
-
-    private boolean isQuiet(Session session) {
-        return session.pendingAttempts[shard] <= QUIET_PENDING;
-    }
-
-    private int linkShare(Attempt attempt) {
-        return switch (attempt.action.kind) {
-            case REDUCE -> REDUCE_SHARE;
-            case CANCEL -> FAVOURED_SHARE;
-            case NEW, REPLACE -> isQuiet(attempt.owner()) ? FAVOURED_SHARE : LOUD_SHARE;
-        };
+    /** For what is sent without credit. */
+    private boolean hasRoom(ReplicaLink link) {
+        return link.requests.backlog() < context.settings().replicaBacklogBytes();
     }
 }

@@ -29,9 +29,8 @@ public final class Session {
     /** By shard. */
     final int[] pendingAttempts;
 
-    // By shard, for the Throttle.
-    final long[] ordersWholeNs;
-    final long[] cancelsWholeNs;
+    final Backlog.@Nullable Lines[] lines;
+    final AttemptTable.@Nullable Share[] shares;
 
     int pendingQueries;
     int pendingMassCancels;
@@ -62,8 +61,8 @@ public final class Session {
         this.client = client;
         hadRoomNs = core.awakeNs();
         pendingAttempts = new int[core.shards.length];
-        ordersWholeNs = new long[core.shards.length];
-        cancelsWholeNs = new long[core.shards.length];
+        lines = new Backlog.Lines[core.shards.length];
+        shares = new AttemptTable.Share[core.shards.length];
         reports = new Reader[core.shards.length];
         for (int shard = 0; shard < reports.length; shard++) {
             Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;
@@ -108,6 +107,7 @@ public final class Session {
         if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
             var call = new MassCancelCall(
                     this, request, cancel, shards.size(), core.context.clock().busyNs());
+            shards.forEach(shard -> shard.router.clearWayFor(this));
             shards.forEach(shard -> shard.massCancels.submit(call));
         } else {
             reject(request, RejectCause.OVERLOAD, null);

@@ -64,11 +64,12 @@ final class Shard {
     /** Returns how long it can wait for its next turn. */
     long work() {
         replicas.work();
-        router.work();
+        long backlogNs = router.work();
         lookups.work();
         queries.work();
         sequences.work(streams.position());
-        long waitNs = Math.min(cursors.work(), streams.work());
+        long waitNs = Math.min(backlogNs, Math.min(cursors.work(), streams.work()));
+        replicas.flushAttempts();
         return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
     }
 
@@ -80,7 +81,7 @@ final class Shard {
             sequences.start(replica.position);
         }
         replicas.choose();
-        router.releaseHeld();
+        router.serveBacklog();
     }
 
     /** Takes whatever continues the stream, from any replica: the history is the same on all of them. */

@@ -1,0 +1,98 @@
+package halyard.engine;
+
+import halyard.replication.Timeouts;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A replica's links from gateways, operators and peers that copy, and the status that it keeps telling them. */
+final class Callers {
+    private static final int MAX_CALLERS = 1024;
+
+    private final Caller.Desk desk;
+    private final Supplier<String> note;
+    private final Census census;
+    private final long statusIntervalNs;
+    private final long noteLastsNs;
+    private final List<Caller> all = new ArrayList<>();
+
+    private Phase phase = Phase.RECOVERING;
+    private int epoch;
+    private String announcedNote = "";
+    private long logNoteNs = Long.MAX_VALUE;
+    private long nextStatusNs;
+
+    /** The note tells operators what the replica is waiting for, if anything. */
+    Callers(Caller.Desk desk, Census census, Supplier<String> note) {
+        this.desk = desk;
+        this.census = census;
+        this.note = note;
+        var timeouts = new Timeouts(desk.venue().tuning().takeoverTimeoutNs());
+        statusIntervalNs = timeouts.takeoverNs() / 4;
+        noteLastsNs = timeouts.deadLinkNs();
+    }
+
+    long statusIntervalNs() {
+        return statusIntervalNs;
+    }
+
+    /** As last announced. */
+    Phase phase() {
+        return phase;
+    }
+
+    int epoch() {
+        return epoch;
+    }
+
+    LinkHandler accept(Link link) {
+        var caller = new Caller(desk, link);
+        all.add(caller);
+        if (all.size() > MAX_CALLERS) {
+            link.close();
+        }
+        return caller;
+    }
+
+    /** Sends the credit and the statuses that are due. Returns the next deadline. */
+    long work(Phase current, long backlog, long nowNs, long ownPauseNs) {
+        boolean announce =
+                nowNs >= nextStatusNs || current != phase || desk.replication().epoch() != epoch;
+        if (announce) {
+            nextStatusNs = nowNs + statusIntervalNs;
+            phase = current;
+            epoch = desk.replication().epoch();
+            announceNote(note.get(), nowNs);
+        }
+        desk.credits().release(backlog, announce);
+        int gateways = 0;
+        for (int i = all.size() - 1; i >= 0; i--) {
+            Caller caller = all.get(i);
+            if (caller.isFinished()) {
+                all.remove(i);
+                continue;
+            }
+            caller.work(nowNs, ownPauseNs);
+            if (announce || caller.isStatusDue()) {
+                caller.sendStatus(phase, census.openOrders(), announcedNote);
+            }
+            gateways += caller.isLiveGateway() ? 1 : 0;
+        }
+        desk.replication().setGateways(gateways);
+        return nextStatusNs;
+    }
+
+    /** A note that lasts is logged too, because it may be all that tells an operator why a shard is halted. */
+    private void announceNote(String latest, long nowNs) {
+        if (!latest.equals(announcedNote)) {
+            announcedNote = latest;
+            logNoteNs = latest.isEmpty() ? Long.MAX_VALUE : nowNs + noteLastsNs;
+        } else if (nowNs >= logNoteNs) {
+            logNoteNs = Long.MAX_VALUE;
+            desk.loop().log("note: " + latest);
+        }
+    }
+}

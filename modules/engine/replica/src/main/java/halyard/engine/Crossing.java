@@ -1,0 +1,39 @@
+package halyard.engine;
+
+import halyard.runtime.Loop;
+import halyard.runtime.Mailbox;
+
+/**
+ * The mailboxes between a replica's two threads, and their tags. {@link MatcherView} is the sequencer's end of them, and
+ * {@link SequencerView} the matcher's.
+ */
+final class Crossing {
+    /** To the matcher: a journal offset, and then the final batch there. */
+    static final int BATCH = 0;
+    /** To the matcher: a {@link Question}. */
+    static final int QUESTION = 1;
+    /** To the sequencer: a ticket, and the states of an attempt's own ID and of the one that it names. */
+    static final int ANSWER = 2;
+    /** To the sequencer: its {@link Progress}. */
+    static final int PROGRESS = 3;
+    /** Either way, this tag or a higher one is a {@link RelayedLink}'s, on one of its frames. */
+    static final int FIRST_LINK = 4;
+
+    /** Apart from the requests, because matching may have to wait while they go on. */
+    final Mailbox batches;
+
+    final Mailbox requests;
+    final Mailbox news;
+
+    Crossing(int chunkBytes) {
+        batches = new Mailbox(chunkBytes);
+        requests = new Mailbox(chunkBytes);
+        news = new Mailbox(chunkBytes);
+    }
+
+    void connect(Loop sequencer, Loop matcher) {
+        batches.deliverTo(matcher);
+        requests.deliverTo(matcher);
+        news.deliverTo(sequencer);
+    }
+}

@@ -1,0 +1,34 @@
+package halyard.engine;
+
+import halyard.history.History;
+import halyard.orders.Site;
+import halyard.replication.Timeouts;
+import halyard.runtime.Disk;
+import halyard.runtime.Loop;
+import halyard.venue.Venue;
+
+/** What the jobs on the matcher's thread share. */
+record MatcherParts(
+        Venue venue,
+        Site site,
+        int shard,
+        Loop loop,
+        Disk disk,
+        ReplicaSettings settings,
+        History history,
+        ShardMatcher matcher,
+        SequencerView sequencer) {
+
+    Timeouts timeouts() {
+        return new Timeouts(venue.tuning().takeoverTimeoutNs());
+    }
+
+    /** Whether its answers may reach a client. */
+    boolean isServing() {
+        SequencerView.Standing standing = sequencer.standing();
+        return standing.hasCaughtUp()
+                && !standing.standsAside()
+                && !sequencer.isDiverged()
+                && matcher.hasWholeHistory();
+    }
+}

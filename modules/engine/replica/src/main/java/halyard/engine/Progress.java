@@ -1,0 +1,51 @@
+package halyard.engine;
+
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
+final class Progress {
+    static final int ENCODED_LENGTH = 9 * Long.BYTES;
+
+    /** The end of the last batch that was matched. */
+    long journalOffset;
+
+    long position;
+    long historyOffset;
+    /** Whether the history has all that was matched. */
+    boolean hasWholeHistory;
+    /** Where a restart would begin to replay. */
+    long replayFrom;
+    /** What a peer will need of the journal once it has the checkpoint that it is copying. */
+    long neededByCopiesFrom;
+    /** No instrument from this one up has had an action. */
+    int instrumentLimit;
+
+    // Of all the questions that it was sent.
+    long questionsSeen;
+    long questionsEnded;
+
+    void write(MutableDirectBuffer out) {
+        out.putLong(0, journalOffset);
+        out.putLong(8, position);
+        out.putLong(16, historyOffset);
+        out.putLong(24, hasWholeHistory ? 1 : 0);
+        out.putLong(32, replayFrom);
+        out.putLong(40, neededByCopiesFrom);
+        out.putLong(48, instrumentLimit);
+        out.putLong(56, questionsSeen);
+        out.putLong(64, questionsEnded);
+    }
+
+    void read(DirectBuffer in) {
+        journalOffset = in.getLong(0);
+        position = in.getLong(8);
+        historyOffset = in.getLong(16);
+        hasWholeHistory = in.getLong(24) != 0;
+        replayFrom = in.getLong(32);
+        neededByCopiesFrom = in.getLong(40);
+        instrumentLimit = (int) in.getLong(48);
+        questionsSeen = in.getLong(56);
+        questionsEnded = in.getLong(64);
+    }
+}

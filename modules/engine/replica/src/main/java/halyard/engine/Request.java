@@ -1,0 +1,54 @@
+package halyard.engine;
+
+import halyard.orders.ByteReader;
+import halyard.orders.MalformedDataException;
+import halyard.orders.Setting;
+import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
+
+/** Opens the frames of the shard protocol that a replica is sent. */
+final class Request {
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final ByteReader in = new ByteReader();
+    private DirectBuffer frame = new UnsafeBuffer();
+
+    /** The frame must end where its buffer ends. Returns its template ID. */
+    int wrap(DirectBuffer next) {
+        frame = next;
+        return header.wrap(frame, 0).templateId();
+    }
+
+    int schemaId() {
+        return header.schemaId();
+    }
+
+    <T extends MessageDecoderFlyweight> T as(T decoder) {
+        decoder.wrap(frame, MessageHeaderDecoder.ENCODED_LENGTH, header.blockLength(), header.version());
+        return decoder;
+    }
+
+    /** The bytes of the message's only variable field. */
+    ByteReader rest() {
+        int start = MessageHeaderDecoder.ENCODED_LENGTH + header.blockLength() + Integer.BYTES;
+        return in.wrap(frame, start, frame.capacity() - start);
+    }
+
+    List<Setting> settings() {
+        return Setting.readAll(rest());
+    }
+
+    /** Tells the caller why its link is closed, or rethrows a failure that is the replica's own. */
+    static void refuse(RuntimeException failure, Replies replies, Loop loop) {
+        if (!(failure instanceof MalformedDataException
+                || failure instanceof IndexOutOfBoundsException
+                || failure instanceof IllegalArgumentException)) {
+            throw failure;
+        }
+        loop.log("refuses a link: " + failure.getMessage());
+        replies.refuseAndClose(String.valueOf(failure.getMessage()));
+    }
+}

@@ -1,0 +1,171 @@
+package halyard.gateway.core;
+
+import halyard.orders.ActionKind;
+import halyard.orders.SessionKey;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The venue's one queue: a shard's attempts that wait in this gateway for credit, or for a primary. Cancels have a lane of
+ * their own, and wait for as long as it takes. New orders wait through a burst, but once their lane has stood for longer
+ * than one, they wait only a moment and the rest are turned away. That falls on whoever has the longest line.
+ */
+final class Backlog {
+    static final long LOOK_NS = 1_000_000;
+
+    private static final long BURST_NS = 50_000_000;
+    /** While the lane stands, an order on a busy instrument is turned away if it would wait longer than this. */
+    private static final long STANDING_WAIT_NS = 2_000_000;
+    /** An instrument with this part of the waiting orders is busy. Orders on the others may wait twice as long. */
+    private static final int BUSY_PARTS = 8;
+
+    private static final long STANDING_LIMIT_NS = 10_000_000;
+    private static final int PACE_LOOKS = 8;
+    private static final long CALM_NS = 100_000_000;
+    /** Instruments that share a counter only shed a little sooner. */
+    private static final int INSTRUMENT_COUNTERS = 4096;
+
+    /** A session's two lines. Nothing in the second passes what is in the first. */
+    record Lines(Lane.Line urgent, Lane.Line orders) {}
+
+    private final AwakeClock clock;
+    private final int shard;
+    private final Lane urgent = new Lane();
+    private final Lane orders = new Lane();
+    private final int[] ordersByInstrument = new int[INSTRUMENT_COUNTERS];
+    private final Predicate<Attempt> isFirstOfItsSession = this::isFirstOfItsSession;
+    private long added;
+    /** Cancels that found no primary. Until they have gone, nobody's new order may. */
+    private int heldCancels;
+
+    /** Whether orders were waiting at the end of the last turn. */
+    private boolean stood;
+
+    private long emptyNs;
+    private long standsUntilNs;
+    private long lookedNs;
+    private int servedSinceLook;
+    /** The pace at which orders have lately left while others waited. */
+    private double ordersPerNs;
+
+    Backlog(AwakeClock clock, int shard) {
+        this.clock = clock;
+        this.shard = shard;
+    }
+
+    boolean isEmpty() {
+        return urgent.size() == 0 && orders.size() == 0;
+    }
+
+    /** Whether an attempt would pass nothing that it mustn't, and nothing of its own kind. */
+    boolean isClearFor(Attempt attempt) {
+        if (isEmpty()) {
+            return true;
+        }
+        Lines lines = linesOf(attempt.owner());
+        return switch (attempt.action.kind) {
+            case CANCEL -> urgent.size() == 0;
+            case REDUCE -> urgent.size() == 0 && lines.orders.first() == null;
+            case NEW, REPLACE -> orders.size() == 0 && heldCancels == 0 && lines.urgent.first() == null;
+        };
+    }
+
+    /** Whether a new order should be rejected at once, which spares its client the wait and then the cancel. */
+    boolean turnsAway(Session session, int instrument) {
+        if (clock.nowNs() >= standsUntilNs) {
+            return false;
+        }
+        boolean busy = ordersByInstrument[instrument % INSTRUMENT_COUNTERS] * BUSY_PARTS >= orders.size();
+        boolean late = linesOf(session).orders.ahead() > ordersPerNs * (busy ? 1 : 2) * STANDING_WAIT_NS;
+        standsUntilNs = late ? clock.nowNs() + CALM_NS : standsUntilNs;
+        return late;
+    }
+
+    /** {@code held} is for a cancel that no primary would take. */
+    void add(Attempt attempt, boolean held) {
+
+        Lines lines = linesOf(attempt.owner());
+
+        attempt.queuedAs = ++added;
+        attempt.isHeldCancel = held;
+        count(attempt, 1);
+        ActionKind kind = attempt.action.kind;
+        boolean inOrder = !kind.isUrgent() || (kind == ActionKind.REDUCE && lines.orders.first() != null);
+        (inOrder ? lines.orders : lines.urgent).add(attempt);
+    }
+
+    void markAsHeld(Attempt cancel) {
+        heldCancels += cancel.isHeldCancel ? 0 : 1;
+        cancel.isHeldCancel = true;
+    }
+
+    /** Does nothing if it isn't waiting. */
+    void remove(Attempt attempt) {
+        if (attempt.line != null) {
+            attempt.line.remove(attempt);
+            count(attempt, -1);
+        }
+    }
+
+    /** Offers the exit what a link has credit for. It must {@link #remove} each. */
+    void serve(ReplicaRequests link, Lane.Exit exit) {
+        urgent.serve(link.credit(true), attempt -> true, exit);
+        if (heldCancels == 0) {
+            servedSinceLook += orders.serve(link.credit(false), isFirstOfItsSession, exit);
+        }
+    }
+
+    /** Call it every turn, with the loop's own time. It offers the exit what has waited too long, reduces among it. */
+    void forEachOverdue(long loopNs, Lane.Exit exit) {
+        long nowNs = clock.nowNs();
+        if (orders.size() == 0 || !stood) {
+            stood = orders.size() > 0;
+            emptyNs = nowNs;
+            lookedNs = nowNs;
+            servedSinceLook = 0;
+        } else if (nowNs - lookedNs >= LOOK_NS) {
+            ordersPerNs += ((double) servedSinceLook / (nowNs - lookedNs) - ordersPerNs) / PACE_LOOKS;
+            lookedNs = nowNs;
+            servedSinceLook = 0;
+            standsUntilNs = nowNs - emptyNs > BURST_NS ? nowNs + CALM_NS : standsUntilNs;
+            if (nowNs < standsUntilNs) {
+                orders.forEachBefore(loopNs - STANDING_LIMIT_NS, exit);
+            }
+        }
+    }
+
+    void forEach(Lane.Exit exit) {
+        urgent.forEachBefore(Long.MAX_VALUE, exit);
+        orders.forEachBefore(Long.MAX_VALUE, exit);
+    }
+
+    /** The session's oldest attempt here, if any. */
+    @Nullable
+    Attempt firstOf(Session session) {
+        Lines lines = linesOf(session);
+        Attempt order = lines.orders.first();
+        return order != null && isFirstOfItsSession(order) ? order : lines.urgent.first();
+    }
+
+    private boolean isFirstOfItsSession(Attempt order) {
+        Attempt cancel = linesOf(order.owner()).urgent.first();
+        return cancel == null || cancel.queuedAs > order.queuedAs;
+    }
+
+    private void count(Attempt attempt, int change) {
+        heldCancels += attempt.isHeldCancel ? change : 0;
+        if (!attempt.action.kind.isUrgent()) {
+            ordersByInstrument[attempt.action.instrument % INSTRUMENT_COUNTERS] += change;
+        }
+    }
+
+    private Lines linesOf(Session session) {
+        Lines lines = session.lines[shard];
+        if (lines == null) {
+            int firm = SessionKey.firm(session.key);
+            lines = new Lines(urgent.newLine(firm), orders.newLine(firm));
+            session.lines[shard] = lines;
+        }
+        return lines;
+    }
+}

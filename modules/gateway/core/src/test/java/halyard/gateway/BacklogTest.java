@@ -1,0 +1,269 @@
+package halyard.gateway;
+
+import static halyard.gateway.TestVenue.amend;
+import static halyard.gateway.TestVenue.cancel;
+import static halyard.gateway.TestVenue.sell;
+import static halyard.orders.Site.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a gateway does with the attempts that it has no credit for. */
+class BacklogTest {
+    private static final int CREDIT = GatewaySettings.DEFAULT.credit();
+
+    private final TestVenue venue = new TestVenue(NORTH, GatewaySettings.DEFAULT, 1);
+    private final ScriptedReplica primary = venue.shard.in(NORTH);
+    private final RawClient loud = venue.logOn(1);
+    private final RawClient quiet = venue.logOn(2);
+    private final RawClient otherFirm = venue.logOn(TestVenue.OTHER_KEY, 1);
+    private int ids;
+
+    @Test
+    void aBurstOfManyTimesTheCreditWaitsAndKeepsItsOrder() {
+        sendOrders(loud, 1, 5 * CREDIT);
+        venue.run(45);
+
+        assertThat(primary.attempts)
+                .isEqualTo(IntStream.rangeClosed(1, 5 * CREDIT)
+                        .mapToObj(id -> "id-" + id + "@" + venue.shard.epoch)
+                        .toList());
+        assertThat(rejects(loud)).isZero();
+    }
+
+    @Test
+    void withoutCreditAnOrderIsRejectedOnceABurstWouldBeOver() {
+        useUpOrderCredit();
+        sendOrders(loud, 1, 10);
+
+        venue.run(45);
+        assertThat(rejects(loud)).isZero();
+        venue.run(10);
+        assertThat(rejects(loud)).isEqualTo(10);
+
+        primary.release(CREDIT, CREDIT);
+        venue.run(10);
+        assertThat(primary.attempts).hasSize(CREDIT);
+    }
+
+    @Test
+    void aCancelPassesItsSessionsWaitingOrdersAndAReduceDoesNot() {
+        useUpOrderCredit();
+        Action order = sell("waiting", 5, 100);
+        loud.submit(order);
+        loud.submit(amend(ActionKind.REDUCE, "own-reduce", order, 1, 0));
+        loud.submit(cancel("cancel", order));
+        venue.run(1);
+        quiet.submit(amend(ActionKind.REDUCE, "other-reduce", order, 1, 0));
+        venue.run(5);
+        primary.release(10, 0);
+        venue.run(5);
+
+        assertThat(sentAfter(CREDIT)).containsExactly("cancel", "other-reduce", "waiting", "own-reduce");
+    }
+
+    @Test
+    void anOrderDoesNotPassItsSessionsWaitingCancel() {
+        primary.withholding = true;
+        sendCancels(loud, CREDIT);
+        loud.submit(cancel("cancel", sell("gone", 1, 100)));
+        loud.submit(sell("behind", 1, 100));
+        venue.run(5);
+        quiet.submit(sell("other", 1, 100));
+        venue.run(5);
+        primary.release(0, 1);
+        venue.run(5);
+
+        assertThat(sentAfter(CREDIT)).containsExactly("other", "cancel", "behind");
+    }
+
+    @Test
+    void cancelsAndReducesWaitLongAfterOrdersWouldBeRejected() {
+        primary.withholding = true;
+        sendCancels(loud, CREDIT + 100);
+        loud.submit(amend(ActionKind.REDUCE, "reduce", sell("gone", 1, 100), 1, 0));
+        venue.run(1000);
+        primary.release(0, CREDIT);
+        venue.run(10);
+
+        assertThat(loud.answers).hasSize(CREDIT + 101);
+        assertThat(rejects(loud)).isZero();
+    }
+
+    @Test
+    void aLoudSessionTakesTheRejectsAndAQuietOneTradesOn() {
+        useUpOrderCredit();
+        overload(300, () -> {
+            sendOrders(loud, 1, 150);
+            sendOrders(quiet, 1, 1);
+        });
+        venue.run(20);
+
+        assertThat(rejects(loud)).isBetween(29_000L, 30_500L);
+        assertThat(quiet.answers).hasSize(300);
+        assertThat(rejects(quiet)).isZero();
+    }
+
+    @Test
+    void aFirmGetsItsShareHoweverManySessionsAnotherFloodsFrom() {
+        List<RawClient> flood = IntStream.range(10, 40)
+                .mapToObj(session -> venue.logOn(session))
+                .toList();
+        useUpOrderCredit();
+        overload(300, () -> {
+            flood.forEach(client -> sendOrders(client, 1, 5));
+            sendOrders(otherFirm, 1, 15);
+        });
+        primary.release(50, 0);
+        venue.run(20);
+
+        assertThat(otherFirm.answers).hasSize(300 * 15);
+        assertThat(rejects(otherFirm)).isZero();
+        assertThat(flood.stream().mapToLong(BacklogTest::rejects).sum()).isGreaterThan(30_000);
+    }
+
+    @Test
+    void aFloodedInstrumentTakesItsSessionsRejects() {
+        useUpOrderCredit();
+        overload(100, () -> sendOrders(loud, 1, 150));
+        List<String> calm = new ArrayList<>();
+        overload(200, () -> {
+            sendOrders(loud, 1, 150);
+            sendOrders(loud, 3, 1);
+            calm.add("id-" + ids);
+        });
+
+        assertThat(sentAfter(CREDIT).stream().filter(calm::contains).count()).isGreaterThan(190);
+    }
+
+    @Test
+    void aResubmissionThatIsTurnedAwayStillGetsItsFirstOutcome() {
+        Action order = sell("first", 1, 100);
+        loud.submit(order);
+        venue.run(5);
+        useUpOrderCredit();
+        loud.resubmit(order);
+        venue.run(70);
+
+        assertThat(loud.answers)
+                .filteredOn(answer -> answer.contains("first RESTED #1"))
+                .hasSize(2);
+    }
+
+    @Test
+    void cancelsThatWaitedForAPrimaryAllGoBeforeAnyNewOrder() {
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
+        venue.run(10);
+        sendCancels(loud, CREDIT + 100);
+        venue.run(10);
+        primary.withholding = true;
+        venue.shard.lead(NORTH);
+        venue.run(5);
+        quiet.submit(sell("order", 1, 100));
+        venue.run(5);
+        primary.release(0, CREDIT);
+        venue.run(5);
+
+        assertThat(sentAfter(0)).hasSize(CREDIT + 101).last().isEqualTo("order");
+    }
+
+    @Test
+    void slowAcksAloneShedNothing() {
+        venue.shard.replicas.forEach(replica -> replica.stalled = true);
+        for (int i = 0; i < 10; i++) {
+            sendOrders(loud, 1, 100);
+            venue.run(100);
+        }
+        venue.shard.replicas.forEach(replica -> replica.stalled = false);
+        venue.run(100);
+
+        assertThat(loud.answers).hasSize(1000);
+        assertThat(rejects(loud)).isZero();
+    }
+
+    @Test
+    void whileTheGatewayIsBehindItsEventsOnlyQuietSessionsAndCancelsPass() {
+        primary.holdingEvents = true;
+        sendOrders(loud, 1, 100);
+        venue.run(200);
+        sendOrders(loud, 1, 100);
+        venue.run(300);
+        assertThat(loud.answers).isEmpty();
+
+        sendOrders(loud, 1, 10);
+        sendOrders(quiet, 1, 10);
+        loud.submit(cancel("cancel", sell("id-1", 1, 100)));
+        venue.run(10);
+        primary.holdingEvents = false;
+        venue.run(100);
+        sendOrders(loud, 1, 100);
+        venue.run(20);
+
+        assertThat(loud.answers).hasSize(311);
+        assertThat(rejects(loud)).isEqualTo(10);
+        assertThat(quiet.answers).hasSize(10);
+        assertThat(rejects(quiet)).isZero();
+    }
+
+    @Test
+    void oneLateAttemptAmongPromptOnesShedsNothing() {
+        primary.swallowing = true;
+        sendOrders(quiet, 1, 1);
+        venue.run(10);
+        primary.swallowing = false;
+        for (int i = 0; i < 10; i++) {
+            sendOrders(loud, 1, 100);
+            venue.run(100);
+        }
+
+        assertThat(loud.answers).hasSize(1000);
+        assertThat(rejects(loud)).isZero();
+    }
+
+    private void useUpOrderCredit() {
+        primary.withholding = true;
+        sendOrders(venue.logOn(3), 1, CREDIT);
+        venue.run(5);
+    }
+
+    /** The primary takes 50 orders in each millisecond. */
+    private void overload(int ms, Runnable eachMs) {
+        for (int i = 0; i < ms; i++) {
+            eachMs.run();
+            primary.release(50, 0);
+            venue.run(1);
+        }
+    }
+
+    private List<String> sentAfter(int count) {
+        return primary.attempts.stream()
+                .skip(count)
+                .map(attempt -> attempt.substring(0, attempt.indexOf('@')))
+                .toList();
+    }
+
+    private void sendOrders(RawClient client, int instrument, int count) {
+        for (int i = 0; i < count; i++) {
+            Action order = sell("id-" + ++ids, 1, 100);
+            order.instrument = instrument;
+            order.account = client.equals(otherFirm) ? TestVenue.OTHER_ACCOUNT : 1;
+            client.submit(order);
+        }
+    }
+
+    private void sendCancels(RawClient client, int count) {
+        IntStream.range(0, count).forEach(unused -> client.submit(cancel("id-" + ++ids, sell("gone", 1, 100))));
+    }
+
+    private static long rejects(RawClient client) {
+        return client.answers.stream()
+                .filter(answer -> answer.endsWith("OVERLOAD"))
+                .count();
+    }
+}
