@@ -30,7 +30,7 @@ public final class History implements AutoCloseable {
      * Opens or creates the files. Index files that are missing, damaged or ahead of the log are rebuilt from it.
      *
      * @param syncedOffset what an earlier {@link #sync} confirmed. Beyond it, only the intact prefix is kept. If the
-     *     files hold less, {@link #end} is lower.
+     *     files end sooner, {@link #end} is lower. What is missing further back counts as damage.
      * @throws IllegalStateException if a file has another format version
      */
     public History(Loop loop, Disk disk, HistorySettings settings, long hashSeed, long syncedOffset) {

@@ -4,6 +4,8 @@ import halyard.events.EventBlock;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads verified blocks from the log's files, for one helper thread. It throws {@link DamageException} on a bad one. */
@@ -56,15 +58,21 @@ final class LogReader implements BlockSource {
         return offset;
     }
 
-    /** Durably writes a good copy over a block, if the one in the file is bad. */
-    void mend(long offset, ByteBuffer block) {
-        try {
-            verify(offset, offset + 1);
-        } catch (DamageException e) {
-            int segment = segments.indexOf(offset);
-            file(segment).write(segments.positionInFile(segment, offset), block);
-            file(segment).sync();
+    /** Durably writes good copies over those of the blocks from an offset that are bad in the files. */
+    void mend(long offset, byte[] copies) {
+        var blocks = new UnsafeBuffer(copies);
+        var written = new IntHashSet();
+        for (int at = 0; at < copies.length; at += EventBlock.length(blocks, at)) {
+            try {
+                verify(offset + at, offset + at + 1);
+            } catch (DamageException e) {
+                int segment = segments.indexOf(offset + at);
+                var block = ByteBuffer.wrap(copies, at, EventBlock.length(blocks, at));
+                file(segment).write(segments.positionInFile(segment, offset + at), block);
+                written.add(segment);
+            }
         }
+        written.forEachInt(segment -> file(segment).sync());
     }
 
     void close() {

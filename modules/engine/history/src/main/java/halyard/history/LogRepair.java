@@ -1,17 +1,21 @@
 package halyard.history;
 
 import halyard.events.EventBlock;
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps track of damage in the log, looks for more in a slow scrub, and writes good copies over it. */
+/**
+ * Keeps track of damage in the log, looks for more in a slow scrub, and writes good copies over it. A missing stretch is
+ * damage that the scrub goes to first, at full speed.
+ */
 final class LogRepair {
     private static final long SCRUB_STEP_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Storage storage;
+    private final Segments segments;
+    private final ArrayDeque<Segments.Gap> gaps;
     private final Tail tail;
     private final LogWriter writer;
     private final LogReader reader;
@@ -26,6 +30,9 @@ final class LogRepair {
 
     LogRepair(Storage storage, Segments segments, Tail tail, LogWriter writer) {
         this.storage = storage;
+        this.segments = segments;
+        gaps = new ArrayDeque<>(segments.gaps());
+        gaps.forEach(gap -> storage.loop.log("history: blocks are missing between offsets " + gap.start() + " and " + gap.end()));
         this.tail = tail;
         this.writer = writer;
         reader = new LogReader(storage, segments, storage.settings.chunkBytes());
@@ -81,6 +88,10 @@ final class LogRepair {
         if (goodBlocks != null) {
             mending = goodBlocks;
             lane.start();
+        } else if (damagedOffset < 0 && !gaps.isEmpty()) {
+            scrubbed = Math.max(scrubbed, gaps.element().start());
+            scrubLimit = Math.min(gaps.element().end(), scrubbed + storage.settings.chunkBytes());
+            lane.start();
         } else if (damagedOffset < 0 && nowNs >= scrubDueNs) {
             if (scrubbed < writer.durableEnd()) {
                 scrubLimit = Math.min(writer.durableEnd(), scrubbed + storage.settings.chunkBytes() / 2);
@@ -94,14 +105,18 @@ final class LogRepair {
     }
 
     private void mendOrScrub() {
-        if (mending == null) {
-            scrubbed = reader.verify(scrubbed, scrubLimit);
+        if (mending != null) {
+            reader.mend(damagedOffset, mending);
             return;
         }
-        var blocks = new UnsafeBuffer(mending);
-        for (int at = 0; at < mending.length; at += EventBlock.length(blocks, at)) {
-            reader.mend(damagedOffset + at, ByteBuffer.wrap(mending, at, EventBlock.length(blocks, at)));
+        scrubbed = reader.verify(scrubbed, scrubLimit);
+        if (hasPassedGap()) {
+            segments.markWhole(gaps.element());
         }
+    }
+
+    private boolean hasPassedGap() {
+        return !gaps.isEmpty() && scrubbed >= gaps.element().end();
     }
 
     private void onDone(@Nullable DamageException damage) {
@@ -113,6 +128,8 @@ final class LogRepair {
             goodBlocks = null;
             damagedOffset = -1;
             repairs++;
+        } else if (hasPassedGap()) {
+            storage.loop.log("history: " + Segments.name(gaps.remove().start()) + " is whole again");
         }
     }
 }

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -125,12 +127,69 @@ class StorageFaultTest {
         replica.checkAll();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "0, 2", "1, 2"})
+    void onlyWhatIsMissingIsFetchedThoughNobodyReadsIt(int first, int count) {
+        Replica replica = settled();
+        List<String> segments = replica.files("events");
+        replica.loop.kill();
+        segments.subList(first, first + count).forEach(replica.disk::delete);
+        replica.repairs = false;
+        replica.restart();
+
+        assertThat(replica.history.end()).isEqualTo(replica.market.length);
+        assertThat(replica.files("events")).containsAll(segments.subList(first + count, segments.size()));
+        replica.check(replica.market.keys.get(replica.market.keys.size() - 1));
+        replica.await(() -> replica.history.damagedOffset() >= 0);
+        assertThat(Segments.name(replica.history.damagedOffset())).isEqualTo(segments.get(first));
+
+        replica.repairs = true;
+        assertThatItIsSoonWhole(replica);
+    }
+
     @Test
-    void aMissingSegmentEndsTheLogAndTheIndexForgetsWhatFollowed() {
+    void aFileThatWasCutWithinABlockIsFilledUp() {
+        Replica replica = settled();
+        replica.loop.kill();
+        try (DiskFile file = replica.disk.open(replica.files("events").get(0))) {
+            file.truncate(FileHeader.LENGTH + 1001);
+        }
+        replica.restart();
+
+        assertThat(replica.history.end()).isEqualTo(replica.market.length);
+        assertThatItIsSoonWhole(replica);
+    }
+
+    @Test
+    void aRestartRemembersAGapOfWhichOnlyTheEndWasFilled() {
+        Replica replica = settled();
+        List<String> segments = replica.files("events");
+        replica.loop.kill();
+        replica.disk.delete(segments.get(segments.size() - 2));
+        replica.repairs = false;
+        replica.restart();
+        replica.loop.kill();
+        int end = replica.market.blockOffsets.stream()
+                .filter(offset -> Segments.name(offset).equals(segments.get(segments.size() - 1)))
+                .findFirst()
+                .orElseThrow();
+        int start = HexFormat.fromHexDigits(segments.get(segments.size() - 2).substring(15));
+        try (DiskFile file = replica.disk.open(segments.get(segments.size() - 2))) {
+            file.write(FileHeader.LENGTH + end - start - 100L, ByteBuffer.wrap(Market.bytes(replica.market.log, end - 100, 100)));
+        }
+        replica.repairs = true;
+        replica.restart();
+
+        assertThatItIsSoonWhole(replica);
+    }
+
+    @Test
+    void aMissingSegmentBeyondTheSyncedOffsetEndsTheLogAndTheIndexForgetsWhatFollowed() {
         Replica replica = settled();
         ScopedId last = replica.market.keys.get(replica.market.keys.size() - 300);
         replica.loop.kill();
         replica.disk.delete(replica.files("events").get(1));
+        replica.syncedOffset = 0;
         replica.restart();
 
         assertThat(replica.files("events")).hasSize(1);
@@ -181,6 +240,16 @@ class StorageFaultTest {
         }
 
         assertThatThrownBy(replica::restart).hasMessageContaining(name).hasMessageContaining("version 2");
+    }
+
+    /** Sooner than the scrub would come to it. */
+    private static void assertThatItIsSoonWhole(Replica replica) {
+        replica.loop.wake();
+        replica.world.runFor(SECOND / 2);
+        replica.repairs = false;
+        replica.restart();
+        replica.checkAll();
+        assertThat(replica.history.damagedOffset()).isEqualTo(-1);
     }
 
     private static Replica settled() {
