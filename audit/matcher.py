@@ -56,6 +56,7 @@ def is_well_formed(action: Submit) -> bool:
 class Book:
     def __init__(self) -> None:
         self.sequence = 0
+        self.band = range(1, 10**15 + 1)  # the prices of docs/controls.md
         self.resting: list[Order] = []  # oldest first
         self.orders: dict[Key, Order] = {}
         self._used: set[Key] = set()
@@ -84,9 +85,9 @@ class Book:
         if halted:
             order.status = Status.REFUSED
             return Outcome.REFUSED_HALTED
-        if order.tif == Tif.POST and self._reachable(order.side, order.price):
+        if refusal := self._refusal_at(order, order.price):
             order.status = Status.REFUSED
-            return Outcome.REFUSED_WOULD_CROSS
+            return refusal
         if order.tif == Tif.FOK and self._available(order) < action.quantity:
             return Outcome.CANCELLED_UNFILLED
         return self._enter(order, action.quantity, effect)
@@ -101,6 +102,8 @@ class Book:
         order = effect.order = self.orders[named]
         if halted:
             return Outcome.REFUSED_HALTED
+        if action.kind == Kind.REPLACE and action.price not in self.band:
+            return Outcome.REFUSED_PRICE_BAND
         left = 0
         if action.kind == Kind.REDUCE:
             left = order.open - action.quantity
@@ -113,11 +116,19 @@ class Book:
             order.open = left
             effect.publish(Change.RESIZE, order, left)
             return Outcome.RESTED
-        if order.tif == Tif.POST and self._reachable(order.side, action.price):
-            return Outcome.REFUSED_WOULD_CROSS
+        if refusal := self._refusal_at(order, action.price):
+            return refusal
         self._remove(order, effect)
         order.price = action.price
         return self._enter(order, left, effect)
+
+    def _refusal_at(self, order: Order, price: int) -> int | None:
+        if price != 0 and price not in self.band:
+            return Outcome.REFUSED_PRICE_BAND
+        makers = self._reachable(order.side, price)
+        if makers and order.tif == Tif.POST:
+            return Outcome.REFUSED_WOULD_CROSS
+        return Outcome.REFUSED_PRICE_BAND if makers and makers[0].price not in self.band else None
 
     def _remove(self, order: Order, effect: Effect) -> None:
         effect.publish(Change.REMOVE, order, 0)
@@ -127,7 +138,8 @@ class Book:
     def _reachable(self, side: int, limit: int) -> list[Order]:
         """The orders that one at this limit would meet, best first. The sort is stable, which gives time priority."""
         sign = 1 if side == Side.BUY else -1
-        crossing = [o for o in self.resting if o.side != side and (limit == 0 or sign * o.price <= sign * limit)]
+        limit = limit or self.band[-1 if side == Side.BUY else 0]
+        crossing = [o for o in self.resting if o.side != side and sign * o.price <= sign * limit]
         return sorted(crossing, key=lambda o: sign * o.price)
 
     def _available(self, order: Order) -> int:

@@ -53,6 +53,11 @@ Only a new order turns it off. Otherwise a tool that logs on to read or cancel w
 A halt refuses with a final outcome and not a retryable reject: clients retry those by themselves, and would flood the reopening with stale orders.
 A rate limit is the opposite case, and is counted in the gateway, where a reject costs the shard nothing.
 
+A band first checked only the price that an order named, and a market sell traded at 0.01 inside a band of 90 to 110. Now its far end is a market
+order's limit. An offer that rests below a later band is harder. Passing over it would cross the book, trading at the band's end would break
+"at the resting order's price", and cancelling it would let a mistyped band empty a book. So orders that would meet it are refused, which
+loses nothing. The old meaning keeps the old tag, since a journal must replay as it did.
+
 A block also cancels, since a blocked firm's resting orders would otherwise trade on.
 
 Shards share nothing, so two listings of one symbol could succeed on two shards. The symbol's hash picks the shard, and one journal decides.

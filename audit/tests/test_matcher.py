@@ -28,6 +28,15 @@ class MatcherTest(unittest.TestCase):
         effect = self.new("t", 1, Side.BUY, 100, 6)
         self.assertEqual((effect.outcome, effect.filled), (Outcome.CANCELLED_SELF_TRADE, 5))
 
+    def test_nothing_trades_outside_a_band(self) -> None:
+        for name, price in (("a", 90), ("b", 1)):
+            self.new(name, 1, Side.BUY, price, 5)
+        self.book.band = range(50, 90)
+        self.assertEqual(self.new("s", 2, Side.SELL, 60, 1).outcome, Outcome.REFUSED_PRICE_BAND)
+        self.book.band = range(90, 111)
+        self.assertEqual(self.new("f", 2, Side.SELL, 0, 6, Tif.FOK).filled, 0)
+        self.assertEqual([trade.price for trade in self.new("m", 2, Side.SELL, 0, 10).trades], [90])
+
     def test_replace_counts_what_has_filled(self) -> None:
         self.new("a", 1, Side.SELL, 100, 5)
         self.new("t", 2, Side.BUY, 100, 3)

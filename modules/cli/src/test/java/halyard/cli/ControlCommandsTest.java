@@ -89,6 +89,10 @@ class ControlCommandsTest {
             assertThat(buy(client, "Acme", "c", 50, 221)).isEqualTo(Outcome.REFUSED_PRICE_BAND);
             assertThat(buy(client, "Acme", "d", 50, 220)).isEqualTo(Outcome.RESTED);
 
+            run("instrument limits acme --max-price 10.5").succeeds();
+            assertThat(run("instrument limits --all --renew").succeeds())
+                    .containsPattern("Acme .* 0.05 +10 +open +500 +9.00 +10.50");
+
             run("instrument halt --all").succeeds();
             assertThat(buy(client, "I0002", "e", 1, 200)).isEqualTo(Outcome.REFUSED_HALTED);
             assertThat(client.orderStatus(1, "I0002", "e").join().status()).isEqualTo(OrderStatus.REFUSED);

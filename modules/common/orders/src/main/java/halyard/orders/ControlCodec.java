@@ -7,7 +7,7 @@ final class ControlCodec {
 
     private static final int LISTING = FIRST_TAG;
     private static final int TRADING = FIRST_TAG + 1;
-    private static final int LIMITS = FIRST_TAG + 2;
+    private static final int ENTRY_LIMITS = FIRST_TAG + 2;
     private static final int BLOCK = FIRST_TAG + 3;
     private static final int RATE = FIRST_TAG + 4;
     private static final int GUARD = FIRST_TAG + 5;
@@ -18,6 +18,7 @@ final class ControlCodec {
     private static final int SWEPT = FIRST_TAG + 10;
     private static final int ACCOUNTS = FIRST_TAG + 11;
     private static final int SEEDED = FIRST_TAG + 12;
+    private static final int LIMITS = FIRST_TAG + 13;
     private static final TradingState[] STATES = TradingState.values();
 
     private ControlCodec() {}
@@ -50,8 +51,8 @@ final class ControlCodec {
                 case ACCOUNTS -> new Setting.Accounts(in.readVarInt(), readText(in), in.readVarInt(), in.readVarInt());
                 case SEEDED -> new Setting.Seeded(in.readVarInt());
                 case TRADING -> new Setting.Trading(in.readVarInt(), ByteReader.constant(STATES, in.readVarInt()));
-                case LIMITS ->
-                    new Setting.Limits(in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readVarLong());
+                case LIMITS, ENTRY_LIMITS ->
+                    new Setting.Limits(in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readVarLong(), tag == LIMITS);
                 case BLOCK -> new Setting.Block(in.readVarInt(), in.readVarInt() != 0);
                 case RATE -> new Setting.Rate(in.readVarInt(), in.readVarInt());
                 case GUARD -> new Setting.Guard(in.readVarInt(), in.readVarInt());
@@ -96,7 +97,8 @@ final class ControlCodec {
         } else if (setting instanceof Setting.Trading trading) {
             write(out, TRADING, trading.instrument(), trading.state().ordinal());
         } else if (setting instanceof Setting.Limits limits) {
-            write(out, LIMITS, limits.instrument(), limits.maxQuantity(), limits.minPrice(), limits.maxPrice());
+            int tag = limits.boundsTrades() ? LIMITS : ENTRY_LIMITS;
+            write(out, tag, limits.instrument(), limits.maxQuantity(), limits.minPrice(), limits.maxPrice());
         } else if (setting instanceof Setting.Block block) {
             write(out, BLOCK, block.firm(), block.blocked() ? 1 : 0);
         } else if (setting instanceof Setting.Rate rate) {

@@ -28,7 +28,7 @@ public enum Outcome {
     REFUSED_BLOCKED,
     /** The quantity is above the instrument's limit. */
     REFUSED_TOO_LARGE,
-    /** The price is outside the instrument's band. */
+    /** The price, or that of the first trade, is outside the instrument's band. */
     REFUSED_PRICE_BAND;
 
     /** Whether the action was turned down, and changed nothing. */

@@ -50,6 +50,11 @@ public final class Rules {
         return limits.get(instrument) instanceof Setting.Limits set ? set : Setting.Limits.widest(instrument);
     }
 
+    /** The limits whose band no trade may leave, if any. */
+    public Setting.@Nullable Limits tradeBand(int instrument) {
+        return restricts && limits.get(instrument) instanceof Setting.Limits set && set.boundsTrades() ? set : null;
+    }
+
     public boolean isBlocked(int firm) {
         return blocks.containsKey(firm);
     }

@@ -107,8 +107,16 @@ public sealed interface Setting extends Control {
         }
     }
 
-    /** The largest order in lots, and the band of prices in ticks. Each end is allowed. */
-    record Limits(int instrument, long maxQuantity, long minPrice, long maxPrice) implements Setting {
+    /**
+     * The largest order in lots, and the band of prices in ticks. Each end is allowed.
+     *
+     * @param boundsTrades false for one that release 0.1.0 stored, whose band bounds only the prices that orders name
+     */
+    record Limits(int instrument, long maxQuantity, long minPrice, long maxPrice, boolean boundsTrades) implements Setting {
+        public Limits(int instrument, long maxQuantity, long minPrice, long maxPrice) {
+            this(instrument, maxQuantity, minPrice, maxPrice, true);
+        }
+
         public Limits {
             requireInstrument(instrument);
             require(maxQuantity >= 1 && maxQuantity <= Action.MAX_QUANTITY, "the size limit must be 1 to 10^12 lots");
@@ -127,7 +135,11 @@ public sealed interface Setting extends Control {
 
         @Override
         public boolean isDefault() {
-            return equals(widest(instrument));
+            return maxQuantity == Action.MAX_QUANTITY && !hasBand();
+        }
+
+        public boolean hasBand() {
+            return minPrice > 1 || maxPrice < Action.MAX_PRICE;
         }
     }
 

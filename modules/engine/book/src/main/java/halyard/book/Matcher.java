@@ -9,6 +9,7 @@ import halyard.orders.Fill;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.Rules;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 
@@ -56,12 +57,15 @@ final class Matcher {
         long ladder = Book.ladder(book, action.side);
         long makers = Book.opposite(ladder);
         boolean market = action.price == Action.MARKET_PRICE;
-        long limit = market ? Ladder.WORST_RANK : Ladder.rankOf(makers, action.price);
+        long limit = market ? marketLimit(makers, action.instrument) : Ladder.rankOf(makers, action.price);
         TimeInForce timeInForce = action.timeInForce;
         long open = action.quantity;
         if (Ladder.hasLevelThrough(makers, limit)) {
             if (timeInForce == TimeInForce.POST) {
                 return Outcome.REFUSED_WOULD_CROSS;
+            }
+            if (startsOutsideBand(makers, action.instrument)) {
+                return Outcome.REFUSED_PRICE_BAND;
             }
             if (timeInForce == TimeInForce.FOK && !fillOrKill.canFill(book, makers, limit, action)) {
                 return Outcome.CANCELLED_UNFILLED;
@@ -135,9 +139,9 @@ final class Matcher {
         long makers = Book.opposite(ladder);
         long limit = Ladder.rankOf(makers, action.price);
         boolean crosses = Ladder.hasLevelThrough(makers, limit);
-        if (crosses && Order.has(at, Order.POST_ONLY)) {
+        if (crosses && (Order.has(at, Order.POST_ONLY) || startsOutsideBand(makers, action.instrument))) {
             result.openQuantity = Order.openQuantity(at);
-            return Outcome.REFUSED_WOULD_CROSS;
+            return Order.has(at, Order.POST_ONLY) ? Outcome.REFUSED_WOULD_CROSS : Outcome.REFUSED_PRICE_BAND;
         }
         resting.withdraw(ladder, order, at);
         long open = crosses ? trade(book, makers, limit, action.account, quantity, result, fills) : quantity;
@@ -148,6 +152,23 @@ final class Matcher {
         }
         result.change = BookChange.MOVED;
         return rest(ladder, order, at, action.price, open, result);
+    }
+
+    /** The band's far end. A limit order needs none, since its own price is in the band. */
+    private long marketLimit(long makers, int instrument) {
+        Setting.Limits band = rules.tradeBand(instrument);
+        return band == null
+                ? Ladder.WORST_RANK
+                : Math.max(Ladder.rankOf(makers, band.minPrice()), Ladder.rankOf(makers, band.maxPrice()));
+    }
+
+    /** Whether the best order is beyond the band's near end, as one that is older than the band can be. */
+    private boolean startsOutsideBand(long makers, int instrument) {
+        Setting.Limits band = rules.tradeBand(instrument);
+        return band != null
+                && Ladder.hasLevelThrough(
+                        makers,
+                        Math.min(Ladder.rankOf(makers, band.minPrice()), Ladder.rankOf(makers, band.maxPrice())) - 1);
     }
 
     /** Trades until the quantity, the limit or one of the account's own orders is reached. Returns what is left. */

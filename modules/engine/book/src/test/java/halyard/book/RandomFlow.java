@@ -72,7 +72,8 @@ final class RandomFlow {
                                 instrument,
                                 1 + random.nextLong(maxQuantity),
                                 prices[random.nextInt(prices.length / 2)],
-                                prices[prices.length / 2]);
+                                prices[random.nextInt(prices.length / 2, prices.length)],
+ random.nextInt(4) > 0);
             default -> new Setting.Block(1 + random.nextInt(FIRMS), !lifts);
         };
     }

@@ -11,6 +11,7 @@ final class Catchup {
     private final Checkpoints checkpoints;
     private final Need copy = new Need();
     private final Need repair = new Need();
+    private long lastDamaged = -1;
 
     Catchup(MatcherParts parts, Checkpoints checkpoints) {
         this.parts = parts;
@@ -26,6 +27,10 @@ final class Catchup {
             copy.call = new HistoryCopy(parts, copy.nextPeer());
         }
         long damaged = parts.history().damagedOffset();
+        if (damaged != lastDamaged && lastDamaged >= 0) {
+            repair.onSuccess(); // A missing file takes hundreds of calls.
+        }
+        lastDamaged = damaged;
         if (damaged >= 0 && repair.isFree(nowNs)) {
             repair.call = new HistoryRepair(parts, repair.nextPeer(), damaged);
         }
@@ -41,6 +46,14 @@ final class Catchup {
 
         boolean isFree(long nowNs) {
             return call == null && nowNs >= notBeforeNs && !parts.sequencer().isDiverged();
+        }
+
+        /** The next call goes at once, and to the same peer. */
+        void onSuccess() {
+            if (call == null && notBeforeNs > 0) {
+                notBeforeNs = 0;
+                calls--;
+            }
         }
 
         /** The nearest first, and then each in turn. */

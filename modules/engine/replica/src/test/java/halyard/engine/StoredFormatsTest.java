@@ -46,7 +46,7 @@ class StoredFormatsTest {
     private static final MassCancel MASS_CANCEL = MassCancel.ofAccount(9, 0, ClientId.of("all-of-9"));
     private static final List<Setting> SETTINGS = List.of(
             new Setting.Listing(4, "LATE", "0.25", "100"),
-            new Setting.Limits(4, 1000, 10, 2000),
+            new Setting.Limits(4, 1000, 10, 2000, false),
             new Setting.Trading(5, TradingState.HALTED),
             new Setting.Block(3, true),
             new Setting.Rate(2, 500));

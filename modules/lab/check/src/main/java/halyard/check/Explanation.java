@@ -6,6 +6,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import halyard.referencebook.Band;
 import halyard.referencebook.MatchingRules;
 import halyard.referencebook.ReferenceBook;
 import halyard.referencebook.RestingOrder;
@@ -106,7 +107,27 @@ final class Explanation {
         }
         RestingOrder obstacle = assuming ? possibleObstacle(named == null ? action.side : named.side()) : null;
         return new MatchingRules(book, obstacle, maxTrades)
+                .within(assuming ? possibleBand() : Band.ANY)
                 .decide(action, step.sequence, named, assuming ? possibleRefusal() : null);
+    }
+
+    /** The band that may have stopped a market order. It can only do so between two prices. */
+    private Band possibleBand() {
+        if (ack.kind != ActionKind.NEW
+                || action.price != Action.MARKET_PRICE
+                || ack.outcome != Outcome.CANCELLED_UNFILLED) {
+            return Band.ANY;
+        }
+        long place = 0;
+        for (RestingOrder order : book.queue(action.side.opposite())) {
+            if (ack.fillCount == 0) {
+                return Band.endingAt(action.side, order.price() + (action.side == Side.BUY ? -1 : 1));
+            }
+            if (++place == ack.fillCount) {
+                return Band.endingAt(action.side, order.price());
+            }
+        }
+        return Band.ANY;
     }
 
     /** Of an operator's settings, only a halt stops a cancel or a reduce. */

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Setting;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
 import halyard.orders.TradingState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An honest mass cancel passes, and each way of getting one wrong is found. */
 class ControlsTest {
@@ -111,6 +115,27 @@ class ControlsTest {
     void aRefusalByAnOperatorsRuleIsTakenOnTrust() {
         venue.set(new Setting.Trading(1, TradingState.HALTED));
         venue.send(trader, order(7, "refused"));
+
+        CheckResult result = check();
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.count(Verdict.PARTLY_VERIFIED)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"IOC", "FOK"})
+    void soIsABandThatStopsAMarketOrder(TimeInForce timeInForce) {
+        for (long price : new long[] {200, 150}) {
+            Action bid = order(7, "at" + price);
+            bid.price = price;
+            venue.send(trader, bid);
+        }
+        venue.set(new Setting.Limits(1, 100, 190, 210));
+        Action market = order(8, "market");
+        market.side = Side.SELL;
+        market.timeInForce = timeInForce;
+        market.price = Action.MARKET_PRICE;
+        market.quantity = 20;
+        venue.send(trader, market);
 
         CheckResult result = check();
         assertThat(result.violations()).isEmpty();

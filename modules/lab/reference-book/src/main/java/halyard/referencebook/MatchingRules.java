@@ -13,6 +13,7 @@ public final class MatchingRules {
     private final ReferenceBook book;
     private final @Nullable RestingOrder obstacle;
     private final long maxTrades;
+    private final Band band;
 
     public MatchingRules(ReferenceBook book) {
         this(book, null, Long.MAX_VALUE);
@@ -25,9 +26,18 @@ public final class MatchingRules {
      * @param maxTrades a ruling that needs more is cut short at one more, and is of no other use
      */
     public MatchingRules(ReferenceBook book, @Nullable RestingOrder obstacle, long maxTrades) {
+        this(book, obstacle, maxTrades, Band.ANY);
+    }
+
+    private MatchingRules(ReferenceBook book, @Nullable RestingOrder obstacle, long maxTrades, Band band) {
         this.book = book;
         this.obstacle = obstacle;
         this.maxTrades = maxTrades;
+        this.band = band;
+    }
+
+    public MatchingRules within(Band prices) {
+        return new MatchingRules(book, obstacle, maxTrades, prices);
     }
 
     /** Rules on an action. {@code named} is the open order that its ref ID names, if there is one. */
@@ -58,8 +68,8 @@ public final class MatchingRules {
     private Ruling place(Action action, long sequence, @Nullable Outcome refusal) {
         var owner = new RestingOrder.Owner(action.account, action.session, action.clientId.copy());
         boolean postOnly = action.timeInForce == TimeInForce.POST;
-        var order =
-                new RestingOrder(sequence, sequence, owner, action.side, postOnly, action.price, action.quantity, 0);
+        long limit = action.price == Action.MARKET_PRICE ? band.endFor(action.side) : action.price;
+        var order = new RestingOrder(sequence, sequence, owner, action.side, postOnly, limit, action.quantity, 0);
         if (action.reservation) {
             return Ruling.withoutTrades(Outcome.CANCELLED_ON_ARRIVAL, BookChange.NONE, order.withOpen(0));
         }
@@ -68,6 +78,9 @@ public final class MatchingRules {
         }
         if (postOnly && wouldCross(order)) {
             return Ruling.withoutTrades(Outcome.REFUSED_WOULD_CROSS, BookChange.NONE, order.withOpen(0));
+        }
+        if (wouldTradeOutsideBand(order)) {
+            return Ruling.withoutTrades(Outcome.REFUSED_PRICE_BAND, BookChange.NONE, order.withOpen(0));
         }
         if (action.timeInForce == TimeInForce.FOK && !book.canFill(order, obstacle)) {
             return Ruling.withoutTrades(Outcome.CANCELLED_UNFILLED, BookChange.NONE, order.withOpen(0));
@@ -84,6 +97,9 @@ public final class MatchingRules {
         RestingOrder moved = order.movedTo(sequence, action.price, open);
         if (order.postOnly() && wouldCross(moved)) {
             return Ruling.withoutTrades(Outcome.REFUSED_WOULD_CROSS, BookChange.NONE, order);
+        }
+        if (wouldTradeOutsideBand(moved)) {
+            return Ruling.withoutTrades(Outcome.REFUSED_PRICE_BAND, BookChange.NONE, order);
         }
         return match(moved, true, BookChange.MOVED, BookChange.REMOVED);
     }
@@ -114,6 +130,11 @@ public final class MatchingRules {
         return mayRest
                 ? new Ruling(Outcome.RESTED, ifItRests, taker, trades)
                 : new Ruling(Outcome.CANCELLED_UNFILLED, ifItEnds, taker.withOpen(0), trades);
+    }
+
+    private boolean wouldTradeOutsideBand(RestingOrder order) {
+        RestingOrder best = book.best(order.side().opposite());
+        return best != null && order.crosses(best) && !band.holds(best.price());
     }
 
     private boolean wouldCross(RestingOrder order) {

@@ -1,6 +1,5 @@
 package halyard.referencebook;
 
-import halyard.orders.Action;
 import halyard.orders.BookChange;
 import halyard.orders.Side;
 import java.util.Collection;
@@ -31,7 +30,7 @@ public final class ReferenceBook {
     /** Whether an order could fill completely before it met its limit, its own account or the obstacle. */
     boolean canFill(RestingOrder taker, @Nullable RestingOrder obstacle) {
         Side side = taker.side().opposite();
-        Place end = taker.price() == Action.MARKET_PRICE ? Place.END : Place.behind(side, taker.price());
+        Place end = Place.behind(side, taker.price());
         if (obstacle != null && obstacle.side() == side) {
             end = end.orAhead(Place.of(obstacle));
         }

@@ -39,7 +39,7 @@ public final class ReferenceBooks {
         } else {
             market.orderIds.put(new Name(action.account, action.clientId.copy()), sequence);
         }
-        var rules = new MatchingRules(market.book);
+        var rules = new MatchingRules(market.book).within(settings.bandOf(action.instrument));
         Ruling ruling = rules.decide(action, sequence, named, settings.refusal(action));
         market.book.carryOut(ruling);
         describe(ruling, sequence, result);

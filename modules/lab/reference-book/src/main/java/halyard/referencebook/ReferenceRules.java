@@ -26,6 +26,11 @@ public final class ReferenceRules {
         }
     }
 
+    public Band bandOf(int instrument) {
+        Setting.Limits set = limits.get(instrument);
+        return set != null && set.boundsTrades() ? new Band(set.minPrice(), set.maxPrice()) : Band.ANY;
+    }
+
     /** The first of the refusals that apply, or null. */
     public @Nullable Outcome refusal(Action action) {
         TradingState state = states.getOrDefault(action.instrument, TradingState.OPEN);

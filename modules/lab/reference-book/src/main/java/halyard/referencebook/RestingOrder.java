@@ -1,6 +1,5 @@
 package halyard.referencebook;
 
-import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.Side;
 
@@ -29,6 +28,6 @@ public record RestingOrder(
 
     /** Whether this order's price reaches that of one on the other side. */
     public boolean crosses(RestingOrder other) {
-        return price == Action.MARKET_PRICE || (side == Side.BUY ? price >= other.price : price <= other.price);
+        return side == Side.BUY ? price >= other.price : price <= other.price;
     }
 }

@@ -117,7 +117,9 @@ final class RandomControls {
                         new Setting.Trading(instrument, TradingState.OPEN));
             case 2 -> List.of(new Setting.Block(FIRM, true), new Setting.Block(FIRM, false));
             case 3 -> List.of(new Setting.Rate(FIRM, 10), new Setting.Rate(FIRM, 0));
-            default -> List.of(new Setting.Limits(instrument, 15, 97, 103), Setting.Limits.widest(instrument));
+            case 4 -> List.of(new Setting.Limits(instrument, 15, 97, 103), Setting.Limits.widest(instrument));
+            // The best offers are below this band, and most bids are too.
+            default -> List.of(new Setting.Limits(instrument, 15, 100, 102), Setting.Limits.widest(instrument));
         };
         shardsOf(pair.get(0)).forEach(shard -> {
             unanswered++;

@@ -80,6 +80,28 @@ final class StorageTest extends Scenario {
     }
 
     @Test
+    void aStartWithoutTheOldestHistoryFileFetchesThatOneAlone() {
+        trade(north, 1500);
+        world.runFor(SECOND);
+        List<String> files = historyFiles();
+        assertThat(files).hasSizeGreaterThan(2);
+
+        south.tamper(disk -> disk.delete(files.get(0)));
+        south.startIfDown();
+
+        runUntilLogged(south, "starts at position");
+        assertThat(historyFiles()).containsAll(files);
+        runUntilLogged(south, "is whole again");
+        healAndSettle();
+    }
+
+    private List<String> historyFiles() {
+        return south.disk.paths().stream()
+                .filter(path -> path.startsWith("history/events"))
+                .toList();
+    }
+
+    @Test
     void aPrimaryWithTheOnlyNearlyFullDiskHandsOverAndStaysAwayUntilItHasRoom() {
         north.disk.setFreeBytes(NEARLY_FULL);
         assertThat(longestPauseWhileTrading(south, 2 * SECOND)).isLessThan(50 * MS);

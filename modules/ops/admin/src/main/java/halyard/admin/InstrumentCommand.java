@@ -122,17 +122,20 @@ public final class InstrumentCommand {
         @Nullable
         String maxQuantity;
 
-        @Option(names = "--min-price", paramLabel = "P", description = "The lowest price of a limit order.")
+        @Option(names = "--min-price", paramLabel = "P", description = "The lowest price of an order or a trade.")
         @Nullable
         String minPrice;
 
-        @Option(names = "--max-price", paramLabel = "P", description = "The highest price of a limit order.")
+        @Option(names = "--max-price", paramLabel = "P", description = "The highest price of an order or a trade.")
         @Nullable
         String maxPrice;
 
+        @Option(names = "--renew", description = "Sets the present limits again, so that a band from 0.1.0 bounds trades.")
+        boolean renew;
+
         @Override
         Setting settingFor(Instrument instrument, VenueOperator operator) {
-            if (maxQuantity == null && minPrice == null && maxPrice == null) {
+            if (maxQuantity == null && minPrice == null && maxPrice == null && !renew) {
                 throw new ParameterException(spec.commandLine(), "give --max-quantity, --min-price or --max-price");
             }
             int id = instrument.id();
@@ -169,11 +172,13 @@ public final class InstrumentCommand {
     private static void show(List<Instrument> instruments, VenueOperator operator, PrintWriter out) {
         var rows = new ArrayList<List<String>>();
         rows.add(List.of("symbol", "id", "shard", "tick", "lot", "state", "max-quantity", "min-price", "max-price"));
+        boolean anyOldBand = false;
         for (Instrument each : instruments) {
             int shard = operator.shardOf(each.id());
             Rules rules = operator.rules(shard);
             Setting.Limits limits = rules.limitsOf(each.id());
             Setting.Limits widest = Setting.Limits.widest(each.id());
+            anyOldBand |= limits.hasBand() && !limits.boundsTrades();
             rows.add(List.of(
                     each.symbol(),
                     String.valueOf(each.id()),
@@ -186,6 +191,9 @@ public final class InstrumentCommand {
                     format(each.tick(), limits.maxPrice(), widest.maxPrice())));
         }
         RulesCommand.print(out, rows);
+        if (anyOldBand) {
+            out.println("A band that 0.1.0 set doesn't bound trades yet. Run: halyard instrument limits --all --renew");
+        }
     }
 
     private static String format(Step step, long count, long widest) {
