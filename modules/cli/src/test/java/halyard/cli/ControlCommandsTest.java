@@ -90,7 +90,8 @@ class ControlCommandsTest {
             assertThat(buy(client, "Acme", "d", 50, 220)).isEqualTo(Outcome.RESTED);
 
             run("instrument limits acme --max-price 10.5").succeeds();
-            assertThat(run("instrument limits --all --renew").succeeds())
+            run("instrument limits --all --renew").succeeds();
+            assertThat(run("instrument show acme").succeeds())
                     .containsPattern("Acme .* 0.05 +10 +open +500 +9.00 +10.50");
 
             run("instrument halt --all").succeeds();

@@ -52,7 +52,8 @@ final class ControlCodec {
                 case SEEDED -> new Setting.Seeded(in.readVarInt());
                 case TRADING -> new Setting.Trading(in.readVarInt(), ByteReader.constant(STATES, in.readVarInt()));
                 case LIMITS, ENTRY_LIMITS ->
-                    new Setting.Limits(in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readVarLong(), tag == LIMITS);
+                    new Setting.Limits(
+                            in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readVarLong(), tag == LIMITS);
                 case BLOCK -> new Setting.Block(in.readVarInt(), in.readVarInt() != 0);
                 case RATE -> new Setting.Rate(in.readVarInt(), in.readVarInt());
                 case GUARD -> new Setting.Guard(in.readVarInt(), in.readVarInt());

@@ -112,7 +112,8 @@ public sealed interface Setting extends Control {
      *
      * @param boundsTrades false for one that release 0.1.0 stored, whose band bounds only the prices that orders name
      */
-    record Limits(int instrument, long maxQuantity, long minPrice, long maxPrice, boolean boundsTrades) implements Setting {
+    record Limits(int instrument, long maxQuantity, long minPrice, long maxPrice, boolean boundsTrades)
+            implements Setting {
         public Limits(int instrument, long maxQuantity, long minPrice, long maxPrice) {
             this(instrument, maxQuantity, minPrice, maxPrice, true);
         }

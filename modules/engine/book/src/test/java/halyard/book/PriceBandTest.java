@@ -70,7 +70,8 @@ class PriceBandTest {
         assertThat(market.sell(2, "limit", 1, 5).outcome).isEqualTo(Outcome.REFUSED_PRICE_BAND);
         assertThat(market.sell(2, "market", MARKET_PRICE, 5).outcome).isEqualTo(Outcome.TRADED);
 
-        assertThat(market.books.rules().apply(new Setting.Limits(1, 100, 90, 110))).isTrue();
+        assertThat(market.books.rules().apply(new Setting.Limits(1, 100, 90, 110)))
+                .isTrue();
         assertThat(market.sell(2, "renewed", MARKET_PRICE, 5).filledQuantity).isZero();
     }
 }

@@ -73,7 +73,7 @@ final class RandomFlow {
                                 1 + random.nextLong(maxQuantity),
                                 prices[random.nextInt(prices.length / 2)],
                                 prices[random.nextInt(prices.length / 2, prices.length)],
- random.nextInt(4) > 0);
+                                random.nextInt(4) > 0);
             default -> new Setting.Block(1 + random.nextInt(FIRMS), !lifts);
         };
     }

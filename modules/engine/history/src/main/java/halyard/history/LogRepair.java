@@ -32,7 +32,8 @@ final class LogRepair {
         this.storage = storage;
         this.segments = segments;
         gaps = new ArrayDeque<>(segments.gaps());
-        gaps.forEach(gap -> storage.loop.log("history: blocks are missing between offsets " + gap.start() + " and " + gap.end()));
+        gaps.forEach(gap ->
+                storage.loop.log("history: blocks are missing between offsets " + gap.start() + " and " + gap.end()));
         this.tail = tail;
         this.writer = writer;
         reader = new LogReader(storage, segments, storage.settings.chunkBytes());

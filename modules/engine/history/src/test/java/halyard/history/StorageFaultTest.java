@@ -175,7 +175,9 @@ class StorageFaultTest {
                 .orElseThrow();
         int start = HexFormat.fromHexDigits(segments.get(segments.size() - 2).substring(15));
         try (DiskFile file = replica.disk.open(segments.get(segments.size() - 2))) {
-            file.write(FileHeader.LENGTH + end - start - 100L, ByteBuffer.wrap(Market.bytes(replica.market.log, end - 100, 100)));
+            file.write(
+                    FileHeader.LENGTH + end - start - 100L,
+                    ByteBuffer.wrap(Market.bytes(replica.market.log, end - 100, 100)));
         }
         replica.repairs = true;
         replica.restart();

@@ -266,7 +266,8 @@ final class ReportWriter {
             case REFUSED_CANCEL_ONLY -> "the instrument takes only cancels";
             case REFUSED_BLOCKED -> "the firm is blocked";
             case REFUSED_TOO_LARGE -> "the quantity is over the instrument's limit";
-            case REFUSED_PRICE_BAND -> "the price, or the best price on the other side, is outside the instrument's band";
+            case REFUSED_PRICE_BAND ->
+                "the price, or the best price on the other side, is outside the instrument's band";
             default -> outcome.name();
         };
     }

@@ -65,8 +65,6 @@ final class RandomTrading {
         action.timeInForce = random.nextInt(4) == 0 ? TimeInForce.values()[random.nextInt(4)] : TimeInForce.GTC;
         action.price = 100L + random.nextInt(-3, 4) + (action.side == Side.BUY ? -2 : 2);
         action.quantity = random.nextInt(30) == 0 ? 500 : random.nextInt(1, 20);
-        boolean neverRests = action.timeInForce == TimeInForce.IOC || action.timeInForce == TimeInForce.FOK;
-        action.price = neverRests && action.quantity % 2 == 1 ? Action.MARKET_PRICE : action.price;
         return action;
     }
 
@@ -84,6 +82,8 @@ final class RandomTrading {
         } else if (pick >= 50) {
             action = change(
                     recent(), pick < 75 ? ActionKind.CANCEL : pick < 80 ? ActionKind.REDUCE : ActionKind.REPLACE);
+        } else if (pick % 2 == 1 && (action.timeInForce == TimeInForce.IOC || action.timeInForce == TimeInForce.FOK)) {
+            action.price = Action.MARKET_PRICE;
         }
         send(client, action);
     }

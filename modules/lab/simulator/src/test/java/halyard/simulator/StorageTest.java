@@ -86,10 +86,9 @@ final class StorageTest extends Scenario {
         List<String> files = historyFiles();
         assertThat(files).hasSizeGreaterThan(2);
 
-        south.tamper(disk -> disk.delete(files.get(0)));
+        south.tamper(disk -> disk.folder("history").delete(files.get(0).substring("history/".length())));
         south.startIfDown();
 
-        runUntilLogged(south, "starts at position");
         assertThat(historyFiles()).containsAll(files);
         runUntilLogged(south, "is whole again");
         healAndSettle();

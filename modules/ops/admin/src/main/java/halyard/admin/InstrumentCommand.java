@@ -130,7 +130,9 @@ public final class InstrumentCommand {
         @Nullable
         String maxPrice;
 
-        @Option(names = "--renew", description = "Sets the present limits again, so that a band from 0.1.0 bounds trades.")
+        @Option(
+                names = "--renew",
+                description = "Sets the present limits again, so that a band from 0.1.0 bounds trades.")
         boolean renew;
 
         @Override
