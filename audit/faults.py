@@ -160,10 +160,10 @@ class Faults:
             await self._cluster.await_healthy()
 
     async def _resume(self, site: str, other: str) -> None:
-        """Restarts an engine while a site is away, and overrides the halt. Two intact disks lose nothing."""
+        """Cuts one site's power while another is away, and overrides the halt. Two intact disks lose nothing."""
         with self._span("outage", ""):
             await self._fault("isolate", site)
-            await self._fault("kill", f"{other}-engine")
+            await self._fault("kill", other)
             with self._span("halt", other):
                 await self._cluster.start_halted()
                 await self._fault("kill", f"{site}-engine")

@@ -7,6 +7,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [prior-art](prior-art.md) | What other sequencers taught us, and why there is no consensus library or coordinator. |
 | [replication](replication.md) | Offsets, one status message, recovery and the operator's override. |
 | [takeover](takeover.md) | Losing a site in one round trip to West, a standby far behind, and three wrong answers around overrides. |
+| [witness](witness.md) | Restarting a process while another site is away. |
 | [slow-parts](slow-parts.md) | Elections on slow disks, and reaching an engine that was frozen. |
 | [storage](storage.md) | The journal and checkpoints. |
 | [commit-log](commit-log.md) | One write for all of a node's journals. |

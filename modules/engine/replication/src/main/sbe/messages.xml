@@ -81,6 +81,9 @@
     <field name="voteOwed" id="54" type="Bool" sinceVersion="4" description="It has promised the receiver's request, and the vote waits for its disk."/>
     <field name="diskWaitNs" id="55" type="int64" sinceVersion="4" description="How long its disk has lately kept it waiting."/>
     <field name="gateways" id="56" type="int32" sinceVersion="4" description="How many gateways have a link to it."/>
+    <field name="life" id="70" type="int64" sinceVersion="4" description="The nonce of its last start that no witness covered."/>
+    <field name="lifeClaimed" id="71" type="Bool" sinceVersion="4" description="It has only its witness's word that this life is its latest."/>
+    <field name="lifeHeard" id="72" type="int64" sinceVersion="4" description="The receiver's latest that was more than claimed."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

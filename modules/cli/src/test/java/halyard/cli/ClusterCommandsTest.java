@@ -70,13 +70,13 @@ class ClusterCommandsTest {
                 .contains("Shard 0 is led by south");
 
         fault("kill", "west-engine");
-        fault("kill", "south-engine");
+        fault("kill", "south");
         Path inTheWay =
                 Path.of(node(status(), "south-engine").get("data_dir").asText()).resolveSibling("west-engine");
         Files.move(inTheWay, inTheWay.resolveSibling("lost"));
         Files.writeString(inTheWay, "not a folder");
         assertThat(Run.of("up", "--dir", folder, "--without", "west").succeeds())
-                .contains("Nodes started: 1. Shards serving: 0.");
+                .contains("Nodes started: 3. Shards serving: 0.");
         Run.of("up", "--dir", folder).failsWith("west-engine has exited");
         awaitStatus(status -> status.at("/shards/0/replicas/1/phase").asText().equals("recovering")
                 && status.at("/shards/0/primary").isNull());

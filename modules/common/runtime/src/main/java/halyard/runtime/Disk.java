@@ -11,6 +11,8 @@ public interface Disk {
     /** The alignment of positions, lengths and memory for {@link #openWriteThrough}. */
     int BLOCK_SIZE = 4096;
 
+    int MACHINE_MEMORY_SIZE = 128;
+
     /** Opens a file, creating it if need be. Writes survive a power cut only after {@link DiskFile#sync}. */
     DiskFile open(String name);
 
@@ -33,6 +35,14 @@ public interface Disk {
     Disk folder(String name);
 
     long freeBytes();
+
+    /**
+     * This folder's {@link #MACHINE_MEMORY_SIZE} bytes, at first zeros. They may outlive the process, but never the
+     * machine, and no copy of the folder holds them. Using them makes no system call.
+     */
+    default ByteBuffer machineMemory() {
+        return ByteBuffer.allocate(MACHINE_MEMORY_SIZE);
+    }
 
     /** Zeroed memory that suits {@link #openWriteThrough}. */
     ByteBuffer allocateAligned(int capacity);

@@ -149,6 +149,15 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public ByteBuffer machineMemory() {
+        try {
+            return durable ? MachineMemory.OF_THIS_MACHINE.map(folder) : Disk.super.machineMemory();
+        } catch (IOException e) {
+            throw failure("map memory for", folder, e);
+        }
+    }
+
+    @Override
     public ByteBuffer allocateAligned(int capacity) {
         return BufferUtil.allocateDirectAligned(capacity, BLOCK_SIZE);
     }

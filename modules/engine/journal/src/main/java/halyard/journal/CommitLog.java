@@ -4,6 +4,7 @@ import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.Loop;
 import halyard.runtime.Worker;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,11 +79,11 @@ public final class CommitLog {
      * Blocks. A new log gets its name only when the last journal joins. Until then its absence is all that tells the
      * next start of the loss, so each journal must have that on its own disk first.
      */
-    synchronized Lane join(Loop loop) {
+    synchronized Lane join(Loop loop, Witness witness) {
         if (lanes.size() == toWake.length) {
             throw new IllegalStateException("the commit log was opened for " + toWake.length + " journals");
         }
-        var lane = new Lane(loop);
+        var lane = new Lane(loop, witness);
         lanes.add(lane);
         if (lanes.size() == toWake.length) {
             found = null;
@@ -109,8 +110,7 @@ public final class CommitLog {
     /** Writes until nothing waits, so that under load no write waits for a thread to wake. */
     private void drain(Lane driver) {
         for (boolean more = true; more; ) {
-            int position = takeFilled();
-            file.write(position, writing);
+            write(takeFilled());
             int count = 0;
             synchronized (this) {
                 more = filled > 0;
@@ -128,6 +128,17 @@ public final class CommitLog {
                 toWake[i].loop.wake();
             }
             more = more || !stopDraining();
+        }
+    }
+
+    private void write(int position) {
+        try {
+            file.write(position, writing);
+        } catch (UncheckedIOException e) {
+            synchronized (this) {
+                lanes.forEach(lane -> lane.witness.onFailedWrite());
+            }
+            throw e;
         }
     }
 
@@ -157,6 +168,7 @@ public final class CommitLog {
     /** One journal's way in. Its offsets are that journal's, and only that journal's thread calls it. */
     final class Lane {
         private final Loop loop;
+        private final Witness witness;
         private final Worker worker;
         private final Runnable drain = () -> drain(this);
         private final Runnable onDrained = this::onDrained;
@@ -168,7 +180,8 @@ public final class CommitLog {
         private volatile long durable;
         private volatile long filed;
 
-        private Lane(Loop loop) {
+        private Lane(Loop loop, Witness witness) {
+            this.witness = witness;
             this.loop = loop;
             worker = loop.promptWorker("sync-log");
         }

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * it at the same offset. Nothing here blocks after the constructor.
  */
 public final class Journal {
-    private static final long WITNESS_INTERVAL_NS = 1_000_000_000;
+    private static final long SYNCED_NOTE_INTERVAL_NS = 1_000_000_000;
 
     private final Disk disk;
     private final JournalSettings settings;
+    private final Witness witness;
     private final StateFile state;
     private final Segments segments;
     private final TailRing ring;
@@ -28,7 +29,7 @@ public final class Journal {
     private long knownFinal;
     private boolean holdsActions;
     private long rewrites;
-    private long nextWitnessNs;
+    private long nextSyncedNoteNs;
     private @Nullable Anchor heldFrom;
     private boolean heldActionsBefore;
 
@@ -42,6 +43,7 @@ public final class Journal {
             Anchor checkpoint) {
         this.disk = disk;
         this.settings = settings;
+        witness = new Witness(loop, disk);
         state = new StateFile(disk, identity, settings.segment());
         if (log.isNew() && state.logTag() != 0) {
             loop.log("the commit log is missing, so the journal's end will be repaired from a peer");
@@ -49,23 +51,35 @@ public final class Journal {
         }
         segments = new Segments(loop, disk, state.segmentSize());
         ring = new TailRing(disk, settings);
-        writer = new SegmentWriter(loop, disk, settings, state, ring, segments);
+        writer = new SegmentWriter(loop, disk, settings, state, ring, segments, witness, this::testify);
         LoggedBatches.Tagged logged = log.left(state.logTag());
-        commit = new GroupCommit(loop, settings, state, ring, writer, log.join(loop));
+        commit = new GroupCommit(loop, settings, state, ring, writer, log.join(loop, witness));
         checker = new Batch(settings.maxBatch());
         moveTo(checkpoint);
-        scan(logged);
+        boolean holdsWitnessed = scan(logged);
         if (end < state.syncedAtLeast()) {
             loop.log("the journal is damaged at byte " + end + ", and will be repaired from a peer");
             state.markIncompleteNow();
             state.setSyncedAtLeast(end);
         }
+        if (witness.life() != Witness.NO_LIFE
+                && (state.isIncomplete() || !holdsWitnessed || !witness.isCoveredBy(state))) {
+            loop.log("the disk is not the one that it last wrote, so it needs both peers");
+            witness.erase();
+        }
+        witness.setState(state.promised(), state.incarnation());
+        witness.setSynced(end, lastChecksum);
         state.promise(lastEpoch);
         segments.prepareNow(end);
     }
 
     public StateFile state() {
         return state;
+    }
+
+    /** It has a life only if this disk held all that it names when the journal was opened. */
+    public Witness witness() {
+        return witness;
     }
 
     public int maxBatch() {
@@ -188,6 +202,7 @@ public final class Journal {
             cut(offset);
         }
         append(buffer, batch);
+        testify();
         return true;
     }
 
@@ -208,6 +223,7 @@ public final class Journal {
             rewrites++;
             moveTo(checkpoint);
             state.setSyncedAtLeast(end);
+            witness.setSynced(end, lastChecksum);
         }
     }
 
@@ -219,17 +235,19 @@ public final class Journal {
     /** Takes note of the writes that have ended. Call it before anything is decided from {@link #synced}. */
     public void poll() {
         commit.poll();
+        testify();
     }
 
     /** Starts to sync what is waiting, unless that must wait for a write under way. */
     public void sync() {
         commit.sync(heldFrom == null ? end : heldFrom.offset());
+        testify();
     }
 
     /** Looks after the files. Those that end by {@code neededFrom} may be reused. Returns the next deadline. */
     public long work(long nowNs, long neededFrom) {
-        if (nowNs >= nextWitnessNs) {
-            nextWitnessNs = nowNs + WITNESS_INTERVAL_NS;
+        if (nowNs >= nextSyncedNoteNs) {
+            nextSyncedNoteNs = nowNs + SYNCED_NOTE_INTERVAL_NS;
             state.setSyncedAtLeast(Math.min(filed(), synced()));
         }
         long reusableBefore = Math.min(neededFrom, writer.filesInUseFrom());
@@ -246,7 +264,18 @@ public final class Journal {
         if (offset < Math.max(knownFinal, ring.start()) || offset > end) {
             throw new IllegalStateException("byte " + offset + " is outside the journal's open tail");
         }
+        return checksumInRingAt(offset);
+    }
+
+    private int checksumInRingAt(long offset) {
         return offset == end ? lastChecksum : Batch.previousChecksum(ring.buffer(), ring.indexOf(offset));
+    }
+
+    /** Follows every move of {@link #synced}, so that nobody can act on one that the witness lacks. */
+    private void testify() {
+        if (synced() != witness.synced()) {
+            witness.setSynced(synced(), checksumInRingAt(synced()));
+        }
     }
 
     private void cut(long offset) {
@@ -280,7 +309,9 @@ public final class Journal {
         commit.restartAt(start);
     }
 
-    private void scan(LoggedBatches.Tagged logged) {
+    /** Returns whether it found the batch that the witness names, or a checkpoint that covers it. */
+    private boolean scan(LoggedBatches.Tagged logged) {
+        boolean holdsWitnessed = witness.synced() < end || endsAsWitnessed();
         var scan = new JournalScan(new DiskWindow(disk, segments, settings), logged, checker);
         scan.seek(tip());
         for (boolean allFiled = true; scan.next(); ) {
@@ -288,11 +319,17 @@ public final class Journal {
                 break; // The log has bridged old damage, and all after it must be filed again. A peer has the rest.
             }
             append(scan.buffer(), scan.batch());
+            holdsWitnessed |= endsAsWitnessed();
             allFiled &= scan.isFiled();
             if (allFiled) {
                 writer.restartAt(end);
             }
         }
         commit.onFound(end);
+        return holdsWitnessed;
+    }
+
+    private boolean endsAsWitnessed() {
+        return end == witness.synced() && lastChecksum == witness.checksum();
     }
 }

@@ -4,6 +4,7 @@ import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.Loop;
 import halyard.runtime.Worker;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -15,6 +16,8 @@ final class SegmentWriter {
     private final StateFile state;
     private final TailRing ring;
     private final Segments segments;
+    private final Witness witness;
+    private final Runnable afterWrite;
     private final ByteBuffer staged;
     private final UnsafeBuffer stagedView;
     private final Runnable write = this::write;
@@ -23,12 +26,24 @@ final class SegmentWriter {
     private long stagedOffset;
     private long stagedPosition;
     private boolean stagedState;
+    private int stagedPromised;
+    private int stagedIncarnation;
     private boolean busy;
     private long writingTo;
     private long written;
     private long filed;
 
-    SegmentWriter(Loop loop, Disk disk, JournalSettings settings, StateFile state, TailRing ring, Segments segments) {
+    SegmentWriter(
+            Loop loop,
+            Disk disk,
+            JournalSettings settings,
+            StateFile state,
+            TailRing ring,
+            Segments segments,
+            Witness witness,
+            Runnable afterWrite) {
+        this.witness = witness;
+        this.afterWrite = afterWrite;
         this.state = state;
         this.ring = ring;
         this.segments = segments;
@@ -67,6 +82,8 @@ final class SegmentWriter {
 
     void start(long end) {
         stagedState = state.stage();
+        stagedPromised = state.promised();
+        stagedIncarnation = state.incarnation();
         long from = written & -Disk.BLOCK_SIZE;
         stagedFile = written < end ? segments.fileFor(from) : null;
         if (stagedFile != null) {
@@ -86,17 +103,23 @@ final class SegmentWriter {
     }
 
     private void write() {
-        if (stagedState) {
-            state.write();
-        }
-        if (stagedFile != null) {
-            stagedFile.write(stagedPosition, staged);
+        try {
+            if (stagedState) {
+                state.write();
+            }
+            if (stagedFile != null) {
+                stagedFile.write(stagedPosition, staged);
+            }
+        } catch (UncheckedIOException e) {
+            witness.onFailedWrite();
+            throw e;
         }
     }
 
     private void onWritten() {
         busy = false;
         state.onWritten();
+        witness.setState(stagedPromised, stagedIncarnation);
         written = writingTo;
         while (filed < written) {
             long batchEnd = filed + Batch.length(ring.buffer(), ring.indexOf(filed));
@@ -105,5 +128,6 @@ final class SegmentWriter {
             }
             filed = batchEnd;
         }
+        afterWrite.run();
     }
 }

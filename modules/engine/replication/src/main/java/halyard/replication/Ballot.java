@@ -36,6 +36,7 @@ final class Ballot {
 
     private boolean promise(Peer peer, long nowNs) {
         if (peer.said.role() != Role.CANDIDATE
+                || self.life.isClaimed()
                 || peer.said.epoch() <= self.promised()
                 || !peer.heardWithin(nowNs, timeouts.takeoverNs())) {
             return false;

@@ -92,7 +92,10 @@ final class Campaign {
     }
 
     private void poll(long nowNs) {
-        if (precedence.awaitsCopy(nowNs) || self.silenceNs(nowNs) < timeouts.takeoverNs() || !couldWin(nowNs)) {
+        if (self.life.isClaimed()
+                || precedence.awaitsCopy(nowNs)
+                || self.silenceNs(nowNs) < timeouts.takeoverNs()
+                || !couldWin(nowNs)) {
             agreedSinceNs = NEVER;
             return;
         }

@@ -94,6 +94,10 @@ final class Inbox implements PeerLinks.Listener {
     }
 
     private void onStatus(Peer peer, long nowNs) {
+        if (self.life.onStatus(peer)) {
+            loop.log("goes on by its witness, which " + peer.site + " confirms");
+            self.finishRecovery();
+        }
         readers.marks.onStatus(peer);
         int epoch = peer.said.epoch();
         if (self.role != Role.BACKUP && peer.said.promised() > self.epoch) {

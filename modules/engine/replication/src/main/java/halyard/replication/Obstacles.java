@@ -19,8 +19,12 @@ final class Obstacles {
         if (present == null) {
             return "hears neither peer";
         }
+        if (self.life.isClaimed() || (missing != null && present.said.lifeClaimedRaw() != 0)) {
+            return "catching up";
+        }
         if (missing != null && (self.recovering || !present.isSound())) {
-            return "halted: a replica restarted while " + missing.site + " is away. Bring " + missing.site
+            return "halted: a replica restarted without its witness while " + missing.site + " is away. Bring "
+                    + missing.site
                     + " back, or run 'halyard resume --without " + missing.site
                     + "', which loses any acked action that neither of the other two disks still has";
         }

@@ -4,7 +4,8 @@ import halyard.replication.sbe.Role;
 
 /**
  * The ordinary way out of recovering: hear afresh from both peers, adopt the highest promise, and copy that epoch's
- * primary up to where it ended then. The other way is to win a {@link Campaign} with all three.
+ * primary up to where it ended then. The other ways are to win a {@link Campaign} with all three, and to resume a
+ * {@link Life}.
  */
 final class Recovery {
     private final Standing self;
@@ -59,6 +60,6 @@ final class Recovery {
     }
 
     private boolean isFresh(Peer peer) {
-        return peer.heard && peer.said.nonceHeard() == self.nonce;
+        return self.life.isKnownTo(peer);
     }
 }

@@ -137,7 +137,7 @@ public final class Replication {
                 && nowNs - primary.parcelNs < timeouts.takeoverNs();
     }
 
-    /** Whether it has recovered, and matched all that its journal held then. Until then its answers would be stale. */
+    /** Whether it has recovered, and matched all that was acked before it started. Until then its answers would be stale. */
     public boolean hasCaughtUp() {
         return caughtUp;
     }
@@ -237,6 +237,7 @@ public final class Replication {
             divergence = "stopped serving: " + why + "; empty this replica's folder and start it again";
             loop.log("ALARM: " + divergence);
             self.diverged = true;
+            journal.witness().erase();
             self.standDown();
             links.closeAll();
         }
@@ -278,8 +279,9 @@ public final class Replication {
             leadership.begin(nowNs);
         }
         if (!caughtUp && !self.recovering) {
-            endAtRecovery = Math.min(endAtRecovery, journal.end());
-            caughtUp = self.matched >= endAtRecovery;
+            // A witness shows that nothing was lost, but not what was acked while the process was down.
+            endAtRecovery = Math.min(endAtRecovery, self.life.isResumed() ? readBarrier.freshOffset(0) : journal.end());
+            caughtUp = Math.min(self.matched, journal.synced()) >= endAtRecovery;
         }
         Peer witness = marks.witnessAgainstSelf(peers, nowNs - timeouts.deadLinkNs());
         if (witness != null) {

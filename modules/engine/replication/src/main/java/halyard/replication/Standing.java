@@ -13,6 +13,7 @@ final class Standing {
 
     final Site site;
     final long nonce;
+    final Life life;
     final Journal journal;
     /** A quarter of the journal's memory. Matching more than this takes longer than letting West lead. */
     final long farBehindBytes;
@@ -57,6 +58,7 @@ final class Standing {
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;
+        life = new Life(journal.witness(), nonce);
         capacities = new Capacities(site);
         disk = new DiskPace(journal, timeouts);
         farBehindBytes = (journal.memory() - Disk.BLOCK_SIZE) / 4;
@@ -79,6 +81,7 @@ final class Standing {
 
     void finishRecovery() {
         recovering = false;
+        life.onRecovered();
         waived = NO_SITE;
     }
 

@@ -47,6 +47,7 @@ final class StatusSender {
         if (leading && Math.min(peer.said.synced(), self.countedSync()) < journal.knownFinal()) {
             finalToAnnounce = journal.knownFinal();
         }
+        self.life.describe(triggers, peer);
         return triggers.role(shownRole)
                 .recovering(flag(self.recovering))
                 .incomplete(flag(journal.state().isIncomplete()))

@@ -31,7 +31,10 @@ public final class FaultCommand {
         cluster().cut(from, to, oneWay);
     }
 
-    @Command(name = "kill", description = "Sends SIGKILL. A site goes silent first, as in a power cut. 'up' undoes it.")
+    @Command(
+            name = "kill",
+            description =
+                    "Sends SIGKILL. A site goes silent first and loses its witnesses, as in a power cut. 'up' undoes it.")
     void kill(@Parameters(paramLabel = "SITE-OR-NODE") String target) {
         cluster().kill(target);
     }

@@ -21,7 +21,7 @@ public final class FakeDisk implements Disk {
 
     /**
      * Keeps a random subset of the unsynced 512-byte sectors, one of each file's unsynced sizes, and a prefix of each
-     * folder's unsynced changes. Kill the disk's loops first: a file that was open now throws {@link Crash}.
+     * folder's unsynced changes, and none of the machine's memory. Kill the disk's loops first: a file that was open now throws {@link Crash}.
      */
     public void losePower() {
         device.losePower();
@@ -51,6 +51,11 @@ public final class FakeDisk implements Disk {
     public void restore(FakeDisk copy) {
         wipe();
         device.root.copyFrom(copy.device.root);
+    }
+
+    /** Gives this disk's machine the {@link #machineMemory} of another's, which copying and wiping leave alone. */
+    public void takeMemoryOf(FakeDisk other) {
+        device.root.copyMemoryFrom(other.device.root);
     }
 
     public void wipe() {
@@ -141,6 +146,11 @@ public final class FakeDisk implements Disk {
     @Override
     public long freeBytes() {
         return device.freeBytes();
+    }
+
+    @Override
+    public ByteBuffer machineMemory() {
+        return device.root.machineMemory();
     }
 
     @Override

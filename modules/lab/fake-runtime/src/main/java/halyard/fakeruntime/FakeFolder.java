@@ -18,6 +18,7 @@ final class FakeFolder implements Disk {
     private final TreeMap<String, Inode> files = new TreeMap<>();
     private final TreeMap<String, Inode> durable = new TreeMap<>();
     private final List<Consumer<Map<String, Inode>>> unsynced = new ArrayList<>();
+    private byte[] memory = new byte[MACHINE_MEMORY_SIZE];
 
     FakeFolder(Device device) {
         this.device = device;
@@ -70,6 +71,11 @@ final class FakeFolder implements Disk {
     }
 
     @Override
+    public ByteBuffer machineMemory() {
+        return ByteBuffer.wrap(memory);
+    }
+
+    @Override
     public ByteBuffer allocateAligned(int capacity) {
         return FakeFile.allocateAligned(capacity);
     }
@@ -92,6 +98,7 @@ final class FakeFolder implements Disk {
     }
 
     void losePower() {
+        memory = new byte[MACHINE_MEMORY_SIZE];
         keepChanges(device.dice.nextInt(unsynced.size() + 1));
         files.clear();
         files.putAll(durable);
@@ -110,6 +117,11 @@ final class FakeFolder implements Disk {
         source.files.forEach((name, file) -> files.put(name, file.copy()));
         durable.putAll(files);
         source.folders.forEach((name, folder) -> child(name).copyFrom(folder));
+    }
+
+    void copyMemoryFrom(FakeFolder source) {
+        memory = source.memory.clone();
+        source.folders.forEach((name, folder) -> child(name).copyMemoryFrom(folder));
     }
 
     private FakeFolder child(String name) {

@@ -5,6 +5,7 @@ import halyard.fakeruntime.FakeLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +18,7 @@ final class DiskTampering {
     private final SimulatedVenue venue;
     private final FakeLoop narrator;
     private final Map<SimulatedReplica, OldDisk> oldDisks = new HashMap<>();
+    private final Map<SimulatedReplica, OldDisk> formerMachines = new HashMap<>();
     private final Map<SimulatedReplica, Integer> hiddenFlips = new HashMap<>();
 
     DiskTampering(SimulatedVenue venue, FakeLoop narrator) {
@@ -43,20 +45,37 @@ final class DiskTampering {
 
     void restoreOldDisk(SimulatedReplica replica) {
         OldDisk old = Objects.requireNonNull(oldDisks.get(replica));
-        replica.tamper(disk -> disk.restore(old.disk));
+        tamper(replica, disk -> disk.restore(old.disk));
         hiddenFlips.put(replica, old.hiddenFlips);
     }
 
     void wipe(SimulatedReplica replica) {
-        replica.tamper(FakeDisk::wipe);
+        tamper(replica, FakeDisk::wipe);
         hiddenFlips.remove(replica);
+    }
+
+    /** Moves it to a new machine, or back to the one that it left, which still has its disk and its witness. */
+    void move(SimulatedReplica replica) {
+        OldDisk former = formerMachines.remove(replica);
+        if (former == null) {
+            replica.kill();
+            FakeDisk left = replica.disk.copy();
+            left.takeMemoryOf(replica.disk);
+            formerMachines.put(replica, new OldDisk(left, hiddenFlipsOf(replica)));
+            replica.tamper(FakeDisk::wipe);
+            hiddenFlips.remove(replica);
+        } else {
+            replica.tamper(disk -> disk.restore(former.disk));
+            replica.disk.takeMemoryOf(former.disk);
+            hiddenFlips.put(replica, former.hiddenFlips);
+        }
     }
 
     void flipBitWhileDown(SimulatedReplica replica) {
         String folder = venue.world.random().nextBoolean() ? "journal/" : "";
         // Most of a journal's bytes are unused or lie before its checkpoint, so one flip is seldom noticed.
         int flips = folder.isEmpty() ? 1 : venue.world.random().nextInt(1, 16);
-        replica.tamper(disk -> IntStream.range(0, flips).forEach(unused -> flipBitIn(replica, folder)));
+        tamper(replica, disk -> IntStream.range(0, flips).forEach(unused -> flipBitIn(replica, folder)));
     }
 
     void flipBitIn(SimulatedReplica replica, String folder) {
@@ -64,6 +83,14 @@ final class DiskTampering {
         narrator.log("in " + path);
         if (path != null && path.startsWith("history/events")) {
             hiddenFlips.merge(replica, 1, Integer::sum);
+        }
+    }
+
+    private void tamper(SimulatedReplica replica, Consumer<FakeDisk> change) {
+        if (venue.world.random().nextBoolean()) {
+            replica.tamper(change);
+        } else {
+            replica.tamperUnderWitness(change);
         }
     }
 

@@ -4,6 +4,7 @@ import halyard.engine.ShardReplica;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
+import halyard.journal.Witness;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.shardprotocol.sbe.Phase;
@@ -27,6 +28,9 @@ final class Ledger {
     private final List<Node> laterStarts = new ArrayList<>();
 
     private final Map<Long, Long> digestsByPosition = new HashMap<>();
+    /** The last batch that was synced in each life that a witness has vouched for. */
+    private final Map<Long, Node> syncedByLife = new HashMap<>();
+
     private final Tally tally;
     private boolean closed;
     private Node lastFinal = new Node(null, 0, 0);
@@ -148,6 +152,10 @@ final class Ledger {
             journal = replica.journal();
             reader = journal.newReader();
             tip = findTip();
+            Node witnessed = syncedByLife.get(journal.witness().life());
+            require(
+                    witnessed == null || witnessed.end <= journal.start() || tip.back(witnessed.end) == witnessed,
+                    site + "'s witness passes a disk without the synced " + witnessed);
         }
 
         @Override
@@ -165,6 +173,9 @@ final class Ledger {
                 calledFinal = newFinal;
                 require(Math.max(synced, calledFinal) <= tip.end, site + " syncs or calls final what it holds back");
                 markSynced();
+                if (journal.witness().life() != Witness.NO_LIFE) {
+                    syncedByLife.put(journal.witness().life(), tip.back(synced));
+                }
                 onFinal(site, tip.back(calledFinal));
             }
             if (replica.position() != position) {

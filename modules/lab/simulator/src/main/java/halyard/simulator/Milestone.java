@@ -14,6 +14,8 @@ public enum Milestone {
     HANDOVER("handovers", "hands epoch"),
     RETURN_HOME("returns to a better site", "is better placed"),
     RECOVERY("recoveries", "has caught up"),
+    WITNESSED_RESTART("restarts by a witness", "goes on by its witness"),
+    WITNESSED_LOSS("bad disks that a witness exposed", "is not the one that it last wrote"),
     JOURNAL_DAMAGE("damaged journals found", "the journal is damaged"),
     CHECKPOINT_COPY("checkpoints copied from a peer", "jumps to position"),
     HISTORY_REPAIR("history blocks repaired from a peer", "repairs its history"),

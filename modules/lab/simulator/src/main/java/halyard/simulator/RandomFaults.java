@@ -37,6 +37,7 @@ final class RandomFaults {
         RESET_LINK,
         EMPTY_DISK,
         OLD_DISK,
+        OTHER_MACHINE,
         FLIPPED_BIT,
         ROT,
         FAILED_DISK,
@@ -55,6 +56,7 @@ final class RandomFaults {
             "hands epoch",
             "starts at position",
             "has caught up",
+            "goes on by its witness",
             "copies a checkpoint",
             "jumps to position");
 
@@ -198,6 +200,7 @@ final class RandomFaults {
             case RESET_LINK -> network.resetLinksOf(random.nextBoolean() ? loop : gateway.loop());
             case EMPTY_DISK -> tamper(replica, disks::wipe);
             case OLD_DISK -> tamper(replica, disks::restoreOldDisk);
+            case OTHER_MACHINE -> tamper(replica, disks::move);
             case FLIPPED_BIT -> tamper(replica, disks::flipBitWhileDown);
             case ROT -> {
                 if (disks.isAllowedAt(replica)) {

@@ -106,9 +106,15 @@ final class SimulatedReplica {
         disk.losePower();
     }
 
-    /** Stops it and changes its disk behind its back. */
+    /** Cuts its power and changes its disk behind its back. */
     void tamper(Consumer<FakeDisk> change) {
         losePower();
+        tamperUnderWitness(change);
+    }
+
+    /** Kills only the process, so that its witness outlives the change. */
+    void tamperUnderWitness(Consumer<FakeDisk> change) {
+        kill();
         change.accept(disk);
         diskIsBad = true;
     }

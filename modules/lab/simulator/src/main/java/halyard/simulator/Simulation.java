@@ -26,6 +26,9 @@ public final class Simulation {
     /** Slow disk writes, dead links and a backlog of orders may outlast the faults. */
     private static final long AFTERMATH_LIMIT_NS = 10 * SECOND;
 
+    /** A link to the new process, and then a takeover. */
+    private static final long RESTART_LIMIT_NS = 3 * SECOND;
+
     private static final long RETURN_LIMIT_NS = 30 * SECOND;
 
     private final FakeWorld world;
@@ -163,7 +166,25 @@ public final class Simulation {
                         .forEach(other -> world.network().block(other.ordinal(), lost.ordinal()));
         }
         requireAcksWithout(lost, TAKEOVER_LIMIT_NS);
+        if (random.nextBoolean()) {
+            crashProcessesWithout(lost);
+        }
         venue.healEverything();
+    }
+
+    /** Under load, in one of the two sites that are left or in both. */
+    private void crashProcessesWithout(Site lost) {
+        List<SimulatedReplica> crashing = venue.replicas.stream()
+                .filter(replica -> replica.site != lost && random.nextInt(3) > 0)
+                .toList();
+        for (SimulatedReplica replica : crashing) {
+            venue.clients.get(replica.site.ordinal()).submit(trading.newOrder(replica.shard + 1), false);
+            world.runFor(random.nextLong(1L << random.nextInt(16, 28)));
+            replica.kill();
+            world.runFor(random.nextLong(1L << random.nextInt(16, 29)));
+            replica.startIfDown();
+        }
+        requireAcksWithout(lost, RESTART_LIMIT_NS);
     }
 
     /** With both other disks sound, the override may lose nothing, and the replica that it left out must stay out. */

@@ -205,7 +205,14 @@ abstract class Scenario {
         return stranded;
     }
 
+    /** Restarts the machine, so that no witness is left. */
     static void restart(SimulatedReplica replica) {
+        replica.kill();
+        replica.losePower();
+        replica.startIfDown();
+    }
+
+    static void restartProcess(SimulatedReplica replica) {
         replica.kill();
         replica.startIfDown();
     }

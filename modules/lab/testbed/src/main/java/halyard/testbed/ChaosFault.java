@@ -8,6 +8,7 @@ public enum ChaosFault {
     KILL_ALL_SITES,
     ROLLING_RESTART,
     KILL_ENGINE,
+    CRASH_WITHOUT_SITE,
     KILL_GATEWAYS,
     PAUSE,
     ISOLATE,

@@ -44,6 +44,7 @@ final class FaultInjector {
         switch (fault) {
             case KILL_SITE -> outlast("kill " + site, () -> cluster.kill(site.toString()), span, site);
             case KILL_ENGINE -> outlast("kill " + engine(site), () -> cluster.kill(engine(site)), span, site);
+            case CRASH_WITHOUT_SITE -> crashWithout(site, other, span);
             case ISOLATE -> outlast("isolate " + site, () -> cluster.isolate(site), span, site);
             case CUT -> outlast("cut " + site + " from " + other, () -> cluster.cut(site, other, false), span, site);
             case ONE_WAY_CUT ->
@@ -78,6 +79,15 @@ final class FaultInjector {
         fault.run();
         Wait.sleep(span);
         requireTrading("during the fault", othersThan(victim));
+    }
+
+    /** The engine's witness must bring the two sites that are left back to trading. */
+    private void crashWithout(Site lost, Site crashed, Duration span) {
+        outlast("kill " + lost, () -> cluster.kill(lost.toString()), span, lost);
+        narrator.accept("kill " + engine(crashed) + " too, and start it alone");
+        cluster.kill(engine(crashed));
+        cluster.upWithout(lost.toString(), LocalCluster.DEFAULT_PATIENCE);
+        requireTrading("after the crash", List.of(crashed));
     }
 
     private void killAllSites() {

@@ -8,6 +8,7 @@ import halyard.node.Machine;
 import halyard.node.NodeKind;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.MachineMemory;
 import halyard.testbed.ClusterStatus.NodeState;
 import halyard.venue.Service;
 import halyard.venue.Venue;
@@ -65,7 +66,10 @@ public final class LocalCluster {
         List<String> running = processes.recordedNames().stream()
                 .filter(name -> processes.running(name).isPresent())
                 .toList();
-        paths.locked(() -> processes.stop(processes.recordedNames()));
+        paths.locked(() -> {
+            processes.stop(processes.recordedNames());
+            MachineMemory.OF_THIS_MACHINE.forget(path);
+        });
         return running.size();
     }
 
@@ -187,12 +191,13 @@ public final class LocalCluster {
         change(faults -> NetworkFaults.NONE);
     }
 
-    /** A whole site goes silent first, so that its peers see no reset, as in a power cut. */
+    /** A whole site loses power: it goes silent first, so that its peers see no reset, and keeps no witness. */
     public void kill(String siteOrNode) {
         List<String> names = namesOf(siteOrNode);
         paths.locked(() -> {
             siteNamed(siteOrNode).ifPresent(site -> apply(faults().withDark(site)));
             processes.kill(names);
+            siteNamed(siteOrNode).ifPresent(site -> wipeWitnesses(names));
         });
     }
 
@@ -230,10 +235,14 @@ public final class LocalCluster {
 
     /** One power cut everywhere at the same instant. */
     void killAllSites() {
-        paths.locked(() -> processes.kill(nodes.stream()
+        List<String> names = nodes.stream()
                 .filter(node -> node.site() != null)
                 .map(Node::name)
-                .toList()));
+                .toList();
+        paths.locked(() -> {
+            processes.kill(names);
+            wipeWitnesses(names);
+        });
     }
 
     /** Isolates a site and heals the other link, with no moment at which the site can be reached. */
@@ -266,6 +275,10 @@ public final class LocalCluster {
         // All blocks go up before any comes down, so that a partition can move without a gap.
         listening.forEach(link -> link.impose(venue(), faults));
         listening.forEach(link -> link.relax(venue(), faults));
+    }
+
+    private void wipeWitnesses(List<String> names) {
+        names.forEach(name -> MachineMemory.OF_THIS_MACHINE.forget(paths.data(name)));
     }
 
     private void start(Node node) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A named failure on real processes. Each kind has its full size: how long its fault or spike lasts, and how often. */
 public enum Scenario {
     SITE_LOSS(5, 20, SiteLoss::new),
+    CRASH_WITHOUT_SITE(3, 5, CrashWithoutSite::new),
     HANDOVER(2, 20, Handovers::new),
     REBUILD(90, 1, Rebuild::new),
     LONG_MEMORY(5, 1, LongMemory::new),

@@ -1,6 +1,7 @@
 package halyard.testbed;
 
 import halyard.load.LoadSettings;
+import halyard.runtime.MachineMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -82,6 +83,7 @@ public final class ScratchCluster implements AutoCloseable {
         ClusterPaths paths = new ClusterPaths(path);
         paths.locked(() -> {
             stopNodes();
+            MachineMemory.OF_THIS_MACHINE.forget(path);
             if (kept == Kept.LOGS && Files.exists(paths.logs())) {
                 Folders.walk(path).stream()
                         .filter(entry -> path.equals(entry.getParent()) && !entry.equals(paths.logs()))

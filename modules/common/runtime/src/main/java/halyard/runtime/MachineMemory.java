@@ -1,0 +1,117 @@
+package halyard.runtime;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The real {@link Disk#machineMemory}: for each folder, a mapped file on a tmpfs. The file is named after the folder's
+ * device and inode, so a copy has none, and it ends with the folder's path and the boot's ID.
+ */
+public final class MachineMemory {
+    public static final MachineMemory OF_THIS_MACHINE = new MachineMemory(Path.of("/dev/shm"));
+
+    private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+
+    private final Path tmpfs;
+
+    MachineMemory(Path tmpfs) {
+        this.tmpfs = tmpfs;
+    }
+
+    /** Does what a power cut would to the folders at or below a path, whether or not they are still there. */
+    public void forget(Path folder) {
+        try {
+            Path real = Files.exists(folder) ? folder.toRealPath() : folder.toAbsolutePath();
+            deleteIf(ownFolder(), owner -> owner.startsWith(real));
+        } catch (IOException e) {
+            // No process can have been given memory in a place that can't be used.
+        }
+    }
+
+    /** Also deletes the files of folders that are gone. */
+    ByteBuffer map(Path folder) throws IOException {
+        Path home = ownFolder();
+        deleteIf(home, owner -> false);
+        Path file = home.resolve(nameOf(folder));
+        byte[] label =
+                (Files.readString(BOOT_ID).strip() + "\n" + folder.toRealPath()).getBytes(StandardCharsets.UTF_8);
+        if (!Files.exists(file) || !Arrays.equals(labelOf(file), label)) {
+            // Written in full, or on a full tmpfs the first store would kill the process.
+            byte[] blank = new byte[Disk.MACHINE_MEMORY_SIZE + label.length];
+            System.arraycopy(label, 0, blank, Disk.MACHINE_MEMORY_SIZE, label.length);
+            Files.write(file, blank);
+        }
+        try (FileChannel channel = FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS)) {
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, Disk.MACHINE_MEMORY_SIZE);
+        }
+    }
+
+    /** Anyone may create names in the tmpfs, so this one is used only if nobody else can have put a file in it. */
+    Path ownFolder() throws IOException {
+        if (!Files.getFileStore(tmpfs).type().equals("tmpfs")) {
+            throw new IOException(tmpfs + " is not a tmpfs");
+        }
+        Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+        Path home = tmpfs.resolve("halyard-" + user);
+        try {
+            Files.createDirectory(home, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+        } catch (FileAlreadyExistsException e) {
+            // It is checked below.
+        }
+        if (!Files.isDirectory(home, NOFOLLOW_LINKS)
+                || !Files.getAttribute(home, "unix:uid", NOFOLLOW_LINKS).equals(user)
+                || !Files.getPosixFilePermissions(home, NOFOLLOW_LINKS).equals(OWNER_ONLY)) {
+            throw new IOException(home + " is not a folder of this user's alone");
+        }
+        return home;
+    }
+
+    private static void deleteIf(Path home, Predicate<Path> isUnwanted) throws IOException {
+        List<Path> files;
+        try (Stream<Path> listed = Files.list(home)) {
+            files = listed.toList();
+        }
+        for (Path file : files) {
+            try {
+                String[] label = new String(labelOf(file), StandardCharsets.UTF_8).split("\n", 2);
+                // One without a label is being written by another process.
+                if (label.length == 2 && (isUnwanted.test(Path.of(label[1])) || isOrphan(file, Path.of(label[1])))) {
+                    Files.delete(file);
+                }
+            } catch (NoSuchFileException e) {
+                // Another process has just deleted it, or its folder.
+            }
+        }
+    }
+
+    private static boolean isOrphan(Path file, Path owner) throws IOException {
+        return Files.notExists(owner) || (Files.exists(owner) && !file.endsWith(nameOf(owner)));
+    }
+
+    private static byte[] labelOf(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        return Arrays.copyOfRange(bytes, Math.min(Disk.MACHINE_MEMORY_SIZE, bytes.length), bytes.length);
+    }
+
+    private static String nameOf(Path folder) throws IOException {
+        return Files.getAttribute(folder, "unix:dev") + "-" + Files.getAttribute(folder, "unix:ino");
+    }
+}

@@ -1,0 +1,109 @@
+package halyard.journal;
+
+import halyard.runtime.Disk;
+import halyard.runtime.Loop;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * What a replica's disk is known to hold, kept in memory that outlives the process but not the machine. A start that
+ * finds all of it on the disk has lost nothing that a peer or a client relies on.
+ *
+ * <p>It also names the replica's <i>life</i>, which begins with each start that has no such proof, and the last life
+ * that it has heard of each peer. Writing to it makes no system call.
+ */
+public final class Witness {
+    public static final long NO_LIFE = 0;
+
+    /** Changes with the layout. A failed write clears it. */
+    private static final int SEAL = 0x57_49_54_01;
+
+    private static final int SEAL_AT = 0;
+    private static final int SLOT_AT = 4;
+    private static final int LIFE_AT = 8;
+    private static final int PROMISED_AT = 16;
+    private static final int INCARNATION_AT = 20;
+    /** Two of an offset and a checksum, used in turn, because the process may be killed between the two stores. */
+    private static final int SLOTS_AT = 24;
+
+    private static final int SLOT_SIZE = 16;
+    private static final int PEER_LIVES_AT = SLOTS_AT + 2 * SLOT_SIZE;
+
+    private final UnsafeBuffer memory;
+
+    Witness(Loop loop, Disk disk) {
+        memory = new UnsafeBuffer(open(loop, disk));
+        if (memory.getInt(SEAL_AT) != SEAL) {
+            erase();
+            memory.putIntOrdered(SEAL_AT, SEAL);
+        }
+    }
+
+    /** The life in which this disk has been sound, or {@link #NO_LIFE}. */
+    public long life() {
+        return memory.getLong(LIFE_AT);
+    }
+
+    /** Says that the replica has recovered. */
+    public void vouchFor(long life) {
+        memory.putLongOrdered(LIFE_AT, life);
+    }
+
+    public long peerLife(int site) {
+        return memory.getLong(PEER_LIVES_AT + site * Long.BYTES);
+    }
+
+    public void setPeerLife(int site, long life) {
+        memory.putLongOrdered(PEER_LIVES_AT + site * Long.BYTES, life);
+    }
+
+    /** Makes the next start recover from both peers, unless this process first does. */
+    public void erase() {
+        vouchFor(NO_LIFE);
+        memory.setMemory(PEER_LIVES_AT, memory.capacity() - PEER_LIVES_AT, (byte) 0);
+    }
+
+    /** After a failed write, what a start reads back may not be on the disk. Safe from any thread. */
+    void onFailedWrite() {
+        memory.putIntVolatile(SEAL_AT, 0);
+    }
+
+    long synced() {
+        return memory.getLong(slot());
+    }
+
+    /** Of the batch that ends at {@link #synced}. */
+    int checksum() {
+        return memory.getInt(slot() + Long.BYTES);
+    }
+
+    void setSynced(long offset, int checksum) {
+        int other = 1 - (memory.getInt(SLOT_AT) & 1);
+        memory.putLong(SLOTS_AT + other * SLOT_SIZE, offset);
+        memory.putInt(SLOTS_AT + other * SLOT_SIZE + Long.BYTES, checksum);
+        memory.putIntOrdered(SLOT_AT, other);
+    }
+
+    void setState(int promised, int incarnation) {
+        memory.putIntOrdered(PROMISED_AT, promised);
+        memory.putIntOrdered(INCARNATION_AT, incarnation);
+    }
+
+    boolean isCoveredBy(StateFile state) {
+        return state.promised() >= memory.getInt(PROMISED_AT) && state.incarnation() >= memory.getInt(INCARNATION_AT);
+    }
+
+    private int slot() {
+        return SLOTS_AT + (memory.getInt(SLOT_AT) & 1) * SLOT_SIZE;
+    }
+
+    private static ByteBuffer open(Loop loop, Disk disk) {
+        try {
+            return disk.machineMemory();
+        } catch (UncheckedIOException e) {
+            loop.log("has no witness, so its next start will need both peers: " + e.getMessage());
+            return ByteBuffer.allocate(Disk.MACHINE_MEMORY_SIZE);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Action;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A process that restarts on its own disk needs only one peer. Any other disk still needs both. */
+final class WitnessTest extends Scenario {
+    @Test
+    void thePrimaryOfTwoSitesGoesOnAfterACrash() {
+        venue.losePower(Site.NORTH);
+        long sequence = trade(south, 5).sequence();
+
+        restartProcess(south);
+
+        assertThat(trade(south, 1).sequence()).isEqualTo(sequence + 1);
+    }
+
+    @Test
+    void theBackupOfTwoSitesGoesOnAfterACrash() {
+        isolate(west);
+        restartProcess(south);
+
+        assertThat(trade(north, 1).epoch()).isEqualTo(journal(south).lastEpoch());
+        assertThat(timesLogged("leads epoch")).isEqualTo(1);
+    }
+
+    @Test
+    void bothOfTwoSitesGoOnAfterCrashingTogetherAgainAndAgain() {
+        venue.losePower(Site.NORTH);
+        long sequence = trade(south, 5).sequence();
+
+        for (long upNs : new long[] {MS, 60 * MS, 130 * MS, 250 * MS, 0}) {
+            restartProcess(south);
+            restartProcess(west);
+            world.runFor(upNs);
+        }
+
+        assertThat(trade(south, 1).sequence()).isEqualTo(sequence + 1);
+    }
+
+    @Test
+    void aProposalThatOnlyWestSyncedOutlivesTheProposersCrash() {
+        venue.losePower(Site.NORTH);
+        runUntilLogged(south, "proposes epoch");
+        int proposed = south.replica().journal().lastEpoch();
+        runUntil("West's copy", SECOND, () -> journal(west).lastEpoch() == proposed);
+
+        restartProcess(south);
+
+        assertThat(journal(south).lastEpoch()).isLessThan(proposed);
+        assertThat(trade(south, 1).epoch()).isGreaterThan(proposed);
+    }
+
+    @Test
+    void whatAPrimarySentButNeverSyncedIsNotStampedOver() {
+        isolate(west);
+        slowSyncs(north, 400 * MS);
+        send(north, 3);
+        world.runFor(20 * MS);
+        int epoch = north.replica().epoch();
+        assertThat(journal(south).synced()).isGreaterThan(journal(north).synced());
+
+        restartProcess(north);
+
+        assertThat(trade(north, 1).epoch()).isGreaterThan(epoch);
+    }
+
+    @Test
+    void itAnswersOnlyOnceItHasWhatWasAckedWhileItWasDown() {
+        south.kill();
+        long position = trade(north, 40).position();
+        isolate(west);
+        north.loop().setSendWindow(512);
+        south.startIfDown();
+
+        runUntil("South's return", 2 * SECOND, () -> south.isUp() && !south.isIn(Phase.RECOVERING));
+
+        assertThat(south.replica().position()).isGreaterThanOrEqualTo(position);
+        north.loop().setSendWindow(Integer.MAX_VALUE);
+    }
+
+    @Test
+    void anOldDiskUnderALiveWitnessWaits() {
+        isolate(west);
+        FakeDisk old = south.disk.copy();
+        trade(north, 10);
+
+        restartProcessWith(south, disk -> disk.restore(old));
+
+        assertSouthWaitsBesideWest();
+    }
+
+    @Test
+    void anOldDiskDoesNotPassAtTheSecondTry() {
+        isolate(west);
+        FakeDisk old = south.disk.copy();
+        trade(north, 10);
+        network.heal();
+        isolate(north);
+        restartProcessWith(south, disk -> disk.restore(old));
+        runUntilLogged(west, "hears south again");
+
+        restartProcess(south);
+
+        assertSouthWaitsBesideWest();
+    }
+
+    @Test
+    void anEmptyDiskUnderALiveWitnessWaits() {
+        isolate(west);
+        trade(north, 10);
+
+        restartProcessWith(south, FakeDisk::wipe);
+
+        assertSouthWaitsBesideWest();
+    }
+
+    @Test
+    void aDiskThatLacksOnlyAPromiseWaits() {
+        FakeDisk old = south.disk.copy();
+        isolate(north);
+        runUntilLogged(south, "proposes epoch");
+
+        restartProcessWith(south, disk -> disk.restore(old));
+
+        assertSouthWaitsBesideWest();
+    }
+
+    @Test
+    void aMachineThatTheReplicaLeftWaitsDespiteItsWitness() {
+        var disks = new DiskTampering(venue, world.newLoop("fault", 0));
+        disks.move(south);
+        south.startIfDown();
+        runUntilLogged(south, "has caught up");
+        isolate(west);
+        trade(north, 10);
+
+        disks.move(south);
+        south.startIfDown();
+
+        assertSouthWaitsBesideWest();
+        assertThat(timesLogged("is not the one that it last wrote")).isZero();
+    }
+
+    @Test
+    void aPowerCutLeavesNoWitness() {
+        isolate(west);
+
+        restart(south);
+
+        assertSouthWaitsBesideWest();
+    }
+
+    @Test
+    void aFailedSyncLeavesNoWitness() {
+        isolate(west);
+        south.failDisk(true);
+        List<Action> sent = send(north, 1);
+        runUntil("South's stop", SECOND, () -> !south.isUp());
+
+        south.startIfDown();
+
+        assertNoAckFor(sent, 2 * SECOND);
+        assertThat(south.isIn(Phase.RECOVERING)).isTrue();
+    }
+
+    private void assertSouthWaitsBesideWest() {
+        network.heal();
+        isolate(north);
+
+        assertNoAckFor(send(south, 1), 3 * SECOND);
+
+        assertThat(south.isIn(Phase.RECOVERING)).isTrue();
+        assertThat(timesLogged("goes on by its witness")).isZero();
+        assertThat(timesLogged("note: halted: a replica restarted without its witness"))
+                .isPositive();
+    }
+
+    private static void restartProcessWith(SimulatedReplica replica, Consumer<FakeDisk> change) {
+        replica.tamperUnderWitness(change);
+        replica.startIfDown();
+    }
+}
