@@ -22,6 +22,11 @@ new primary tells old orders from later ones. Entries are safe to repeat, so a n
 The price is a second round trip, during which covered orders can still trade, and a look at every order of the shard when no instrument is
 named. An index by account and session would avoid that look, at two more list links in each 96-byte order and their cache misses on every new and cancel.
 
+Counters cut that look short: one for each firm, and 16,384 that sessions share by a hash. A scan ends when it has met as many orders as they
+show, which for an owner with none is at once. A counter for each account would miss the cache on every order, so an account is bounded by the
+firms that have used accounts on both sides of it. What counters can't save is paced, by a cost for each step that is an estimate and not a
+clock's reading, so that the simulator sees the same.
+
 Sweeps of one firm share a scan, and up to 32 scans take turns. With a single scan, a small mass cancel would wait five seconds behind a million.
 
 ## Its ID

@@ -46,6 +46,11 @@ final class BookWalk implements OrderCursor {
     }
 
     @Override
+    public int stepNs() {
+        return 150; // Each step may miss the cache.
+    }
+
+    @Override
     public boolean isAhead(int order) {
         long at = orders.at(order);
         int instrument = Order.instrument(at);

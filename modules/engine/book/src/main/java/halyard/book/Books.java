@@ -87,7 +87,7 @@ public final class Books {
     }
 
     public FirmOrderCounts firmOrderCounts() {
-        return resting.firmCounts();
+        return resting.owners().byFirm();
     }
 
     public boolean isOpen(int account, int instrument, ClientId id) {

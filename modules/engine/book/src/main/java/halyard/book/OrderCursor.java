@@ -12,4 +12,7 @@ interface OrderCursor {
 
     /** Whether the tour has yet to visit this queued order, where it now is. */
     boolean isAhead(int order);
+
+    /** Roughly what a step takes in large books. */
+    int stepNs();
 }

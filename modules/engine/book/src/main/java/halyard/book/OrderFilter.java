@@ -1,32 +1,50 @@
 package halyard.book;
 
+import halyard.orders.SessionKey;
 import java.util.Arrays;
+import org.agrona.collections.IntHashSet;
 
-/** Selects the orders of some owners on some instruments. */
+/** Selects the orders of some owners on some instruments. No instruments means all of them. */
 public final class OrderFilter {
     public static final OrderFilter ALL = new OrderFilter(1, Integer.MAX_VALUE, new int[0]);
 
-    /** Says whose orders are wanted. */
-    @FunctionalInterface
-    public interface Owners {
-        boolean has(int account, int session);
-    }
-
-    private final Owners owners;
+    private final int firstAccount;
+    private final int lastAccount;
+    private final IntHashSet accounts = new IntHashSet();
+    private final IntHashSet sessions = new IntHashSet();
+    private final IntHashSet firms = new IntHashSet();
     private final int[] instruments;
 
-    /** Both ends of the range are included. No instruments means all of them. */
+    /** Both ends of the range are included. */
     public OrderFilter(int firstAccount, int lastAccount, int[] instruments) {
-        this((account, session) -> account >= firstAccount && account <= lastAccount, instruments);
-    }
-
-    public OrderFilter(Owners owners, int[] instruments) {
-        this.owners = owners;
+        this.firstAccount = firstAccount;
+        this.lastAccount = lastAccount;
         this.instruments = Arrays.stream(instruments).sorted().distinct().toArray();
     }
 
+    /** The orders of any of these accounts, sessions or firms. */
+    public OrderFilter(
+            Iterable<Integer> accounts, Iterable<Integer> sessions, Iterable<Integer> firms, int[] instruments) {
+        this(Integer.MAX_VALUE, 0, instruments);
+        accounts.forEach(this.accounts::add);
+        sessions.forEach(this.sessions::add);
+        firms.forEach(this.firms::add);
+    }
+
     boolean hasOwner(int account, int session) {
-        return owners.has(account, session);
+        return (account >= firstAccount && account <= lastAccount)
+                || accounts.contains(account)
+                || sessions.contains(session)
+                || firms.contains(SessionKey.firm(session));
+    }
+
+    Candidates candidatesIn(OwnerCounts counts) {
+        var candidates = new Candidates(counts);
+        candidates.addAccounts(firstAccount, lastAccount);
+        accounts.forEachInt(account -> candidates.addAccounts(account, account));
+        sessions.forEachInt(candidates::addSession);
+        firms.forEachInt(candidates::addFirm);
+        return candidates;
     }
 
     /** In rising order, each once. */

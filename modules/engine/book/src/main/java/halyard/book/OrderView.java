@@ -18,10 +18,12 @@ public final class OrderView implements AutoCloseable {
     private final OrderFilter filter;
     private final Consumer<OpenOrder> consumer;
     private final OrderCursor cursor;
+    private final Candidates candidates;
     private final OpenOrder delivered = new OpenOrder();
     private final long generation;
     // Counting what is owed ends the tour even if new orders arrive faster than it moves.
     private int owed;
+    private long passedOver;
 
     OrderView(RestingOrders resting, OrderFilter filter, Consumer<OpenOrder> consumer, long generation) {
         this.resting = resting;
@@ -31,7 +33,13 @@ public final class OrderView implements AutoCloseable {
         this.generation = generation;
         cursor =
                 filter.instruments().length == 0 ? new TableScan(resting) : new BookWalk(resting, filter.instruments());
-        owed = cursor.orderCount();
+        candidates = filter.candidatesIn(resting.owners());
+        owed = candidates.anyLeft() ? cursor.orderCount() : 0;
+    }
+
+    /** An estimate, the same on every machine, of the time that has gone on other owners' orders. */
+    public long wastedNs() {
+        return passedOver * cursor.stepNs();
     }
 
     /** Looks at up to {@code budget} more orders. Returns true once nothing more will be delivered. */
@@ -76,11 +84,14 @@ public final class OrderView implements AutoCloseable {
     }
 
     private void settle(int order) {
-        owed--;
         long at = orders.at(order);
+        candidates.meet(Order.session(at));
+        owed = candidates.anyLeft() ? owed - 1 : 0;
         if (filter.hasOwner(Order.account(at), Order.session(at))) {
             resting.read(order, delivered);
             consumer.accept(delivered);
+        } else {
+            passedOver++;
         }
     }
 }

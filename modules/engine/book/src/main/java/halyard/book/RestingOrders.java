@@ -16,7 +16,7 @@ final class RestingOrders {
     private final OpenViews views = new OpenViews(orders);
     private final Surveys surveys = new Surveys();
     private final Slab bookRecords = new Slab();
-    private final FirmOrderCounts firmCounts = new FirmOrderCounts();
+    private final OwnerCounts owners = new OwnerCounts();
     private final OrderIndex index;
     private int[] books = new int[4];
     private long stateHash;
@@ -50,8 +50,8 @@ final class RestingOrders {
         return index.size();
     }
 
-    FirmOrderCounts firmCounts() {
-        return firmCounts;
+    OwnerCounts owners() {
+        return owners;
     }
 
     long stateHash() {
@@ -125,7 +125,7 @@ final class RestingOrders {
         Order.setHash(at, hash);
         views.stamp(at);
         Book.countOrders(book, 1);
-        firmCounts.count(session, 1);
+        owners.add(Order.account(at), session);
     }
 
     /** Sets the level and quantities of an order that is in no queue, and returns the level's place. */
@@ -192,7 +192,7 @@ final class RestingOrders {
 
     /** Forgets a withdrawn order. */
     void discard(long book, int order, long at) {
-        firmCounts.count(Order.session(at), -1);
+        owners.remove(Order.session(at));
         index.remove(order, at);
         orders.free(order, at);
         Book.countOrders(book, -1);

@@ -28,6 +28,11 @@ final class TableScan implements OrderCursor {
     }
 
     @Override
+    public int stepNs() {
+        return 20;
+    }
+
+    @Override
     public boolean isAhead(int order) {
         return current != Slab.NONE && order >= current;
     }

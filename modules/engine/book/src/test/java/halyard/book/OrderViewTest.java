@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Action;
 import halyard.orders.OpenOrder;
+import halyard.orders.SessionKey;
 import halyard.orders.TimeInForce;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,34 @@ class OrderViewTest {
 
         assertThat(view.advance(1)).isTrue();
         assertThat(delivered).containsExactly("b");
+    }
+
+    @Test
+    void aViewLooksNoFurtherThanItsOwnersLastOrder() {
+        var market = new TestMarket();
+        market.session = SessionKey.of(1, 1);
+        market.sell(1, "first", 10, 1);
+        market.sell(2, "second", 10, 1);
+        market.session = SessionKey.of(2, 1);
+        for (int i = 0; i < 1000; i++) {
+            market.sell(50, "a" + i, 10, 1);
+        }
+        List<Integer> none = List.of();
+
+        for (int[] instruments : new int[][] {{}, {1}}) {
+            var delivered = new ArrayList<String>();
+            BiPredicate<OrderFilter, Integer> endsWithin = (filter, steps) -> market.books
+                    .view(filter, order -> delivered.add(order.clientId.toString()))
+                    .advance(steps);
+            assertThat(endsWithin.test(new OrderFilter(3, 49, instruments), 0)).isTrue();
+            assertThat(endsWithin.test(
+                            new OrderFilter(List.of(51), List.of(SessionKey.of(2, 2)), List.of(3), instruments), 0))
+                    .isTrue();
+            assertThat(endsWithin.test(new OrderFilter(2, 2, instruments), 2)).isTrue();
+            assertThat(endsWithin.test(new OrderFilter(none, List.of(SessionKey.of(1, 1)), List.of(1), instruments), 2))
+                    .isTrue();
+            assertThat(delivered).containsExactly("second", "first", "second");
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ final class TestMarket {
     final LongArrayList makerOrderIds = new LongArrayList();
 
     int instrument = 1;
+    int session;
 
     private final Action action = new Action();
     private final Result result = new Result();
@@ -45,6 +46,7 @@ final class TestMarket {
 
     private Result apply(ActionKind kind, int account, String id, long price, long quantity) {
         action.kind = kind;
+        action.session = session;
         action.account = account;
         action.instrument = instrument;
         action.clientId.setText(id);

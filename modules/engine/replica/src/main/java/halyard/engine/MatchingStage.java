@@ -106,6 +106,7 @@ final class MatchingStage implements Duty {
         for (int i = 0; i < followers.size(); i++) {
             more |= followers.get(i).work(nowNs);
         }
+        deadline = Math.min(deadline, matcher.queryScans().deadline(nowNs));
         seedCheck.work();
         deadline = Math.min(deadline, sweeper.work(nowNs));
         if (!sequencer.standing().isDiskFull()) {

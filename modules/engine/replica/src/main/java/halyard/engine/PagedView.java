@@ -2,7 +2,6 @@ package halyard.engine;
 
 import halyard.book.Books;
 import halyard.book.OrderFilter;
-import halyard.book.OrderView;
 import halyard.orders.ByteWriter;
 import halyard.orders.OpenOrder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
@@ -21,7 +20,7 @@ final class PagedView {
 
     private final Replies replies;
     private final Books books;
-    private final OrderView view;
+    private final ScanShare.Scan view;
     private final int pageBytes;
     private final ExpandableArrayBuffer filling = new ExpandableArrayBuffer();
     private final ByteWriter out = new ByteWriter().wrap(filling, 0);
@@ -48,7 +47,8 @@ final class PagedView {
         });
         replies.viewStart(request, state, filling, out.offset());
         out.wrap(filling, 0);
-        view = books.view(new OrderFilter(query.firstAccount(), query.lastAccount(), instruments), this::add);
+        var filter = new OrderFilter(query.firstAccount(), query.lastAccount(), instruments);
+        view = parts.matcher().queryScans().pace(books.view(filter, this::add));
         scanned = query.firstAccount() > query.lastAccount();
     }
 
@@ -56,8 +56,8 @@ final class PagedView {
         pagesWanted++;
     }
 
-    boolean hasWork() {
-        return pagesWanted > 0;
+    boolean hasWork(long nowNs) {
+        return pagesWanted > 0 && (scanned || !pages.isEmpty() || view.isDue(nowNs));
     }
 
     /** Returns true once the view has ended, well or badly. */
@@ -66,12 +66,12 @@ final class PagedView {
             replies.queryFailed(request);
             return true;
         }
-        if (!hasWork()) {
+        activeNs = pagesWanted > 0 ? nowNs : activeNs;
+        if (!hasWork(nowNs)) {
             return false;
         }
-        activeNs = nowNs;
         if (pages.isEmpty() && !scanned) {
-            scanned = view.advance(SCAN_A_TURN);
+            scanned = view.advance(SCAN_A_TURN, nowNs);
         }
         boolean last = pages.isEmpty() && scanned;
         if (last || !pages.isEmpty()) {

@@ -135,7 +135,7 @@ final class Queries {
         }
         for (int turns = views.size(); turns > 0; turns--) {
             PagedView view = views.removeFirst();
-            boolean hadWork = view.hasWork();
+            boolean hadWork = view.hasWork(nowNs);
             if (view.work(nowNs, parts.matcher().state().books)) {
                 view.close();
             } else {

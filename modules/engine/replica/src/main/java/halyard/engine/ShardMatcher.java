@@ -22,6 +22,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     private final EraGuard eraGuard;
     private final Census census;
     private final BatchMatcher batches = new BatchMatcher(this);
+    private final ScanShare queryScans = new ScanShare();
     private MatchedState state;
     private Runnable duringLongGroup = () -> {};
     private int blocksInGroup;
@@ -43,6 +44,11 @@ final class ShardMatcher implements BatchMatcher.Sink {
 
     MatchedState state() {
         return state;
+    }
+
+    /** Shared by the queries of all links. */
+    ScanShare queryScans() {
+        return queryScans;
     }
 
     Census census() {

@@ -2,7 +2,6 @@ package halyard.engine;
 
 import halyard.book.Books;
 import halyard.book.OrderFilter;
-import halyard.book.OrderView;
 import halyard.orders.Control;
 import halyard.orders.OpenOrder;
 import halyard.orders.SessionKey;
@@ -20,7 +19,7 @@ final class SweepRound {
 
     final int firm;
     private final Books books;
-    private final OrderView view;
+    private final ScanShare.Scan view;
     private final ArrayDeque<Sweep> unended;
     private final ArrayDeque<Control.CancelOrder> found = new ArrayDeque<>();
     private final Int2ObjectHashMap<List<Sweep>> byAccount = new Int2ObjectHashMap<>();
@@ -28,7 +27,7 @@ final class SweepRound {
     private final Int2ObjectHashMap<List<Sweep>> byFirm = new Int2ObjectHashMap<>();
     private boolean scanned;
 
-    SweepRound(int firm, List<Sweep> sweeps, Books books) {
+    SweepRound(int firm, List<Sweep> sweeps, Books books, ScanShare share) {
         this.firm = firm;
         this.books = books;
         unended = new ArrayDeque<>(sweeps);
@@ -44,15 +43,18 @@ final class SweepRound {
         int[] instruments =
                 sweeps.stream().mapToInt(sweep -> sweep.request.instrument()).toArray();
         boolean everywhere = Arrays.stream(instruments).anyMatch(instrument -> instrument == 0);
-        view = books.view(new OrderFilter(this::isOwner, everywhere ? new int[0] : instruments), this::onOrder);
+        view = share.pace(books.view(
+                new OrderFilter(
+                        byAccount.keySet(), bySession.keySet(), byFirm.keySet(), everywhere ? new int[0] : instruments),
+                this::onOrder));
     }
 
     /** Returns whether there was anything to do. */
-    boolean scan(int orders) {
-        if (scanned || found.size() >= MAX_FOUND) {
+    boolean scan(int orders, long nowNs) {
+        if (scanned || found.size() >= MAX_FOUND || !view.isDue(nowNs)) {
             return false;
         }
-        scanned = view.advance(orders);
+        scanned = view.advance(orders, nowNs);
         return true;
     }
 
@@ -76,12 +78,6 @@ final class SweepRound {
 
     void close() {
         view.close();
-    }
-
-    private boolean isOwner(int account, int session) {
-        return byAccount.containsKey(account)
-                || bySession.containsKey(session)
-                || byFirm.containsKey(SessionKey.firm(session));
     }
 
     /** An order that several sweeps cover counts for the earliest. */

@@ -28,6 +28,7 @@ final class Sweeper {
 
     private final ShardMatcher matcher;
     private final SequencerView sequencer;
+    private final ScanShare share = new ScanShare();
     private final ArrayDeque<SweepRound> rounds = new ArrayDeque<>();
     /** The sweeps that have had a round in this epoch. */
     private final Set<Long> begun = new HashSet<>();
@@ -71,7 +72,7 @@ final class Sweeper {
         boolean more = false;
         int count = rounds.size();
         for (SweepRound round : rounds) {
-            more |= round.scan(SCAN_A_TURN / count);
+            more |= round.scan(SCAN_A_TURN / count, nowNs);
             for (int left = ENTRIES_A_TURN / count; left > 0 && round.hasEntry() && mayAppend(nowNs); left--) {
                 append(round.takeEntry());
             }
@@ -84,7 +85,7 @@ final class Sweeper {
         if (rounds.removeIf(SweepRound::isDone)) {
             beginRounds();
         }
-        return more || mayAppend(nowNs - REST_NS) ? nowNs : nowNs + REST_NS;
+        return more || (mayAppend(nowNs - REST_NS) && !share.isSpent(nowNs)) ? nowNs : nowNs + REST_NS;
     }
 
     private boolean mayAppend(long nowNs) {
@@ -113,7 +114,7 @@ final class Sweeper {
         waiting.forEach((firm, sweeps) -> {
             if (rounds.size() < MAX_ROUNDS
                     && rounds.stream().filter(round -> round.firm == firm).count() < MAX_ROUNDS_OF_A_FIRM) {
-                rounds.add(new SweepRound(firm, sweeps, state.books));
+                rounds.add(new SweepRound(firm, sweeps, state.books, share));
                 sweeps.forEach(sweep -> begun.add(sweep.id));
             }
         });

@@ -28,10 +28,12 @@ final class KnownBook {
     }
 
     final ReferenceBook orders = new ReferenceBook();
+    /** Made when it is first needed, since most books never see a mass cancel. */
+    private @Nullable Holdings holdings;
 
     KnownBook(List<SnapshotOrder> snapshot) {
         for (SnapshotOrder order : snapshot) {
-            orders.put(new RestingOrder(
+            put(new RestingOrder(
                     order.orderId(),
                     order.priority(),
                     NOBODY,
@@ -83,7 +85,7 @@ final class KnownBook {
             switch (event.kind()) {
                 case REMOVE -> {
                     removed = named(event);
-                    orders.put(removed.withOpen(0));
+                    put(removed.withOpen(0));
                 }
                 case RESIZE -> {
                     RestingOrder order = named(event);
@@ -91,7 +93,7 @@ final class KnownBook {
                             event.quantity() > 0 && event.quantity() <= order.open(),
                             event,
                             "can't keep its place with that quantity");
-                    orders.put(order.withOpen(event.quantity()));
+                    put(order.withOpen(event.quantity()));
                 }
                 case TRADE -> {
                     makers.add(trade(event));
@@ -101,6 +103,19 @@ final class KnownBook {
             }
         }
         return makers;
+    }
+
+    /** The resting orders of a mass cancel's owner. */
+    List<RestingOrder> ordersOf(MassCancels.Asked asked) {
+        if (holdings == null) {
+            holdings = new Holdings();
+            for (Side side : Wire.SIDES) {
+                orders.queue(side).forEach(holdings::put);
+            }
+        }
+        return holdings.orderIdsOf(asked).stream()
+                .map(id -> Objects.requireNonNull(orders.find(id)))
+                .toList();
     }
 
     /** The first difference that a subscriber could see between two books, or null. */
@@ -124,6 +139,17 @@ final class KnownBook {
         return null;
     }
 
+    private void put(RestingOrder order) {
+        if (holdings != null) {
+            RestingOrder old = orders.find(order.id());
+            if (old != null) {
+                holdings.put(old.withOpen(0));
+            }
+            holdings.put(order);
+        }
+        orders.put(order);
+    }
+
     private RestingOrder trade(FeedEvent event) throws ImpossibleEventException {
         RestingOrder maker = named(event);
         RestingOrder best = Objects.requireNonNull(orders.best(maker.side()));
@@ -136,7 +162,7 @@ final class KnownBook {
                 event,
                 "is not for a quantity that the order had");
         RestingOrder after = maker.afterFill(event.quantity());
-        orders.put(after);
+        put(after);
         return after;
     }
 
@@ -151,7 +177,7 @@ final class KnownBook {
         require(event.price() > 0 && event.quantity() > 0, event, "has no price or no quantity");
         RestingOrder opposite = orders.best(order.side().opposite());
         require(opposite == null || !order.crosses(opposite), event, "leaves the book crossed");
-        orders.put(order);
+        put(order);
     }
 
     private RestingOrder named(FeedEvent event) throws ImpossibleEventException {

@@ -1,6 +1,5 @@
 package halyard.check;
 
-import halyard.orders.Side;
 import halyard.referencebook.RestingOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,16 +49,14 @@ final class SweepAudit {
 
     private void requireGone(Running sweep, KnownBook book) {
         MassCancels.Asked asked = sweep.done.asked();
-        for (Side side : Wire.SIDES) {
-            for (RestingOrder order : book.orders.queue(side)) {
-                RestingOrder.Owner owner = order.owner();
-                if (order.id() <= sweep.lastCovered && asked.isOwner(owner.account(), owner.session())) {
-                    evidence.findings.report(
-                            Promise.RIGHT,
-                            sweep.done.seenAt(),
-                            asked.request() + " was called done, but left account " + owner.account() + "'s "
-                                    + owner.name() + " open on instrument " + instrument);
-                }
+        for (RestingOrder order : book.ordersOf(asked)) {
+            RestingOrder.Owner owner = order.owner();
+            if (order.id() <= sweep.lastCovered && asked.isOwner(owner.account(), owner.session())) {
+                evidence.findings.report(
+                        Promise.RIGHT,
+                        sweep.done.seenAt(),
+                        asked.request() + " was called done, but left account " + owner.account() + "'s " + owner.name()
+                                + " open on instrument " + instrument);
             }
         }
     }
