@@ -27,10 +27,12 @@ public final class CommitLog {
     private final DiskFile file;
     private final int halfSize;
     private final boolean isNew;
+    private final long foundSize;
     private final List<Lane> lanes = new ArrayList<>();
     private final Lane[] toWake;
     private @Nullable LoggedBatches found;
     private int unsettledLanes;
+    private long wantedSize;
     private ByteBuffer filling;
     private ByteBuffer writing;
     private final UnsafeBuffer fillingView;
@@ -47,27 +49,31 @@ public final class CommitLog {
         fillingView = new UnsafeBuffer(filling);
         toWake = new Lane[journals];
         unsettledLanes = journals;
-        isNew = isMissing(disk);
+        foundSize = sizeOn(disk);
+        isNew = foundSize == 0;
         file = disk.openWriteThrough(isNew ? UNFINISHED : NAME);
         file.sync(); // A killed process may have left a write that can be read but is not yet durable.
         found = LoggedBatches.read(disk, file);
-        for (long size = file.size() & -Disk.BLOCK_SIZE; size < 2L * halfSize; size += writing.capacity()) {
-            file.write(size, writing.clear());
+        wantedSize = 2L * halfSize;
+        if (isNew) {
+            grow();
         }
         disk.syncFolder();
     }
 
-    static boolean isMissing(Disk disk) {
+    /** 0 if it is missing. */
+    static long sizeOn(Disk disk) {
         if (!disk.list().contains(NAME)) {
-            return true;
+            return 0;
         }
         try (DiskFile existing = disk.open(NAME)) {
-            return existing.size() == 0;
+            return existing.size();
         }
     }
 
-    boolean isNew() {
-        return isNew;
+    /** Whether it was missing, or shorter than a journal had left it. */
+    boolean isShorterThan(long joinedSize) {
+        return foundSize < joinedSize;
     }
 
     /** What an earlier run left here under a tag. Only for a journal that is opening. */
@@ -76,23 +82,31 @@ public final class CommitLog {
     }
 
     /**
-     * Blocks. A new log gets its name only when the last journal joins. Until then its absence is all that tells the
-     * next start of the loss, so each journal must have that on its own disk first.
+     * Blocks. A new log gets its name, and a short one its size, only when the last journal joins. Until then that is
+     * all that tells the next start of the loss, so each journal must have it on its own disk first.
      */
-    synchronized Lane join(Loop loop, Witness witness) {
+    synchronized Lane join(Loop loop, Witness witness, long leastSize) {
         if (lanes.size() == toWake.length) {
             throw new IllegalStateException("the commit log was opened for " + toWake.length + " journals");
         }
         var lane = new Lane(loop, witness);
         lanes.add(lane);
+        wantedSize = Math.max(wantedSize, leastSize);
         if (lanes.size() == toWake.length) {
             found = null;
+            grow();
             if (isNew) {
                 disk.rename(UNFINISHED, NAME);
                 disk.syncFolder();
             }
         }
         return lane;
+    }
+
+    private void grow() {
+        for (long size = file.size() & -Disk.BLOCK_SIZE; size < wantedSize; size += writing.capacity()) {
+            file.write(size, writing.clear());
+        }
     }
 
     private boolean hasRoom(int length) {

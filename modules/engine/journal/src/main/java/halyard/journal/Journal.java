@@ -45,15 +45,16 @@ public final class Journal {
         this.settings = settings;
         witness = new Witness(loop, disk);
         state = new StateFile(disk, identity, settings.segment());
-        if (log.isNew() && state.logTag() != 0) {
-            loop.log("the commit log is missing, so the journal's end will be repaired from a peer");
+        int logSize = settings.commitLogBeside(state.segmentSize());
+        if (log.isShorterThan(logSize) && state.logTag() != 0) {
+            loop.log("the commit log is missing or cut short, so the journal's end will be repaired from a peer");
             state.markIncompleteNow();
         }
         segments = new Segments(loop, disk, state.segmentSize());
         ring = new TailRing(disk, settings);
         writer = new SegmentWriter(loop, disk, settings, state, ring, segments, witness, this::testify);
         LoggedBatches.Tagged logged = log.left(state.logTag());
-        commit = new GroupCommit(loop, settings, state, ring, writer, log.join(loop, witness));
+        commit = new GroupCommit(loop, settings, state, ring, writer, log.join(loop, witness, logSize));
         checker = new Batch(settings.maxBatch());
         moveTo(checkpoint);
         boolean holdsWitnessed = scan(logged);

@@ -22,6 +22,11 @@ public record JournalSettings(int maxBatch, int memory, int maxTransfer, int seg
 
     /** The size of a node's commit log. */
     int commitLog() {
-        return Math.max(4 * maxTransfer, Math.min(segment / 2, memory / 2));
+        return commitLogBeside(segment);
+    }
+
+    /** The least that it has beside a folder with such segments, whatever the settings have since become. */
+    int commitLogBeside(long segmentSize) {
+        return (int) Math.max(4L * maxTransfer, Math.min(segmentSize / 2, memory / 2));
     }
 }

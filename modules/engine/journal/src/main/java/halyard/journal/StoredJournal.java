@@ -28,11 +28,11 @@ public final class StoredJournal implements SegmentFiles {
         this.owner = owner;
         state = new StateFile(disk, owner, SETTINGS.segment());
         // Before the segments, which by then have whatever the log has given up.
-        boolean hasNoLog = CommitLog.isMissing(nodeFolder);
-        LoggedBatches logged = hasNoLog
+        long logSize = CommitLog.sizeOn(nodeFolder);
+        LoggedBatches logged = logSize == 0
                 ? LoggedBatches.none()
                 : LoggedBatches.read(nodeFolder, nodeFolder.openWriteThrough(CommitLog.NAME));
-        hasLostLog = hasNoLog && state.logTag() != 0;
+        hasLostLog = logSize < SETTINGS.commitLogBeside(state.segmentSize()) && state.logTag() != 0;
         names = disk.list();
         scan = new JournalScan(
                 new DiskWindow(disk, this, SETTINGS), logged.under(state.logTag()), new Batch(SETTINGS.maxBatch()));

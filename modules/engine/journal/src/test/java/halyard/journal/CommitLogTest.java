@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +145,26 @@ class CommitLogTest {
         assertThat(node.journals).allMatch(each -> each.journal.state().isIncomplete());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, JOURNALS})
+    void aLogThatWasCutShortMarksTheFoldersOnceThoughAStartFails(int opened) {
+        var node = new Node(1);
+        node.journals.forEach(CommitLogTest::markWhole);
+        try (DiskFile log = node.disk.open(CommitLog.NAME)) {
+            log.truncate(log.size() - 1);
+            log.sync();
+        }
+
+        node.cutPower();
+        node.journals.subList(0, opened).forEach(TestJournal::restart);
+        node.restart();
+        assertThat(node.journals).allMatch(each -> each.journal.state().isIncomplete());
+
+        node.journals.forEach(CommitLogTest::markWhole);
+        node.restart();
+        assertThat(node.journals).noneMatch(each -> each.journal.state().isIncomplete());
+    }
+
     @Test
     void aJournalThatOpensLateStillFindsItsTail() {
         var node = new Node(1);
@@ -191,6 +212,11 @@ class CommitLogTest {
         node.restart();
 
         assertThat(own.journal.end()).isZero();
+    }
+
+    private static void markWhole(TestJournal own) {
+        own.journal.state().setIncomplete(false);
+        own.sync();
     }
 
     private static void replaceFrom(TestJournal own, long offset, int epoch) {
