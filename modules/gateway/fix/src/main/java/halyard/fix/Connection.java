@@ -38,6 +38,8 @@ final class Connection extends ByteToMessageDecoder {
     private @Nullable Sender sender;
     private @Nullable FixSession session;
     private int garbledBytes;
+    /** Still to come, of a message that was too long. */
+    private int excessBytes;
     /** Of the bytes that wait for the Logon's answer. */
     private long heldSinceNs = Long.MAX_VALUE;
 
@@ -103,18 +105,14 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> nothing) {
-        try {
-            boolean more = true;
-            while (more && !closed && !isLoggingOn()) {
-                more = readMessage(input);
-            }
-            heldSinceNs =
-                    isLoggingOn() && input.isReadable() ? Math.min(heldSinceNs, inputClock.sinceNs()) : Long.MAX_VALUE;
-            if (isLoggingOn() && input.readableBytes() > MAX_BYTES_BEHIND_LOGON) {
-                logOut("too much came before the Logon was answered");
-            }
-        } catch (IOException overLimit) {
-            logOut(String.valueOf(overLimit.getMessage()));
+        boolean more = true;
+        while (more && !closed && !isLoggingOn()) {
+            more = readMessage(input);
+        }
+        heldSinceNs =
+                isLoggingOn() && input.isReadable() ? Math.min(heldSinceNs, inputClock.sinceNs()) : Long.MAX_VALUE;
+        if (isLoggingOn() && input.readableBytes() > MAX_BYTES_BEHIND_LOGON) {
+            logOut("too much came before the Logon was answered");
         }
         if (closed) {
             input.skipBytes(input.readableBytes());
@@ -141,8 +139,11 @@ final class Connection extends ByteToMessageDecoder {
         return sender != null && (session == null || !session.isLoggedOn());
     }
 
-    private boolean readMessage(ByteBuf input) throws IOException {
-        FIXMessage message = server.reader.next(input);
+    private boolean readMessage(ByteBuf input) {
+        int skipped = Math.min(excessBytes, input.readableBytes());
+        excessBytes -= skipped;
+        FIXMessage message = server.reader.next(input.skipBytes(skipped));
+        excessBytes += message == null ? 0 : server.reader.excessBytes();
         garbledBytes += server.reader.garbledBytes();
         if (session == null && garbledBytes > 0) {
             logOut("the first message must be a FIX.4.4 Logon, with the right BodyLength and CheckSum");

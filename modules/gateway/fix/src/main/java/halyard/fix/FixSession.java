@@ -12,7 +12,6 @@ import halyard.fix.wire.Tag;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import io.netty.buffer.Unpooled;
-import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
@@ -66,7 +65,7 @@ final class FixSession {
         return state != State.LOGGING_ON;
     }
 
-    void onMessage(FIXMessage message) throws IOException {
+    void onMessage(FIXMessage message) {
         heardNs = core.awakeNs();
         testing = false;
         FIXValue numberText = message.valueOf(Tag.MSG_SEQ_NUM);
@@ -122,7 +121,7 @@ final class FixSession {
         }
     }
 
-    private void serveHeld() throws IOException {
+    private void serveHeld() {
         while (state != State.CLOSED) {
             Held held = sequencing.takeHeld(heardNs);
             if (held == null) {

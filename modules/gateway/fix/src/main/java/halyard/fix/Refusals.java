@@ -83,7 +83,17 @@ final class Refusals {
             retry(message, number, RejectCause.UNREACHABLE, problem.text);
             return;
         }
-        Draft out = MsgType.of(message) == MsgType.MASS_CANCEL
+        char type = MsgType.of(message);
+        boolean namesAnOrder = Echo.amends(type) || type == MsgType.STATUS_REQUEST;
+        if (namesAnOrder && (problem.reason == UNKNOWN_SYMBOL || problem.reason == UNKNOWN_ACCOUNT)) {
+            // The order that was meant can't be found and may be live, and only this answer needs no OrdStatus.
+            business(number, type, BUSINESS_OTHER)
+                    .put(Tag.BUSINESS_REJECT_REF_ID, Fields.required(message, Tag.CL_ORD_ID))
+                    .put(Tag.TEXT, problem.text);
+            sender.send();
+            return;
+        }
+        Draft out = type == MsgType.MASS_CANCEL
                 ? invalidMassCancel(message, number, problem)
                 : invalidAboutOrder(Echo.of(message), number, problem, Order.REJECTED);
         sendInvalid(out.put(Tag.ORDER_ID, ReportWriter.NO_ORDER), number, problem);

@@ -69,6 +69,23 @@ class GapTest extends SharedVenue {
     }
 
     @Test
+    void aMessageThatIsTooLongIsRejectedInItsTurn() {
+        try (var client = venue().trader(NORTH)) {
+            client.confirms = false;
+            client.number = 3;
+            String tooLong = client.frame("35=0|58=" + "x".repeat(9000));
+            client.number = 2;
+
+            client.sendBytes(tooLong + client.frame("35=4|43=Y|123=Y|36=3"));
+
+            client.next().has("35=2|7=2");
+            client.next().has("35=3|45=3");
+            client.number = 4;
+            client.expectNothingMore();
+        }
+    }
+
+    @Test
     void tooMuchBehindAGapEndsTheSession() {
         try (var client = venue().trader(NORTH)) {
             client.confirms = false;

@@ -37,6 +37,18 @@ class InvalidRequestTest extends SharedVenue {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"35=F|11=x|41=a", "35=G|11=x|41=a|38=9|44=5|40=2", "35=H|11=a|54=1"})
+    void aWrongSymbolOrAccountIsRefusedWithNoStatus(String request) {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("39=0");
+
+            client.ask(request + "|1=1|55=NOSUCH").has("35=j|380=0|39=").says("no such instrument");
+            client.ask(request + "|1=200|55=" + symbol).has("35=j|380=0|39=").says("not the firm's");
+        }
+    }
+
     @Test
     void anInvalidAmendmentOfNoOrderIsToldSo() {
         try (var client = venue().trader(NORTH)) {

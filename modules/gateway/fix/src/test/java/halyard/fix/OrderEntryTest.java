@@ -161,9 +161,11 @@ class OrderEntryTest extends SharedVenue {
             owner.ask("35=G|11=b|41=a|38=8|44=5|40=2|1=1|55=" + symbol).has("150=5");
 
             String theirs = "|1=1|54=1|55=" + symbol;
-            rival.ask("35=H|11=a" + theirs).has("39=8|37=NONE|151=0").says("not the firm's");
-            rival.ask("35=F|11=x|41=b" + theirs).has("35=9|39=8|37=NONE").says("not the firm's");
-            rival.ask("35=G|11=y|41=a|38=1|44=5|40=2" + theirs).has("35=9|39=8").says("not the firm's");
+            rival.ask("35=H|11=a" + theirs).has("35=j|380=0|39=|37=").says("not the firm's");
+            rival.ask("35=F|11=x|41=b" + theirs).has("35=j|380=0|39=|37=").says("not the firm's");
+            rival.ask("35=G|11=y|41=a|38=1|44=5|40=2" + theirs)
+                    .has("35=j|380=0|39=")
+                    .says("not the firm's");
             rival.ask(order("a", 1, symbol, "buy", "10", "5")).has("39=8|97=").says("not the firm's");
             rival.ask("35=F|11=z|41=b|1=200|55=" + symbol).has("35=9|37=NONE|20010=b");
             rival.ask(order("last", 200, symbol, "buy", "1", "1")).has("150=0");

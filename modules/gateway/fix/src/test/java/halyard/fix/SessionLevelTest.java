@@ -113,15 +113,27 @@ class SessionLevelTest extends SharedVenue {
     }
 
     @Test
-    void aMessageOverALimitEndsTheSession() {
-        try (var tooLong = venue().trader(NORTH);
-                var longField = venue().trader(NORTH);
-                var manyFields = venue().trader(NORTH);
-                var noise = venue().trader(NORTH)) {
-            tooLong.sendBytes("8=FIX.4.4\u00019=999999999\u0001");
-            tooLong.next().has("35=5").says("over the limit of 4096");
-            longField.ask("35=0|58=" + "x".repeat(600)).has("35=5").says("511 bytes");
-            manyFields.ask("35=0" + "|58=x".repeat(200)).has("35=5").says("128 fields");
+    void aMessageOverALimitIsRejectedAndBlocksNothing() {
+        String symbol = venue().newSymbol();
+        String order = order("a", 1, symbol, "buy", "1", "5");
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order + "|58=" + "x".repeat(600)).has("35=3|371=58").says("511 bytes");
+            client.ask(order + "|58=x".repeat(200)).has("35=3").says("128 fields");
+            for (int length : new int[] {4096, 300_000}) {
+                String data = "x".repeat(length) + "|8=FIX.4.4|9=99|";
+                client.ask(order + "|354=" + data.length() + "|355=" + data)
+                        .has("35=3")
+                        .says("over the limit of 4096");
+            }
+
+            client.ask(order).has("150=0|20002=1");
+            client.ask("35=F|11=c|41=a|1=1|55=" + symbol).has("150=4");
+        }
+    }
+
+    @Test
+    void muchNoiseEndsTheSession() {
+        try (var noise = venue().trader(NORTH)) {
             noise.sendBytes("x".repeat(70_000));
             noise.next().has("35=5").says("garbled");
         }
@@ -163,7 +175,7 @@ class SessionLevelTest extends SharedVenue {
                     answer = client.next();
                 }
 
-                assertThat(answer.get(35)).isIn("3", "8", "9", "r");
+                assertThat(answer.get(35) + answer.get(380)).isIn("3", "8", "9", "r", "j0");
                 assertThat(answer.get(45) + answer.get(20023)).as("%s", answer).isIn("", number);
                 if (answer.get(20007).equals("CANCELLED_ON_ARRIVAL")) {
                     client.next().has("150=4|97=" + answer.get(97));

@@ -1,7 +1,6 @@
 package halyard.fix.wire;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import java.io.IOException;
 import org.agrona.AsciiSequenceView;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ final class FieldParser {
     final FIXMessage message = new FIXMessage(MessageReader.MAX_FIELDS, MessageReader.MAX_VALUE_LENGTH + 1);
 
     private final AsciiSequenceView value = new AsciiSequenceView();
+    private @Nullable Malformed overLimit;
 
     /** The tag that gives the length of one of FIX 4.4's data fields, or 0 for any other field. */
     static int lengthTagOf(int tag) {
@@ -28,10 +28,11 @@ final class FieldParser {
         };
     }
 
-    /** The body ends with a delimiter. Returns why the fields after those in {@link #message} can't be read, if so. */
+    /** The body ends with a delimiter. Returns why {@link #message} lacks some of its fields, if it does. */
     @Nullable
-    Malformed parse(DirectBuffer bytes, int from, int end) throws IOException {
+    Malformed parse(DirectBuffer bytes, int from, int end) {
         message.reset();
+        overLimit = null;
         for (int at = from; at < end; ) {
             int tag = 0;
             for (int digits = 0; digits < MAX_TAG_DIGITS && isDigit(bytes.getByte(at)); digits++) {
@@ -57,17 +58,20 @@ final class FieldParser {
             }
             at = valueEnd + 1;
         }
-        return null;
+        return overLimit;
     }
 
-    private void add(int tag, CharSequence text) throws IOException {
-        if (message.getFieldCount() == MessageReader.MAX_FIELDS) {
-            throw new IOException("a message has over " + MessageReader.MAX_FIELDS + " fields");
+    /** It reads on past a long field, since the rest of the header may follow. */
+    private void add(int tag, CharSequence text) {
+        if (message.getFieldCount() < MessageReader.MAX_FIELDS && text.length() <= MessageReader.MAX_VALUE_LENGTH) {
+            message.addField(tag).setString(text);
+        } else if (overLimit == null) {
+            overLimit = text.length() > MessageReader.MAX_VALUE_LENGTH
+                    ? new Malformed(
+                            tag, Malformed.WRONG_VALUE, "is over " + MessageReader.MAX_VALUE_LENGTH + " bytes long")
+                    : new Malformed(
+                            Malformed.WRONG_VALUE, "the message has over " + MessageReader.MAX_FIELDS + " fields");
         }
-        if (text.length() > MessageReader.MAX_VALUE_LENGTH) {
-            throw new IOException("a field is over " + MessageReader.MAX_VALUE_LENGTH + " bytes long");
-        }
-        message.addField(tag).setString(text);
     }
 
     private static boolean isDigit(byte next) {

@@ -4,7 +4,6 @@ import com.paritytrading.philadelphia.FIXMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -29,12 +28,13 @@ public final class MessageReader {
     private int frameLength;
     private @Nullable Malformed flaw;
     private int garbledBytes;
+    private int excessBytes;
 
     /**
      * The next sound message, which starts with its MsgType and is valid until the next call, or null if more bytes must
-     * come first. It passes over garbled bytes, and throws for a message that is over a limit.
+     * come first. It passes over garbled bytes, and takes only the start of a message that is too long.
      */
-    public @Nullable FIXMessage next(ByteBuf input) throws IOException {
+    public @Nullable FIXMessage next(ByteBuf input) {
         garbledBytes = 0;
         while (input.readableBytes() >= START.capacity()) {
             int length = frameLength(input);
@@ -55,8 +55,8 @@ public final class MessageReader {
     }
 
     /**
-     * Why only the first fields of the last message could be read, or null. Its length and checksum were right, so it
-     * is what the sender meant, and asking for it again would never end.
+     * Why only some fields of the last message could be read, or null. It is what the sender meant, so asking for it
+     * again would never end.
      */
     public @Nullable Malformed flaw() {
         return flaw;
@@ -72,8 +72,13 @@ public final class MessageReader {
         return garbledBytes;
     }
 
-    /** 0 if no message starts here, and more than is readable if its length is not all here. */
-    private static int frameLength(ByteBuf input) throws IOException {
+    /** The rest of the last message, if that was too long. The caller must pass over them as they come. */
+    public int excessBytes() {
+        return excessBytes;
+    }
+
+    /** Of the part to read: 0 if no message starts here, and more than is readable if its length is not all here. */
+    private int frameLength(ByteBuf input) {
         int start = input.readerIndex();
         if (!ByteBufUtil.equals(START, 0, input, start, START.capacity())) {
             return 0;
@@ -81,11 +86,9 @@ public final class MessageReader {
         int bodyLength = 0;
         for (int digits = 0, at = start + START.capacity(); at < input.writerIndex(); digits++, at++) {
             byte next = input.getByte(at);
-            if (next == SOH && bodyLength > MAX_BODY_LENGTH) {
-                throw new IOException("a message of " + bodyLength + " bytes is over the limit of " + MAX_BODY_LENGTH);
-            }
             if (next == SOH) {
-                return at + 1 - start + bodyLength + TRAILER_LENGTH;
+                excessBytes = Math.max(0, bodyLength - MAX_BODY_LENGTH);
+                return at + 1 - start + bodyLength - excessBytes + TRAILER_LENGTH;
             }
             if (next < '0' || next > '9' || digits == MAX_LENGTH_DIGITS) {
                 return 0;
@@ -95,16 +98,26 @@ public final class MessageReader {
         return Integer.MAX_VALUE;
     }
 
-    private boolean parse(ByteBuf input, int length) throws IOException {
+    private boolean parse(ByteBuf input, int length) {
         input.getBytes(input.readerIndex(), frame, 0, length);
         frameLength = length;
         int trailer = length - TRAILER_LENGTH;
-        if (frame[trailer - 1] != SOH || !isRightTrailer(trailer)) {
+        if (excessBytes == 0 && (frame[trailer - 1] != SOH || !isRightTrailer(trailer))) {
             return false;
         }
         int body = START.capacity();
         while (frame[body++] != SOH) {}
-        flaw = parser.parse(frameView, body, trailer);
+        int end = trailer;
+        while (frame[end - 1] != SOH) {
+            end--;
+        }
+        flaw = parser.parse(frameView, body, end);
+        if (excessBytes > 0) {
+            int bodyLength = MAX_BODY_LENGTH + excessBytes;
+            flaw = new Malformed(
+                    Malformed.WRONG_VALUE,
+                    "a body of " + bodyLength + " bytes is over the limit of " + MAX_BODY_LENGTH);
+        }
         return parser.message.getFieldCount() > 0 && parser.message.tagAt(0) == Tag.MSG_TYPE;
     }
 

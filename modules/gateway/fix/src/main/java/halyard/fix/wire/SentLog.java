@@ -3,8 +3,6 @@ package halyard.fix.wire;
 import com.paritytrading.philadelphia.FIXMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Objects;
 
 /** A connection's latest messages, to answer a ResendRequest. */
@@ -46,7 +44,7 @@ public final class SentLog {
         sender.logTo(null);
         sender.setNextNumber(first);
         for (long number = oldestNumber; number <= last; number++) {
-            FIXMessage message = parse(kept);
+            FIXMessage message = Objects.requireNonNull(reader.next(kept));
             if (number >= first && NEVER_RESENT.indexOf(MsgType.of(message)) < 0) {
                 fillGapUpTo(number);
                 sendAgain(message);
@@ -89,13 +87,5 @@ public final class SentLog {
             again.put(message.tagAt(i), message.valueAt(i));
         }
         sender.send();
-    }
-
-    private FIXMessage parse(ByteBuf kept) {
-        try {
-            return Objects.requireNonNull(reader.next(kept));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -132,7 +132,7 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
     }
 
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> nothing) throws IOException {
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> nothing) {
         for (FIXMessage message = reader.next(input); message != null && !closed; message = reader.next(input)) {
             if (Fields.number(message, Tag.MSG_SEQ_NUM) != expected++) {
                 throw new IllegalStateException("the gateway's messages have a gap before " + message);
