@@ -43,6 +43,19 @@ class DeadlinesTest {
     }
 
     @Test
+    void aLaggingReplicasMissDoesNotSettleAnOrderThatIsPastItsDeadline() {
+        client.deadlineNs = client.clockNs + 50 * MS;
+        venue.run(60);
+        venue.shard.in(SOUTH).stalled = true;
+        venue.restElsewhere(2, "a", 1);
+
+        client.resubmit(sell("a1", 1, 100));
+        venue.run(10);
+
+        assertThat(client.answers).containsExactly("repeat a1 RESTED #1");
+    }
+
+    @Test
     void withoutADeadlineAnOrderThatLayInAFrozenGatewaysSocketIsRejected() {
         venue.gateway.pause();
         client.submit(order);

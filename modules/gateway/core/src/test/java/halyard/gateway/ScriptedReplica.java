@@ -269,7 +269,7 @@ final class ScriptedReplica implements Duty {
             RejectCause cause = phase != Phase.PRIMARY || sentTo == 0
                     ? RejectCause.NO_PRIMARY
                     : sentTo != epoch ? RejectCause.EPOCH_ENDED : rejecting;
-            if (group != null) {
+            if (group != null && !(stalled && group.position() > matchedPosition)) {
                 for (byte[] part : group.parts()) {
                     send(frame -> new RepeatEncoder()
                             .wrapAndApplyHeader(frame, 0, out)

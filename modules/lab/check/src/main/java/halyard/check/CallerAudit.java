@@ -10,8 +10,8 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Times one lane's submissions where their callers stand: each must be answered in time, and no order may enter the
- * market late. The venue's clock is not the lane's, so an order is proved late by its position alone: it stands behind an
- * action that was not even submitted until its time was up.
+ * market late. The venue's clock is not the lane's and may jump, so only two things prove an order late: it was not sent
+ * until its time was up, or it stands behind an action that was not even submitted until then.
  */
 final class CallerAudit {
     private static final long ENTRY_LIMIT_MICROS = 2_000_000;
@@ -28,6 +28,7 @@ final class CallerAudit {
         long bornAt = Long.MIN_VALUE;
 
         long wantedAt = Long.MIN_VALUE;
+        long firstSentAt = Long.MIN_VALUE;
         boolean inDoubt;
     }
 
@@ -74,6 +75,13 @@ final class CallerAudit {
         story.unansweredSince.addLong(now);
     }
 
+    void onAttempt(int client, ScopedId id, long now) {
+        Story story = stories.get(new Key(client, id));
+        if (story != null && story.firstSentAt == Long.MIN_VALUE) {
+            story.firstSentAt = now;
+        }
+    }
+
     void onAnswered(int client, ScopedId id, boolean unknown, long now) {
         var key = new Key(client, id);
         Story story = stories.get(key);
@@ -96,7 +104,9 @@ final class CallerAudit {
                         .computeIfAbsent(shard, (int unused) -> new Witnesses())
                         .add(story.bornAt, ack.stamp.position);
             }
-            if (!ack.kind.isUrgent() && ack.seenAt - story.wantedAt > ENTRY_LIMIT_MICROS) {
+            if (!ack.kind.isUrgent() && story.firstSentAt > story.wantedAt + ENTRY_LIMIT_MICROS) {
+                reportLate(ack);
+            } else if (!ack.kind.isUrgent() && ack.seenAt - story.wantedAt > ENTRY_LIMIT_MICROS) {
                 suspects.add(new Suspect(ack, shard, story.wantedAt));
             }
         }
@@ -110,12 +120,13 @@ final class CallerAudit {
             Witnesses ofShard = witnesses.get(suspect.shard);
             if (ofShard != null
                     && ofShard.anyBefore(suspect.ack.stamp.position, suspect.wantedAt + ENTRY_LIMIT_MICROS)) {
-                findings.report(
-                        Promise.ANSWERED,
-                        suspect.ack,
-                        "shows that it entered the market over 2 s after its submission");
+                reportLate(suspect.ack);
             }
         }
+    }
+
+    private void reportLate(SeenAck ack) {
+        findings.report(Promise.ANSWERED, ack, "shows that it entered the market over 2 s after its submission");
     }
 
     private void forgetIfSettled(Key key, Story story) {

@@ -79,6 +79,7 @@ final class LaneAudit implements RecordSource.BlockHandler {
         attempt.sentAt = now;
         coder.action(attempt.action);
         connection.onAttempt(attempt);
+        callers.onAttempt(connection.client.number, attempt.id(), now);
     }
 
     private void onAck(ConnectionAudit connection, long reportNumber) {

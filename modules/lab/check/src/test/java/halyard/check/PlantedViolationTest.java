@@ -233,6 +233,16 @@ class PlantedViolationTest {
     }
 
     @Test
+    void anOrderThatIsSentLateToAQuietShard() {
+        Action order = order(1, "a1", Side.SELL, 100, 10);
+        venue.submitted(order);
+        venue.nowMicros += 2_100_000;
+        venue.send(alice, order);
+        venue.answered(order, false);
+        assertBroken("entered the market over 2 s after its submission", Promise.ANSWERED);
+    }
+
+    @Test
     void anAckThatIsOnlySeenLateProvesNothing() {
         enterBehindAnOrderSubmittedAfter(1_400_000);
         assertBroken("no violation");
@@ -242,6 +252,8 @@ class PlantedViolationTest {
         Action first = order(1, "a1", Side.SELL, 100, 10);
         Action second = order(1, "a2", Side.SELL, 100, 10);
         venue.submitted(first);
+        alice.attempt(first);
+        alice.unknown();
         venue.answered(first, true);
         venue.nowMicros += micros;
         venue.submitted(second);

@@ -140,12 +140,12 @@ final class Sender implements Duty {
         Seat seat = Objects.requireNonNull(seats.get(number));
         long nowNs = loop.nanoTime();
         boolean inDoubt = RowTag.isInDoubt(tag);
-        if (!inDoubt && seat.isTooLate(tag, row, nowNs)) {
-            seat.end(Sample.ABANDONED, tag, row);
+        // Past its deadline a resubmission is only a lookup. Over the other interfaces it could enter the market.
+        if ((!inDoubt || settings.dialect != null) && seat.isTooLate(tag, row, nowNs)) {
+            seat.end(inDoubt ? Sample.UNKNOWN : Sample.ABANDONED, tag, row);
             return true;
         }
-        // Past its deadline a resubmission is only a lookup. The other interfaces can settle a doubt only by a new try.
-        long firstNs = inDoubt && settings.dialect != null ? nowNs : startNs + RowTag.scheduledNs(tag);
+        long firstNs = startNs + RowTag.scheduledNs(tag);
         if (seat.core.isClosed() || !seat.core.retry(row, tag, inDoubt, firstNs)) {
             return false;
         }

@@ -102,7 +102,7 @@ final class Router {
             attempt.epoch = attempt.doubtfulEpoch;
             attempt.doubtfulEpoch = 0;
         } else if (attempt.epoch == Attempt.LOOKUP) {
-            holdOrReject(attempt, causeOfUnsent(attempt));
+            onMiss(attempt, from);
         } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
             if (attempt.epoch == from.epoch) {
                 from.refusing = true;
@@ -318,6 +318,17 @@ final class Router {
             send(attempt, source, Attempt.LOOKUP);
         } else {
             holdOrReject(attempt, cause);
+        }
+    }
+
+    /** A client gives up an order that is past its deadline on this answer, and a backup may only be lagging. */
+    private void onMiss(Attempt attempt, ReplicaLink from) {
+        ReplicaLink primary = replicas.primary();
+        boolean isLastWord = !attempt.action.kind.isUrgent() && context.loop().nanoTime() >= attempt.expiresNs;
+        if (isLastWord && primary != null && !primary.equals(from) && hasRoom(primary)) {
+            send(attempt, primary, Attempt.LOOKUP);
+        } else {
+            holdOrReject(attempt, causeOfUnsent(attempt));
         }
     }
 
