@@ -32,7 +32,6 @@ public final class OnDemandCore implements Duty {
     private Logins logins;
     private @Nullable GatewayCore core;
     private boolean connected;
-    private long builtNs;
     private long usedNs;
 
     public OnDemandCore(Host host, Service service, NettyLoop loop) {
@@ -56,7 +55,6 @@ public final class OnDemandCore implements Duty {
         usedNs = loop.nanoTime();
         if (core == null) {
             core = new GatewayCore(host.venue().forDialling(), host.site(), loop, GatewaySettings.DEFAULT, meters);
-            builtNs = usedNs;
             connected = false;
         }
         if (connected && waiting.isEmpty()) {
@@ -73,7 +71,8 @@ public final class OnDemandCore implements Duty {
             return nowNs + IDLE_LIMIT_NS;
         }
         long dueNs = live.work(nowNs);
-        connected = connected || nowNs - builtNs > CONNECT_LIMIT_NS || live.knowsAllListings();
+        // By the core's clock, since a pause of this thread, as for loading classes, says nothing about the replicas.
+        connected = connected || live.awakeNs() > CONNECT_LIMIT_NS || live.knowsAllListings();
         if (connected && !waiting.isEmpty()) {
             while (!waiting.isEmpty()) {
                 waiting.remove().accept(live);
