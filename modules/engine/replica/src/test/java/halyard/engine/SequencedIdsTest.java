@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SequencedIdsTest {
     private static final int CAPACITY = 64;
 
-    private record Added(String id, int account, boolean reservation, long number) {}
+    private record Added(String id, int account, int instrument, boolean reservation, long number) {}
 
     /** Few hash bits crowd the lines, so that they spill, and give many IDs one tag. */
     @ParameterizedTest
@@ -23,14 +23,19 @@ class SequencedIdsTest {
         var random = new SplittableRandom(hashMask);
         var ids = new SequencedIds(CAPACITY, random.nextLong());
         List<Added> model = new ArrayList<>();
+        int found = 0;
         for (int step = 0; step < 50_000; step++) {
             String stem = random.nextInt(4) == 0 ? "a-long-id-that-differs-at-its-end-" : "";
             String id = stem + (char) ('a' + random.nextInt(26));
             Action action = TestShard.order(1 + random.nextInt(3), id, Side.BUY, 1, 1);
+            action.account = random.nextInt(8) == 0 ? Integer.MAX_VALUE : action.account;
+            action.instrument = 1 + random.nextInt(2);
             long hash = ids.hash(action, action.clientId) & hashMask;
             model.removeIf(added -> added.number < ids.oldest());
             List<Added> hits = model.stream()
-                    .filter(added -> added.id.equals(id) && added.account == action.account)
+                    .filter(added -> added.id.equals(id)
+                            && added.account == action.account
+                            && added.instrument == action.instrument)
                     .toList();
             Added sequenced =
                     hits.stream().filter(added -> !added.reservation).findAny().orElse(null);
@@ -40,9 +45,10 @@ class SequencedIdsTest {
                             sequenced != null ? IdState.SEQUENCED : hits.isEmpty() ? IdState.ABSENT : IdState.RESERVED);
             if (sequenced != null) {
                 assertThat(ids.found()).isEqualTo(sequenced.number);
+                found++;
             } else {
                 boolean reservation = hits.isEmpty() && random.nextBoolean();
-                model.add(new Added(id, action.account, reservation, ids.next()));
+                model.add(new Added(id, action.account, action.instrument, reservation, ids.next()));
                 ids.add(hash, action, action.clientId, reservation);
             }
             if (random.nextInt(1000) == 0) {
@@ -51,5 +57,6 @@ class SequencedIdsTest {
             }
             assertThat(ids.next() - ids.oldest()).isLessThanOrEqualTo(CAPACITY);
         }
+        assertThat(found).isGreaterThan(100);
     }
 }

@@ -97,6 +97,65 @@ class BacklogTest {
     }
 
     @Test
+    void theCancelsThatWereHeldForOneSessionAllFit() {
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
+        venue.run(10);
+        sendCancels(loud, 80_000);
+        venue.run(100);
+        venue.shard.lead(NORTH);
+        venue.run(5);
+        loud.submit(amend(ActionKind.REDUCE, "reduce", sell("gone", 1, 100), 1, 0));
+        venue.run(1000);
+
+        assertThat(loud.answers.size()).isEqualTo(80_001);
+        assertThat(rejects(loud)).isZero();
+    }
+
+    @Test
+    void aFloodOfCancelsTakesTheRejectsAndOthersTradeOn() {
+        primary.withholding = true;
+        for (int ms = 0; ms < 400; ms++) {
+            sendCancels(loud, 1000);
+            sendCancels(quiet, 1);
+            sendOrders(otherFirm, 1, 1);
+            primary.release(50, 50);
+            venue.run(1);
+        }
+        primary.release(50, 50);
+        venue.run(5);
+
+        assertThat(rejects(loud)).isPositive();
+        assertThat(List.of(rejects(quiet), rejects(otherFirm))).containsOnly(0L);
+        assertThat(List.of(quiet.answers.size(), otherFirm.answers.size())).containsOnly(400);
+    }
+
+    @Test
+    void overloadKeepsTheShardBusyAndTheWaitShort() {
+        useUpOrderCredit();
+        overload(100, () -> sendOrders(loud, 1, 150));
+        int before = primary.attempts.size();
+        overload(200, () -> sendOrders(loud, 1, 150));
+
+        assertThat(primary.attempts.size() - before).isGreaterThan(200 * 45);
+        assertThat(300 * 150 - loud.answers.size()).as("4 ms of waiting orders").isLessThan(4 * 50);
+    }
+
+    @Test
+    void aSlightOverloadIsShedTooAndSheddingEndsWithIt() {
+        useUpOrderCredit();
+        overload(1200, () -> sendOrders(loud, 1, 51));
+        assertThat(rejects(loud)).isPositive();
+
+        overload(500, () -> sendOrders(loud, 1, 10));
+        long shed = rejects(loud);
+        primary.withholding = false;
+        sendOrders(loud, 1, 5 * CREDIT);
+        venue.run(45);
+
+        assertThat(rejects(loud)).isEqualTo(shed);
+    }
+
+    @Test
     void aLoudSessionTakesTheRejectsAndAQuietOneTradesOn() {
         useUpOrderCredit();
         overload(300, () -> {
@@ -138,8 +197,9 @@ class BacklogTest {
             sendOrders(loud, 3, 1);
             calm.add("id-" + ids);
         });
+        overload(20, () -> {});
 
-        assertThat(sentAfter(CREDIT).stream().filter(calm::contains).count()).isGreaterThan(190);
+        assertThat(sentAfter(CREDIT).stream().filter(calm::contains).count()).isEqualTo(200);
     }
 
     @Test

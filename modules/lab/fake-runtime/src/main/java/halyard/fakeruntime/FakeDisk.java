@@ -58,6 +58,11 @@ public final class FakeDisk implements Disk {
         device.root.copyMemoryFrom(other.device.root);
     }
 
+    /** Clears the {@link #machineMemory} alone. */
+    public void loseMemory() {
+        device.root.loseMemory();
+    }
+
     public void wipe() {
         device.life++;
         device.root.wipe();

@@ -119,6 +119,11 @@ final class FakeFolder implements Disk {
         source.folders.forEach((name, folder) -> child(name).copyFrom(folder));
     }
 
+    void loseMemory() {
+        memory = new byte[MACHINE_MEMORY_SIZE];
+        folders.values().forEach(FakeFolder::loseMemory);
+    }
+
     void copyMemoryFrom(FakeFolder source) {
         memory = source.memory.clone();
         source.folders.forEach((name, folder) -> child(name).copyMemoryFrom(folder));

@@ -205,10 +205,10 @@ abstract class Scenario {
         return stranded;
     }
 
-    /** Restarts the machine, so that no witness is left. */
+    /** Leaves no witness. Unsynced writes stay unsynced, so a later power cut can still take them. */
     static void restart(SimulatedReplica replica) {
         replica.kill();
-        replica.losePower();
+        replica.disk.loseMemory();
         replica.startIfDown();
     }
 
