@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures also reach its pipeline.
 public final class Sockets {
+    private static final int READ_BYTES = 32 << 10;
+    private static final int READS_A_TURN = 3;
+
     /** The operating system lowers this to its own limit. */
     private static final int ACCEPT_BACKLOG = 65_535;
 
@@ -100,6 +104,12 @@ public final class Sockets {
         resolver.run(
                 () -> target.set(resolve(address)),
                 () -> connect(Objects.requireNonNull(target.get()), setUp, onFailure));
+    }
+
+    /** For a client that sends text. A loud one must not keep the loop from its other sockets, the replicas' among them. */
+    public static void limitReadsPerTurn(SocketChannel channel) {
+        channel.config()
+                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_A_TURN));
     }
 
     /**

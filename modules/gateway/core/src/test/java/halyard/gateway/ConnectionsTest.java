@@ -32,6 +32,21 @@ class ConnectionsTest {
     }
 
     @Test
+    void aGatewayWithLongTurnsStillPingsItsReplicas() {
+        ScriptedReplica replica = venue.shard.in(Site.NORTH);
+        replica.pings = 0;
+
+        for (int turn = 0; turn < 8; turn++) {
+            venue.gateway.pause();
+            venue.run(300);
+            venue.gateway.resume();
+            venue.run(1);
+        }
+
+        assertThat(replica.pings).isGreaterThanOrEqualTo(4);
+    }
+
+    @Test
     void aClientOfVersion2HearsOfAFullBookAsOverload() {
         venue.shard.in(Site.NORTH).rejecting = RejectCause.BOOK_FULL;
         RawClient present = venue.logOn(2);

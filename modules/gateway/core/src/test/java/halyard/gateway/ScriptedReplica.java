@@ -30,6 +30,7 @@ import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
@@ -82,6 +83,7 @@ final class ScriptedReplica implements Duty {
     int confirmsAhead;
 
     int pagesRead;
+    int pings;
     /** It matches, and sends no events. */
     boolean holdingEvents;
     /** It gives no credit back by itself. */
@@ -200,6 +202,7 @@ final class ScriptedReplica implements Duty {
                         sendPage(request);
                     }
                 }
+                case PingDecoder.TEMPLATE_ID -> pings++;
                 default -> {}
             }
         }

@@ -14,7 +14,6 @@ import halyard.runtime.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends ByteToMessageDecoder {
     private static final int MAX_GARBLED_BYTES = 64 << 10;
     private static final int MAX_BYTES_BEHIND_LOGON = 256 << 10;
-    private static final int READ_BYTES = 32 << 10;
-    private static final int READS_A_TURN = 3;
 
     final long acceptedNs;
     final Outbox outbox;
@@ -51,9 +48,7 @@ final class Connection extends ByteToMessageDecoder {
         inputClock = InputClock.of(channel);
         acceptedNs = server.loop.nanoTime();
         outbox = new Outbox(channel, server::flushSoon);
-        // A loud client gets no more of a turn than this.
-        channel.config()
-                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_A_TURN));
+        Sockets.limitReadsPerTurn(channel);
         channel.pipeline().addLast(this);
     }
 

@@ -61,7 +61,9 @@ final class ReplicaLink implements LinkHandler {
     private final RepeatDecoder repeat = new RepeatDecoder();
     private @Nullable Link link;
     private long heardNs;
+    /** On the loop's own clock, since a replica counts this gateway's long turns as silence. */
     private long pingedNs;
+
     private long repeatedAttempt = -1;
     private String lastTrouble = "";
 
@@ -101,13 +103,13 @@ final class ReplicaLink implements LinkHandler {
             dials.work(clock.nowNs());
         } else if (clock.since(heardNs) > 5 * clock.timeoutNs()) {
             drop(SILENT);
-        } else if (requests.isOpen() && clock.since(pingedNs) > 500_000_000) {
+        } else if (requests.isOpen() && clock.turnNs() - pingedNs > 500_000_000) {
             ping();
         }
     }
 
     private void ping() {
-        pingedNs = clock.nowNs();
+        pingedNs = clock.turnNs();
         requests.ping(context.loop().nanoTime());
     }
 

@@ -64,6 +64,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         inputClock = InputClock.of(channel);
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(LOW_MARK, HIGH_MARK));
+        Sockets.limitReadsPerTurn(channel);
         heardNs = peers.nowNs();
         drainedNs = heardNs;
     }
