@@ -26,7 +26,7 @@ final class Admission implements MatcherView.Answers {
     private final Room room;
     private final HeldAttempts held;
     private final HeldAttempts.Judge settleHeld = this::settleHeld;
-    private final HeldAttempts.Judge refuseIfDue = this::refuseIfDue;
+    private final HeldAttempts.Judge settleOutOfTurn = this::settleOutOfTurn;
 
     private int openEpoch;
     private boolean awaitsRoom;
@@ -69,8 +69,8 @@ final class Admission implements MatcherView.Answers {
         Attempt attempt = held.find(ticket);
         if (attempt != null) {
             attempt.isAsked = false;
-            attempt.isHeld = own != IdState.SEQUENCED;
             ids.onAnswer(attempt, own, ref);
+            attempt.isHeld = own != IdState.SEQUENCED && !settleOutOfTurn(attempt, nowNs);
             held.advance(attempt.action.session, settleHeld, nowNs);
         }
     }
@@ -85,7 +85,7 @@ final class Admission implements MatcherView.Answers {
         }
         if (due) {
             nextReviewNs = nowNs + REVIEW_INTERVAL_NS;
-            held.review(refuseIfDue, nowNs);
+            held.review(settleOutOfTurn, nowNs);
         }
         if (due || (awaitsRoom && seenMatched != matcher.offset())) {
             awaitsRoom = false;
@@ -156,6 +156,12 @@ final class Admission implements MatcherView.Answers {
         }
         askIfInDoubt(attempt);
         return false;
+    }
+
+    /** A held cancel passes what is ahead of it just as a new one would, since that may wait long for the disk. */
+    private boolean settleOutOfTurn(Attempt attempt, long nowNs) {
+        boolean passes = sequencer.hasRoom(true) && !isBehindHeld(attempt.action, nowNs);
+        return passes ? settleHeld(attempt, nowNs) : refuseIfDue(attempt, nowNs);
     }
 
     private void askIfInDoubt(Attempt attempt) {
