@@ -30,6 +30,9 @@ final class SequencedIds {
     private static final int NEXT_SLOT_AT = 11;
     private static final int SPILLED_AT = 12;
     private static final int NUMBERS_AT = 16;
+    /** Without it, every line that never spilled would seem to have done so when the numbers wrap round to 0. */
+    private static final int HAS_SPILLED_AT = 60;
+
     private static final int PLACES_A_LINE = 4;
     private static final long LOW_BITS = 0x0101010101010101L;
 
@@ -42,12 +45,18 @@ final class SequencedIds {
 
     private final long lines;
     private final long places;
-    private long oldest = 1;
-    private long next = 1;
+    private long oldest;
+    private long next;
     private long found;
 
     /** The capacity is a power of two. The seed must be secret, or clients could choose IDs that collide. */
     SequencedIds(int capacity, long seed) {
+        this(capacity, seed, 1);
+    }
+
+    SequencedIds(int capacity, long seed, long firstNumber) {
+        oldest = firstNumber;
+        next = firstNumber;
         this.capacity = capacity;
         this.seed = seed;
         lineMask = capacity / PLACES_A_LINE - 1;
@@ -109,7 +118,7 @@ final class SequencedIds {
                     state = IdState.RESERVED;
                 }
             }
-            if (!isLive(UnsafeApi.getInt(line + SPILLED_AT))) {
+            if (!isLive(UnsafeApi.getInt(line + SPILLED_AT)) || UnsafeApi.getByte(line + HAS_SPILLED_AT) == 0) {
                 break;
             }
         }
@@ -133,6 +142,7 @@ final class SequencedIds {
                 return;
             }
             UnsafeApi.putInt(line + SPILLED_AT, number);
+            UnsafeApi.putByte(line + HAS_SPILLED_AT, (byte) 1);
         }
     }
 

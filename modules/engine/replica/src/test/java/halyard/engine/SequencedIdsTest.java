@@ -8,6 +8,8 @@ import halyard.orders.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,5 +60,23 @@ class SequencedIdsTest {
             assertThat(ids.next() - ids.oldest()).isLessThanOrEqualTo(CAPACITY);
         }
         assertThat(found).isGreaterThan(100);
+    }
+
+    /** The hashes visit the lines in turn, so none ever spills. A miss that read them all would take minutes here. */
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aMissStaysShortWhileTheNumbersWrapRound() {
+        int capacity = 1 << 20;
+        var ids = new SequencedIds(capacity, 1, (1L << 32) - 3L * capacity);
+        Action action = TestShard.order(1, "id", Side.BUY, 1, 1);
+        int wrong = 0;
+        for (int hash = 0; hash < 4 * capacity && !Thread.interrupted(); hash++) {
+            action.account = 1 + hash;
+            wrong += ids.find(hash, action, action.clientId) == IdState.ABSENT ? 0 : 1;
+            ids.add(hash, action, action.clientId, false);
+            wrong += ids.find(hash, action, action.clientId) == IdState.SEQUENCED ? 0 : 1;
+        }
+
+        assertThat(wrong).isZero();
     }
 }
