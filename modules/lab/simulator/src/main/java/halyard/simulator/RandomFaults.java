@@ -29,6 +29,7 @@ final class RandomFaults {
         SLOW_SYNC,
         CONGESTION,
         SLOW_MATCHER,
+        STALLED_MATCHER,
         ISOLATE,
         CUT,
         ONE_WAY_CUT,
@@ -189,6 +190,7 @@ final class RandomFaults {
                         () -> loop.setSendWindow(1 << random.nextInt(8, 12)),
                         () -> loop.setSendWindow(Integer.MAX_VALUE));
             case SLOW_MATCHER -> lasting(() -> loop.setSlowness(random.nextInt(10, 3000)), () -> loop.setSlowness(1));
+            case STALLED_MATCHER -> loop.stallSpawned(random.nextLong(1, 1L << random.nextInt(20, 31)));
             case ISOLATE -> lasting(() -> network.isolate(zone), network::heal);
             case CUT -> network.cut(zone, other);
             case ONE_WAY_CUT -> lasting(() -> network.block(other, zone), () -> network.unblock(other, zone));
