@@ -132,6 +132,27 @@ public final class Action {
         quantity = hasQuantity() ? in.readVarLong() : 0;
     }
 
+    /** Reads only the kind and the session. {@link #skimRest} goes on from there. */
+    public void skimSession(ByteReader in) {
+        kind = KINDS[in.readByte() & 3];
+        session = in.readVarInt();
+    }
+
+    /** Passes over the rest, and reads only the instrument. */
+    public void skimRest(ByteReader in) {
+        in.skipVarLongs(1);
+        instrument = in.readVarInt();
+        ClientId.skip(in);
+        if (hasRef()) {
+            ClientId.skip(in);
+        }
+        if (hasPrice()) {
+            in.skipVarLongs(2);
+        } else if (hasQuantity()) {
+            in.skipVarLongs(1);
+        }
+    }
+
     @Override
     public String toString() {
         return kind + " " + clientId + (hasRef() ? " of " + refId : " " + side + " " + timeInForce) + " account "

@@ -1,5 +1,6 @@
 package halyard.orders;
 
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -78,6 +79,26 @@ public final class ByteReader {
             throw new MalformedDataException("a number has more than 31 bits");
         }
         return (int) value;
+    }
+
+    /** Passes over so many numbers, at least one, without decoding them. */
+    void skipVarLongs(int count) {
+        int left = count;
+        long lastBytes = ~peekWord(0) & Ascii.TOP_BITS;
+        while (Long.bitCount(lastBytes) < left) {
+            left -= Long.bitCount(lastBytes);
+            skip(Long.BYTES);
+            lastBytes = ~peekWord(0) & Ascii.TOP_BITS;
+        }
+        for (; left > 1; left--) {
+            lastBytes &= lastBytes - 1;
+        }
+        skip((Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1);
+    }
+
+    /** Goes back to where it has been. */
+    public void rewindTo(int earlier) {
+        offset = Objects.checkIndex(earlier, offset + 1);
     }
 
     /** Reads {@code count} bytes, one to eight, as a little-endian number. */

@@ -189,6 +189,10 @@ public final class ClientId {
         in.skip(length);
     }
 
+    static void skip(ByteReader in) {
+        in.skip(1 + (in.peekByte() & LENGTH_MASK));
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof ClientId id

@@ -39,6 +39,16 @@ public final class Result {
         }
     }
 
+    /** Passes over a result, and reads only its sequence. If it has fills, it stops anywhere and returns false. */
+    public boolean skim(ByteReader in) {
+        in.skip(1);
+        sequence = in.readVarLong();
+        in.skipVarLongs(2);
+        boolean hasFills = (in.peekByte() & 1) != 0;
+        in.skipVarLongs(1);
+        return !hasFills;
+    }
+
     public void read(ByteReader in) {
         int flags = in.readByte();
         outcome = ByteReader.constant(OUTCOMES, flags & 0xF);

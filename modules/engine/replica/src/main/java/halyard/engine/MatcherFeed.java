@@ -25,7 +25,9 @@ final class MatcherFeed {
 
     void work(long matchedOffset) {
         sent = Math.max(sent, matchedOffset);
-        while (sent < journal.knownFinal() && sent - matchedOffset < mostAhead) {
+        // The journal starts beyond that only when the matcher has jumped to a checkpoint, and its progress is on the
+        // way.
+        while (sent >= journal.start() && sent < journal.knownFinal() && sent - matchedOffset < mostAhead) {
             int batch = reader.find(sent);
             if (batch == JournalReader.UNREADABLE) {
                 throw new IllegalStateException(

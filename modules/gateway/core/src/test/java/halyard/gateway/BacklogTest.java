@@ -38,11 +38,11 @@ class BacklogTest {
     }
 
     @Test
-    void withoutCreditAnOrderIsRejectedOnceABurstWouldBeOver() {
+    void withoutAnyCreditAnOrderIsRejectedAfterTheTakeoverTimeout() {
         useUpOrderCredit();
         sendOrders(loud, 1, 10);
 
-        venue.run(45);
+        venue.run(115);
         assertThat(rejects(loud)).isZero();
         venue.run(10);
         assertThat(rejects(loud)).isEqualTo(10);
@@ -50,6 +50,21 @@ class BacklogTest {
         primary.release(CREDIT, CREDIT);
         venue.run(10);
         assertThat(primary.attempts).hasSize(CREDIT);
+    }
+
+    @Test
+    void aStallOfThePrimaryIsNoOverload() {
+        for (int ms = 0; ms < 200; ms++) {
+            primary.withholding = ms >= 50 && ms < 130;
+            if (ms == 130) {
+                primary.release(CREDIT, CREDIT);
+            }
+            sendOrders(loud, 1, 200);
+            venue.run(1);
+        }
+        venue.run(20);
+
+        assertThat(rejects(loud)).isZero();
     }
 
     @Test
@@ -209,7 +224,7 @@ class BacklogTest {
         venue.run(5);
         useUpOrderCredit();
         loud.resubmit(order);
-        venue.run(70);
+        venue.run(140);
 
         assertThat(loud.answers)
                 .filteredOn(answer -> answer.contains("first RESTED #1"))

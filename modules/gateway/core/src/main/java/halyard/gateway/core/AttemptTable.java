@@ -4,6 +4,7 @@ import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.BitUtil;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class AttemptTable {
     private static final int SLOT_BITS = 24;
     private static final int QUIET_PENDING = 32;
+    private static final int FEWEST_BUCKETS = 2048;
+    private static final int RESIZE_FACTOR = 4;
 
     /** Pending attempts by kind, of one firm or of all. */
     static final class Share {
@@ -35,6 +38,9 @@ final class AttemptTable {
     private final int capacity;
     private final long seed;
     private final @Nullable Attempt[] buckets;
+    /** Only so many buckets are in use as the pending attempts need, so that they stay in the cache. */
+    private int bucketCount;
+
     private final List<Attempt> slots = new ArrayList<>();
     private final ArrayDeque<Attempt> free = new ArrayDeque<>();
     private @Nullable Attempt oldest;
@@ -48,6 +54,7 @@ final class AttemptTable {
         this.capacity = capacity;
         this.seed = seed;
         buckets = new Attempt[BitUtil.findNextPositivePowerOfTwo(capacity / 4)];
+        bucketCount = Math.min(FEWEST_BUCKETS, buckets.length);
     }
 
     /**
@@ -72,6 +79,7 @@ final class AttemptTable {
     }
 
     Attempt add(Session session, Action action) {
+        fitBuckets();
         Attempt attempt = free.pollLast();
         if (attempt == null) {
             attempt = new Attempt(slots.size());
@@ -82,9 +90,7 @@ final class AttemptTable {
         shareOf(session).count(action, 1);
         all.count(action, 1);
         attempt.action.set(action);
-        attempt.bucket = bucketOf(action);
-        attempt.nextInBucket = buckets[attempt.bucket];
-        buckets[attempt.bucket] = attempt;
+        link(attempt);
         attempt.older = newest;
         attempt.newer = null;
         if (newest == null) {
@@ -155,6 +161,29 @@ final class AttemptTable {
         return count >= limit;
     }
 
+    private void fitBuckets() {
+        int size = all.orders + all.urgent;
+        if (size > bucketCount && bucketCount < buckets.length) {
+            useBuckets(Math.min(buckets.length, bucketCount * RESIZE_FACTOR));
+        } else if (bucketCount > FEWEST_BUCKETS && size < bucketCount / RESIZE_FACTOR / RESIZE_FACTOR) {
+            useBuckets(Math.max(FEWEST_BUCKETS, bucketCount / RESIZE_FACTOR));
+        }
+    }
+
+    private void useBuckets(int count) {
+        Arrays.fill(buckets, 0, bucketCount, null);
+        bucketCount = count;
+        for (Attempt attempt = oldest; attempt != null; attempt = attempt.newer) {
+            link(attempt);
+        }
+    }
+
+    private void link(Attempt attempt) {
+        attempt.bucket = bucketOf(attempt.action);
+        attempt.nextInBucket = buckets[attempt.bucket];
+        buckets[attempt.bucket] = attempt;
+    }
+
     private Share shareOf(Session session) {
         Share share = session.shares[shard];
         if (share == null) {
@@ -166,6 +195,6 @@ final class AttemptTable {
 
     private int bucketOf(Action action) {
         return (int) action.clientId.quickHash(seed + action.session, action.account, action.instrument)
-                & (buckets.length - 1);
+                & (bucketCount - 1);
     }
 }

@@ -44,6 +44,7 @@ final class Backlog {
     private long emptyNs;
     private long standsUntilNs;
     private long lookedNs;
+    private long servedNs;
     private int servedSinceLook;
     /** The pace at which orders have lately left while others waited. */
     private double ordersPerNs;
@@ -121,13 +122,19 @@ final class Backlog {
         if (orders.size() == 0 || !stood) {
             stood = orders.size() > 0;
             emptyNs = nowNs;
+            servedNs = nowNs;
             lookedNs = nowNs;
             servedSinceLook = 0;
         } else if (nowNs - lookedNs >= LOOK_NS) {
             ordersPerNs += ((double) servedSinceLook / (nowNs - lookedNs) - ordersPerNs) / PACE_LOOKS;
+            servedNs = servedSinceLook > 0 ? nowNs : servedNs;
+            // A primary that has stopped for a moment is not overloaded, so the lane's time stops with it.
+            emptyNs += nowNs - servedNs > STANDING_LIMIT_NS ? nowNs - lookedNs : 0;
             lookedNs = nowNs;
             servedSinceLook = 0;
-            standsUntilNs = nowNs - emptyNs > BURST_NS ? nowNs + CALM_NS : standsUntilNs;
+            if (nowNs - emptyNs > BURST_NS || nowNs - servedNs > clock.timeoutNs()) {
+                standsUntilNs = nowNs + CALM_NS;
+            }
             if (nowNs < standsUntilNs) {
                 orders.forEachBefore(loopNs - STANDING_LIMIT_NS, exit);
             }

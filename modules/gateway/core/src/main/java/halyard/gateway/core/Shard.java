@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
-final class Shard {
+final class Shard implements Scan.Observer {
     final int index;
     final Interests interests;
     final Replicas replicas;
@@ -23,6 +23,7 @@ final class Shard {
     final CursorCheck cursors;
 
     private final Context context;
+    private final Int2ObjectHashMap<Session> sessions;
     private final EventBlock blocks = new EventBlock();
     private int era;
     private int latestEra;
@@ -30,6 +31,7 @@ final class Shard {
     /** Replicas in an era before {@code era} are not believed. */
     Shard(Context context, int index, int era, Int2ObjectHashMap<Session> sessions, FeedUpdate update) {
         this.context = context;
+        this.sessions = sessions;
         this.index = index;
         this.era = era;
         latestEra = era;
@@ -41,7 +43,7 @@ final class Shard {
         massCancels = new MassCancels(context, index, replicas);
         lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
-        streams = new Streams(context, queries, interests, update, this::onLiveEvent, router::onLateAck);
+        streams = new Streams(context, queries, interests, update, this, router::onLateAck);
         cursors = new CursorCheck(context, this, queries);
     }
 
@@ -151,7 +153,18 @@ final class Shard {
         context.loop().log("shard " + index + ": " + line);
     }
 
-    private void onLiveEvent(EventReader event, DirectBuffer buffer, int start) {
+    @Override
+    public boolean watches(int session) {
+        return sessions.containsKey(session);
+    }
+
+    @Override
+    public void onSkimmed(int instrument, long sequence) {
+        sequences.onSequenced(instrument, sequence);
+    }
+
+    @Override
+    public void onEvent(EventReader event, DirectBuffer buffer, int start) {
         if (event.kind == EventKind.CONTROL) {
             massCancels.onEvent(event);
             return;
