@@ -1,10 +1,10 @@
 package halyard.client;
 
 import halyard.orders.Action;
+import halyard.runtime.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The pool of submissions, with the open ones found by ID or by request number. It grows only as far as it is used. */
@@ -14,8 +14,7 @@ final class SubmissionTable {
 
     private final long seed;
     private final List<Submission> slots = new ArrayList<>();
-    /** A stack, so that the same few stay in the cache. */
-    private final IntArrayList free = new IntArrayList();
+    private final Slots places = new Slots();
 
     private @Nullable Submission[] buckets = new Submission[16];
     private @Nullable Submission oldest;
@@ -32,19 +31,18 @@ final class SubmissionTable {
     }
 
     void reserve(int count) {
-        free.ensureCapacity(count);
+
         while (slots.size() < count) {
-            free.pushInt(slots.size());
+
             slots.add(new Submission(slots.size()));
         }
     }
 
     /** Opens a submission. If another has the same ID, both are marked as reused. */
     Submission open(Action action) {
-        if (free.isEmpty()) {
-            reserve(slots.size() + 1);
-        }
-        Submission submission = slots.get(free.popInt());
+        int slot = places.take();
+        reserve(slot + 1);
+        Submission submission = slots.get(slot);
         submission.action.set(action);
         submission.hash = action.clientId.quickHash(seed, action.account, action.instrument);
         submission.reused = false;
@@ -141,7 +139,7 @@ final class SubmissionTable {
 
     /** Returns a closed submission to the pool, once no queue holds it. */
     void recycle(Submission submission) {
-        free.pushInt(submission.slot);
+        places.free(submission.slot);
     }
 
     private int bucketOf(long hash) {

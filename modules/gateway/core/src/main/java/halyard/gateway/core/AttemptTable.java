@@ -2,7 +2,7 @@ package halyard.gateway.core;
 
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
-import java.util.ArrayDeque;
+import halyard.runtime.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +16,7 @@ final class AttemptTable {
     private static final int QUIET_PENDING = 32;
     private static final int FEWEST_BUCKETS = 2048;
     private static final int RESIZE_FACTOR = 4;
+    private static final int ATTEMPTS_MADE_TOGETHER = 256;
 
     /** Pending attempts by kind, of one firm or of all. */
     static final class Share {
@@ -42,7 +43,7 @@ final class AttemptTable {
     private int bucketCount;
 
     private final List<Attempt> slots = new ArrayList<>();
-    private final ArrayDeque<Attempt> free = new ArrayDeque<>();
+    private final Slots places = new Slots();
     private @Nullable Attempt oldest;
     private @Nullable Attempt newest;
 
@@ -80,11 +81,14 @@ final class AttemptTable {
 
     Attempt add(Session session, Action action) {
         fitBuckets();
-        Attempt attempt = free.pollLast();
-        if (attempt == null) {
-            attempt = new Attempt(slots.size());
-            slots.add(attempt);
+        int slot = places.take();
+        if (slot == slots.size()) {
+            // Many at once lie side by side.
+            for (int i = 0; i < ATTEMPTS_MADE_TOGETHER; i++) {
+                slots.add(new Attempt(slots.size()));
+            }
         }
+        Attempt attempt = slots.get(slot);
         attempt.session = session;
         session.pendingAttempts[shard]++;
         shareOf(session).count(action, 1);
@@ -109,7 +113,7 @@ final class AttemptTable {
 
     @Nullable
     Attempt find(long number) {
-        int slot = (int) number & ((1 << SLOT_BITS) - 1);
+        int slot = slotOf(number);
         return slot < slots.size() && slots.get(slot).number == number ? slots.get(slot) : null;
     }
 
@@ -149,7 +153,7 @@ final class AttemptTable {
         all.count(attempt.action, -1);
         attempt.session = null;
         renumber(attempt);
-        free.add(attempt);
+        places.free(slotOf(attempt.number));
     }
 
     /** Whether so many attempts at this very action are pending that more would only lengthen their chain. */
@@ -159,6 +163,10 @@ final class AttemptTable {
             count += at.isFor(action) ? 1 : 0;
         }
         return count >= limit;
+    }
+
+    private static int slotOf(long number) {
+        return (int) number & ((1 << SLOT_BITS) - 1);
     }
 
     private void fitBuckets() {
