@@ -11,7 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
  */
 public final class InputClock extends ChannelDuplexHandler {
     /** After more than this, the sender may be holding input back for want of a window, however empty the socket is. */
-    private static final int LITTLE_BYTES = 32 << 10;
+    static final int LITTLE_BYTES = 16 << 10;
     /** What a listener counts for each connection, so that a turn that accepts all it may is not little. */
     private static final int CONNECTION_BYTES = LITTLE_BYTES / 8;
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Link} on a Netty channel. It is the last handler of the pipeline, so TLS can go in front of it. */
 final class NettyLink extends ChannelInboundHandlerAdapter implements Link, FrameReader.Sink {
     private static final int USUAL_READ_PER_TURN = 96 * 1024;
+    /** What a gateway hasn't read costs it nothing, and what it has read stays in its cache only if that is little. */
+    private static final int CLIENT_READ_PER_TURN = InputClock.LITTLE_BYTES;
     /** A link that is made for large frames carries a stream, which must keep up however long the turns are. */
     private static final int TURNS_FOR_LARGEST_FRAME = 16;
 
@@ -32,7 +34,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private final NettyLoop loop;
     private final Links links;
     private final FrameReader reader;
-    private final int maxReadPerTurn;
+    private int maxReadPerTurn;
     private final FrameWriter writer = new FrameWriter();
     private State state = State.CONNECTING;
     private @Nullable SocketChannel channel;
@@ -62,16 +64,22 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
         return this;
     }
 
+    NettyLink acceptClient(SocketChannel accepted, Function<Link, LinkHandler> acceptor) {
+        maxReadPerTurn = CLIENT_READ_PER_TURN;
+        return accept(accepted, acceptor);
+    }
+
     void setRoles(Set<Role> proven) {
         roles = proven;
     }
 
     void attach(SocketChannel socket) {
         channel = socket;
+        int readBytes = Math.min(maxReadPerTurn, FrameWriter.BUFFER_SIZE);
         socket.config()
                 .setWriteBufferWaterMark(UNTIL_DRAINED)
-                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(FrameWriter.BUFFER_SIZE)
-                        .maxMessagesPerRead(maxReadPerTurn / FrameWriter.BUFFER_SIZE));
+                .setRecvByteBufAllocator(
+                        new FixedRecvByteBufAllocator(readBytes).maxMessagesPerRead(maxReadPerTurn / readBytes));
         socket.pipeline().addLast(this);
     }
 

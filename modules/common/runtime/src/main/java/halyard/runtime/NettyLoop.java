@@ -184,7 +184,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void listenForClients(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
         sockets.listenForClients(
-                address, channel -> new NettyLink(this, links, maxFrameLength).accept(channel, acceptor));
+                address, channel -> new NettyLink(this, links, maxFrameLength).acceptClient(channel, acceptor));
     }
 
     @Override

@@ -63,6 +63,11 @@ public final class History implements AutoCloseable {
         index.noted().addAction(action, result, Place.of(end(), startInBlock, 0));
     }
 
+    /** Tells the position of an action that was just noted. Repeats are quicker if every few have that. */
+    public void notePosition(int startInBlock, long position) {
+        index.landmarks.note(startInBlock, position);
+    }
+
     public void note(Fill fill, int startInBlock) {
         index.noted().addFill(fill, Place.of(end(), startInBlock, 0));
     }
@@ -75,8 +80,10 @@ public final class History implements AutoCloseable {
         if (offset == end()) {
             log.append(block, 0, length);
             index.add(index.noted());
+            index.landmarks.keepNoted(end() - length, EventBlock.position(block, 0));
         }
         index.noted().count = 0;
+        index.landmarks.forgetNoted();
     }
 
     /** Whether the disk or the index is so far behind that more blocks would break the memory cap. */

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds IDs: in the tail's tables, or else in the runs, unless the filter or the counter marks rule that out. */
 final class IdIndex {
-    private static final int MAX_PREFETCHED = 64;
+    static final int MAX_PREFETCHED = 64;
+
+    final Landmarks landmarks;
 
     private final Tail tail;
     private final IdHasher hasher;
@@ -34,6 +36,7 @@ final class IdIndex {
 
     IdIndex(Storage storage, EventLog log, long hashSeed) {
         tail = log.tail;
+        landmarks = new Landmarks(storage.settings);
         hasher = new IdHasher(hashSeed, storage.settings.hashBits());
         scanner = new EntryScanner(hasher, null);
         noted = new EntryScanner(hasher, null);
@@ -123,6 +126,7 @@ final class IdIndex {
         }
         indexer.warm(prefetchedHashes, prefetchedCount);
         recent.warm(prefetchedHashes, prefetchedCount);
+        recent.warmEvents(prefetchedHashes, prefetchedCount, landmarks);
         for (int i = 0; i < prefetchedCount; i++) {
             if (indexer.mayHold(prefetchedHashes[i])) {
                 IdKey early = prefetched[i];
@@ -163,7 +167,8 @@ final class IdIndex {
             throw new IllegalArgumentException("no action has had the ID " + id);
         }
         if (Place.blockOffset(findings.actionPlace()) >= tail.start()) {
-            boolean whole = tailReader.readGroup(findings.actionPlace(), tail.end(), out);
+            long place = findings.actionPlace();
+            boolean whole = tailReader.readGroup(place, landmarks.before(place), tail.end(), out);
             awaitsEndOfGroup |= !whole;
             return whole;
         }

@@ -31,11 +31,22 @@ final class PlaceReader {
 
     /** Copies the group of the action at a place. Returns false if the group runs on past {@code limit}. */
     boolean readGroup(long place, long limit, StoredAction out) {
+        return readGroup(place, Landmarks.NONE, limit, out);
+    }
+
+    /** The same, counting its position from a landmark if there is one. */
+    boolean readGroup(long place, long landmark, long limit, StoredAction out) {
         long offset = Place.blockOffset(place);
         int block = source.load(offset);
         int start = block + Place.startInBlock(place);
         events.wrapBlock(source.buffer(), block);
-        while (events.offset() <= start && events.next()) {
+        if (landmark != Landmarks.NONE) {
+            int from = (int) (Landmarks.offsetOf(landmark) - offset);
+            int length = EventBlock.length(source.buffer(), block) - from;
+            events.wrapEvents(
+                    source.buffer(), block + from, length, events.position + Landmarks.groupsBefore(landmark));
+        }
+        while (events.offset() <= start && (events.skim(session -> false) || events.next())) {
             out.position = events.position;
         }
         out.epoch = events.epoch;

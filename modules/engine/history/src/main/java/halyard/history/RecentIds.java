@@ -1,5 +1,7 @@
 package halyard.history;
 
+import static org.agrona.BitUtil.CACHE_LINE_LENGTH;
+
 import halyard.orders.Action;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ final class RecentIds {
     private final ArrayDeque<RecentTable> used = new ArrayDeque<>();
     private final Spare<RecentTable> spare;
 
+    private final long[] warmedPlaces = new long[IdIndex.MAX_PREFETCHED];
     private final IdKey reservedKey = new IdKey();
     private final Findings reservation = new Findings();
     private @Nullable RecentTable toClear;
@@ -85,9 +88,35 @@ final class RecentIds {
     }
 
     void warm(long[] hashes, int count) {
-        for (int i = firstUnindexed; i < tables.size(); i++) {
+        for (int i = 0; i < tables.size(); i++) {
             loaded += tables.get(i).warm(hashes, count);
         }
+    }
+
+    /** After {@link #warm}, loads what a repeat would read. */
+    void warmEvents(long[] hashes, int count, Landmarks landmarks) {
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            for (int newer = tables.size(), slot = -1; newer > 0 && slot < 0; newer--) {
+                RecentTable table = tables.get(newer - 1);
+                slot = table.first(hashes[i]);
+                if (slot >= 0 && Place.blockOffset(table.place(slot)) >= tail.start()) {
+                    warmedPlaces[found++] = table.place(slot);
+                }
+            }
+        }
+        long sum = 0;
+        for (int i = 0; i < found; i++) {
+            long place = warmedPlaces[i];
+            int block = tail.load(Place.blockOffset(place));
+            int event = block + Place.startInBlock(place);
+            sum += landmarks.warm(place);
+            for (int at = event; at > Math.max(block, event - Landmarks.USUAL_DISTANCE); at -= CACHE_LINE_LENGTH) {
+                sum += tail.buffer().getByte(at);
+            }
+            sum += tail.buffer().getByte(block);
+        }
+        loaded += sum;
     }
 
     /** Whether this hash may be in the part of the tail that the runs don't cover. */

@@ -25,8 +25,13 @@ final class BatchMatcher {
 
         default void note(Fill fill, int startInBlock) {}
 
+        /** Follows the note of some actions. */
+        default void notePosition(int startInBlock, long position) {}
+
         void onBlock(DirectBuffer block, int length, long historyOffset);
     }
+
+    private static final int ACTIONS_A_POSITION_NOTE = 2;
 
     private final Sink sink;
     private final EventWriter events = new EventWriter(this::onBlock);
@@ -79,15 +84,19 @@ final class BatchMatcher {
         } while (count < group.length && entries.hasMore() && !Control.isNext(entries));
         state.books.prefetch(group, count);
         for (int i = 0; i < count; i++) {
-            matchAction(state, group[i]);
+            matchAction(state, group[i], state.position + 1 + i);
         }
         state.position += count;
     }
 
-    private void matchAction(MatchedState state, Action action) {
+    private void matchAction(MatchedState state, Action action, long position) {
         fillsOut.wrap(heldFills, 0);
         state.books.apply(action, result, holdFill);
-        sink.note(action, result, events.action(action, result, state.nextReportNumber(action.session)));
+        int start = events.action(action, result, state.nextReportNumber(action.session));
+        sink.note(action, result, start);
+        if (position % ACTIONS_A_POSITION_NOTE == 0) {
+            sink.notePosition(start, position);
+        }
         fillsIn.wrap(heldFills, 0, fillsOut.offset());
         while (fillsIn.hasMore()) {
             fill.read(fillsIn);

@@ -109,6 +109,11 @@ final class ShardMatcher implements BatchMatcher.Sink {
     }
 
     @Override
+    public void notePosition(int startInBlock, long position) {
+        history.notePosition(startInBlock, position);
+    }
+
+    @Override
     public void onBlock(DirectBuffer block, int length, long historyOffset) {
         history.appendNoted(block, length, historyOffset);
         blocksInGroup = EventBlock.continuesGroup(block, 0) ? blocksInGroup + 1 : 1;

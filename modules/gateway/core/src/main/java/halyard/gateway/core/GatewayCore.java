@@ -171,7 +171,7 @@ public final class GatewayCore implements Duty {
     }
 
     boolean isListed(int instrument) {
-        return instruments.byId(instrument) != null;
+        return instruments.has(instrument);
     }
 
     /** Also true for one that may have been listed while this gateway was not in touch with its shard. */

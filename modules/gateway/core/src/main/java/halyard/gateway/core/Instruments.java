@@ -3,6 +3,7 @@ package halyard.gateway.core;
 import halyard.orders.Definitions;
 import halyard.orders.Setting;
 import halyard.venue.Instrument;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** The instruments that the shards' journals list, as far as this core has heard. It is for the core's thread alone. */
 public final class Instruments {
     private final Int2ObjectHashMap<Instrument> byId = new Int2ObjectHashMap<>();
+    /** For the order path, where the map would miss the cache. */
+    private final BitSet ids = new BitSet();
+
     private final Map<String, Instrument> bySymbol = new HashMap<>();
     private final Consumer<List<Instrument>> onListed;
     private @Nullable List<Instrument> sorted;
@@ -48,10 +52,15 @@ public final class Instruments {
         return version;
     }
 
+    boolean has(int id) {
+        return id > 0 && ids.get(id);
+    }
+
     void list(List<Instrument> listed) {
         if (!listed.isEmpty()) {
             for (Instrument instrument : listed) {
                 byId.put(instrument.id(), instrument);
+                ids.set(instrument.id());
                 bySymbol.put(folded(instrument.symbol()), instrument);
             }
             changed();
@@ -63,6 +72,7 @@ public final class Instruments {
     void forget(Definitions outdated) {
         for (Setting.Listing listing : outdated.listings()) {
             byId.remove(listing.instrument());
+            ids.clear(listing.instrument());
             bySymbol.remove(folded(listing.symbol()));
         }
         changed();
