@@ -10,6 +10,8 @@ import java.util.SplittableRandom;
 /** One thread of a relay, with its share of the routes. */
 final class Lane implements Duty {
     static final long NEVER = Long.MAX_VALUE;
+    /** On so long a crossing, a late wake-up is too little to be worth a polling core. */
+    private static final long FAR_NS = 20_000_000;
 
     private final NettyLoop loop;
     private final RelaySettings settings;
@@ -50,7 +52,7 @@ final class Lane implements Duty {
                 busy.remove(busy.size() - 1);
             }
         }
-        return pacer.nextTurnNs(loop.nanoTime(), nextNs);
+        return oneWayNs() >= FAR_NS ? nextNs : pacer.nextTurnNs(loop.nanoTime(), nextNs);
     }
 
     void impose(LinkConditions next) {
