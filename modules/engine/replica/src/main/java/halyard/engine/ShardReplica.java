@@ -111,7 +111,7 @@ public final class ShardReplica implements Duty {
     @Override
     public long work(long nowNs) {
         journal.poll();
-        sequencer.seal();
+        sequencer.sealIfDue(nowNs);
         replication.decide(nowNs, matcher.offset());
         feedMatcher(nowNs);
         long deadline = replication.act(nowNs);
@@ -119,11 +119,10 @@ public final class ShardReplica implements Duty {
         long matchedBefore = matcher.offset();
         long endBefore = journal.end();
         boolean more = matcher.read(admission, nowNs);
-        sequencer.seal();
         sequencer.work();
         room.refresh();
         deadline = Math.min(deadline, Math.min(admission.work(nowNs), controls.work(nowNs)));
-        sequencer.seal();
+        deadline = Math.min(deadline, sequencer.sealIfDue(nowNs));
         if (journal.end() != endBefore) {
             deadline = Math.min(deadline, replication.act(nowNs));
         }

@@ -130,6 +130,10 @@ final class ReplicaRequests {
         }
     }
 
+    boolean hasUnflushedAttempts() {
+        return !batch.isEmpty();
+    }
+
     void flushAttempts() {
         if (!batch.isEmpty()) {
             int length = batch.finish();

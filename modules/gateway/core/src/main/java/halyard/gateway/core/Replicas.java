@@ -66,10 +66,22 @@ final class Replicas {
         }
     }
 
-    void flushAttempts() {
+    boolean hasUnflushedAttempts() {
+        for (ReplicaLink link : links) {
+            if (link.requests.hasUnflushedAttempts()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether there were any. */
+    boolean flushAttempts() {
+        boolean any = hasUnflushedAttempts();
         for (ReplicaLink link : links) {
             link.requests.flushAttempts();
         }
+        return any;
     }
 
     void releaseAttempts(long coveredVersion) {
