@@ -17,8 +17,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** On the primary: appends actions and controls to the journal in batches, and keeps note of all that it has appended. */
 final class Sequencer {
     private static final int SHORTEST_ENTRY = 6;
-    /** Each batch costs every later stage a wake-up and a packet or two, however little it holds. */
-    private static final long SEAL_INTERVAL_NS = Long.getLong("seal", 200) * 1000;
 
     private final Loop loop;
     private final Journal journal;
@@ -39,9 +37,6 @@ final class Sequencer {
     private State state = State.NOT_LEADING;
     private long idsKnownUpTo;
     private int attemptsInBatch;
-    private long nextSealNs;
-    private int stampedLength;
-    private long stampMicros;
 
     private enum State {
         NOT_LEADING,
@@ -178,32 +173,10 @@ final class Sequencer {
         return journal.end();
     }
 
-    /** Appends what has been sequenced as one batch, unless the last has only just gone. Returns the next deadline. */
-    long sealIfDue(long nowNs) {
-        if (out.offset() == Batch.HEADER_LENGTH) {
-            return Long.MAX_VALUE;
-        }
-        if (nowNs < nextSealNs) {
-            stamp();
-            return nextSealNs;
-        }
-        nextSealNs = nowNs + SEAL_INTERVAL_NS;
-        seal();
-        return Long.MAX_VALUE;
-    }
-
-    /** A batch bears the time of its last entry, which was checked against its deadline then. */
-    private long stamp() {
-        if (stampedLength != out.offset()) {
-            stampedLength = out.offset();
-            stampMicros = loop.wallMicros();
-        }
-        return stampMicros;
-    }
-
-    private void seal() {
+    /** Appends what has been sequenced as one batch. */
+    void seal() {
         if (out.offset() > Batch.HEADER_LENGTH && leadsStill()) {
-            journal.stampAndAppend(batch, out.offset(), epoch, stamp());
+            journal.stampAndAppend(batch, out.offset(), epoch, loop.wallMicros());
             unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), loop.nanoTime());
         }
         startBatch();
@@ -212,7 +185,6 @@ final class Sequencer {
     private void startBatch() {
         out.wrap(batch, Batch.HEADER_LENGTH);
         attemptsInBatch = 0;
-        stampedLength = 0;
     }
 
     private void makeRoomInBatch() {

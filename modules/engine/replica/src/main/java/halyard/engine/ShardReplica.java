@@ -111,7 +111,7 @@ public final class ShardReplica implements Duty {
     @Override
     public long work(long nowNs) {
         journal.poll();
-        sequencer.sealIfDue(nowNs);
+        sequencer.seal();
         replication.decide(nowNs, matcher.offset());
         feedMatcher(nowNs);
         long deadline = replication.act(nowNs);
@@ -119,10 +119,11 @@ public final class ShardReplica implements Duty {
         long matchedBefore = matcher.offset();
         long endBefore = journal.end();
         boolean more = matcher.read(admission, nowNs);
+        sequencer.seal();
         sequencer.work();
         room.refresh();
         deadline = Math.min(deadline, Math.min(admission.work(nowNs), controls.work(nowNs)));
-        deadline = Math.min(deadline, sequencer.sealIfDue(nowNs));
+        sequencer.seal();
         if (journal.end() != endBefore) {
             deadline = Math.min(deadline, replication.act(nowNs));
         }

@@ -130,10 +130,6 @@ final class ReplicaRequests {
         }
     }
 
-    boolean hasUnflushedAttempts() {
-        return !batch.isEmpty();
-    }
-
     void flushAttempts() {
         if (!batch.isEmpty()) {
             int length = batch.finish();

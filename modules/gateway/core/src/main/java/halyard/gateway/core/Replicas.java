@@ -66,22 +66,10 @@ final class Replicas {
         }
     }
 
-    boolean hasUnflushedAttempts() {
-        for (ReplicaLink link : links) {
-            if (link.requests.hasUnflushedAttempts()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns whether there were any. */
-    boolean flushAttempts() {
-        boolean any = hasUnflushedAttempts();
+    void flushAttempts() {
         for (ReplicaLink link : links) {
             link.requests.flushAttempts();
         }
-        return any;
     }
 
     void releaseAttempts(long coveredVersion) {

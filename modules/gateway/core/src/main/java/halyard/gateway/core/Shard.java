@@ -25,8 +25,6 @@ final class Shard implements Scan.Observer {
     private final Context context;
     private final Int2ObjectHashMap<Session> sessions;
     private final EventBlock blocks = new EventBlock();
-    private static final long FLUSH_INTERVAL_NS = Long.getLong("flush", 0) * 1000;
-    private long nextFlushNs;
     private int era;
     private int latestEra;
 
@@ -73,11 +71,7 @@ final class Shard implements Scan.Observer {
         queries.work();
         sequences.work(streams.position());
         long waitNs = Math.min(backlogNs, Math.min(cursors.work(), streams.work()));
-        if (context.clock().turnNs() >= nextFlushNs) {
-            nextFlushNs = replicas.flushAttempts() ? context.clock().turnNs() + FLUSH_INTERVAL_NS : 0;
-        } else if (replicas.hasUnflushedAttempts()) {
-            waitNs = Math.min(waitNs, nextFlushNs - context.clock().turnNs());
-        }
+        replicas.flushAttempts();
         return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
     }
 
