@@ -1,0 +1,87 @@
+package halyard.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Fill;
+import halyard.orders.Result;
+import java.util.SplittableRandom;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
+
+class SkimTest {
+    private static final int ACTIONS = 20_000;
+
+    private final SplittableRandom random = new SplittableRandom(7);
+    private final EventReader reader = new EventReader();
+    private final EventReader skimmer = new EventReader();
+    private int skimmed;
+
+    @Test
+    void aSkimPassesExactlyTheUnwantedActionsWithoutFills() {
+        var writer = new EventWriter(this::compare);
+        writer.begin(1, 1, 0);
+        for (int i = 0; i < ACTIONS; i++) {
+            Result result = anyResult();
+            writer.action(anyAction(), result, anyNumber());
+            for (int left = result.fillCount; left > 0; left--) {
+                var fill = new Fill();
+                fill.makerId.setText("maker");
+                writer.fill(fill, 1, 1);
+            }
+        }
+        writer.flush();
+
+        assertThat(skimmer.position).isEqualTo(ACTIONS);
+        assertThat(skimmed).isBetween(ACTIONS / 4, ACTIONS / 2);
+    }
+
+    private void compare(DirectBuffer block, int length) {
+        reader.wrapBlock(block, 0);
+        skimmer.wrapBlock(block, 0);
+        while (reader.next()) {
+            boolean passes = reader.kind == EventKind.ACTION && reader.endsGroup && !isWanted(reader.action.session);
+            assertThat(skimmer.skim(SkimTest::isWanted)).isEqualTo(passes);
+            assertThat(passes || skimmer.next()).isTrue();
+            skimmed += passes ? 1 : 0;
+
+            assertThat(skimmer.offset()).isEqualTo(reader.offset());
+            assertThat(skimmer.position).isEqualTo(reader.position);
+            assertThat(skimmer.action.instrument).isEqualTo(reader.action.instrument);
+            assertThat(skimmer.result.sequence).isEqualTo(reader.result.sequence);
+        }
+        assertThat(skimmer.skim(SkimTest::isWanted)).isFalse();
+    }
+
+    private static boolean isWanted(int session) {
+        return session % 2 == 0;
+    }
+
+    private Action anyAction() {
+        var action = new Action();
+        action.kind = ActionKind.values()[random.nextInt(ActionKind.values().length)];
+        action.session = random.nextInt(Integer.MAX_VALUE);
+        action.account = (int) (anyNumber() & Integer.MAX_VALUE);
+        action.instrument = random.nextInt(1, Action.MAX_INSTRUMENT);
+        action.clientId.setText("x".repeat(random.nextInt(1, 37)));
+        action.refId.setText(Long.toString(anyNumber()));
+        action.price = anyNumber();
+        action.quantity = anyNumber();
+        return action;
+    }
+
+    private Result anyResult() {
+        var result = new Result();
+        result.sequence = anyNumber();
+        result.orderId = random.nextLong(result.sequence + 1);
+        result.openQuantity = anyNumber();
+        result.filledQuantity = anyNumber();
+        result.fillCount = random.nextInt(4) == 0 ? 2 : 0;
+        return result;
+    }
+
+    private long anyNumber() {
+        return random.nextLong() >>> random.nextInt(2, Long.SIZE);
+    }
+}
