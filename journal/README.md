@@ -22,7 +22,9 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [monitoring](monitoring.md) | Metrics that cost the order path nothing, and a console that outlives a site. |
 | [inspection](inspection.md) | Reading a replica's folder from outside. |
 | [machines](machines.md) | The event filter, what separate machines showed, and what bounds the largest venue. |
-| [overload](overload.md) | Holding a spike, and shedding past it. |
+| [order-path](order-path.md) | A sequencer and a matcher, cheap repeats, and what bounds the path now. |
+| [credit](credit.md) | One queue, in the gateway. |
+| [overload](overload.md) | The first release's three flow controls, and the simpler rules that collapsed. |
 | [late-orders](late-orders.md) | An expiry time for each order, and how long input has lain in a socket. |
 | [clients](clients.md) | Why the client libraries have no queue, and how a late order is proved. |
 | [defences](defences.md) | What each scenario shows when its defence is taken out. |

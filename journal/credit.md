@@ -1,0 +1,35 @@
+# One flow control
+
+0.1.0 had [three](overload.md): a queue and a rate controller in the primary, a throttle in the gateway, and a window in the Java client. They had some 55
+constants, other clients had none of the last, and a storm of cancels or resubmissions went past all three. Now the primary gives credit, and the gateway has the only queue.
+
+## What credit stands for
+
+| option | why not, or why |
+| --- | --- |
+| Bytes that the primary has read | It says nothing of the matcher, which is the slower stage. |
+| Attempts that have been acked | When a site is lost, acks take 70 ms and not 3. A window that covers that is no bound at all on other days. |
+| **Attempts that have been matched, less those that only wait for a second disk** | Those are released ahead at 2 million a second, about what a matcher can take when they all become final. So one window of 4,096 serves both. |
+
+Repeats count until the matcher has seen them, so a storm of resubmissions is held back like any other. Cancels have their own credit, and get seven of
+every eight steps while both kinds wait.
+
+## Whom to reject
+
+We first shed by the age of a line's oldest order, as CoDel does. With one session flooding one instrument, only 119 of its 200 orders for
+a calm instrument got through. Rejecting on arrival by the expected wait, with twice as long for a calm instrument, let all 200 through. It also answers at once, which spares the
+client a cancel of an order that never entered. Age remains as a backstop, at 10 ms.
+
+## Two things that are not overload
+
+**Slow acks.** The gateway used to shed loud sessions whenever acks were 500 ms late. With disks that took 300 ms, that rejected 40 to 58% of a load that the venue
+could carry. What the rule really guarded against was a gateway that can't keep up with its events, so it now asks just that.
+
+**A stall.** Our first rule was that a queue which has stood for 50 ms is overload. A review ported a test of the old controller, which we had deleted with it: when the
+primary stopped for 80 ms at 200,000 orders a second, 11,706 of 40,000 were rejected. The queue's clock now stops when nothing has been served for 10 ms, until the takeover timeout.
+
+## What is still wrong
+
+Credit protects the shards, but nothing sheds early for a gateway whose own thread is full, and that is now the first limit. Its input then waits in the
+sockets until the orders' deadlines, and cancels wait there with them. Rejecting by the input's age is the obvious rule, and [it collapsed before](overload.md#2-shedding-by-age-rejected-everything). By the
+profile a reject still costs a quarter of an accept, and cancels can't be rejected, so at three times capacity we expect it to collapse again. It was not built.
