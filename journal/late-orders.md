@@ -16,6 +16,9 @@ A socket counts as empty when a poll has passed it over, or a turn read under 32
 little, since the sender may have been waiting for a window. The price is that a connection that stays behind for a second gets
 rejects, even if each of its orders is younger.
 
+The audit, on crowded cores, saw HTTP orders on new connections enter 2.4 s late. Netty's epoll transport accepted one connection a turn,
+so a long accept queue looked like an empty one. A listener now accepts until none is left, or 16 are in.
+
 The primary turns the gateway's clock into its own by the quickest trip so far. Measured on orders alone, a link's first order was its
 own measure and could never be late, so pings carry the clock too.
 

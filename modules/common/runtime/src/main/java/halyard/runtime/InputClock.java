@@ -13,7 +13,7 @@ public final class InputClock extends ChannelDuplexHandler {
     /** After more than this, the sender may be holding input back for want of a window, however empty the socket is. */
     static final int LITTLE_BYTES = 16 << 10;
     /** What a listener counts for each connection, so that a turn that accepts all it may is not little. */
-    private static final int CONNECTION_BYTES = LITTLE_BYTES / 8;
+    private static final int CONNECTION_BYTES = LITTLE_BYTES / Sockets.ACCEPTS_A_TURN;
 
     private final NettyLoop loop;
     private long emptyNs;

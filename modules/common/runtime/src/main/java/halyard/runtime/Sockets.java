@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Sockets {
     private static final int READ_BYTES = 32 << 10;
     private static final int READS_A_TURN = 3;
+    static final int ACCEPTS_A_TURN = 16;
 
     /** The operating system lowers this to its own limit. */
     private static final int ACCEPT_BACKLOG = 65_535;
@@ -68,6 +70,11 @@ public final class Sockets {
     void listen(Address address, long acceptGapNs, Consumer<SocketChannel> setUp) {
         ServerSocketChannel server = transport.newServerSocket();
         server.config().setReuseAddress(true).setBacklog(ACCEPT_BACKLOG).setAllocator(allocator());
+        // Left alone, epoll accepts one connection a turn, and the clock would take that for an empty backlog.
+        server.config()
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
+                        .respectMaybeMoreData(false)
+                        .maxMessagesPerRead(ACCEPTS_A_TURN));
         server.pipeline().addLast(new InputClock(loop, loop.nanoTime()), new Acceptor(address, acceptGapNs, setUp));
         events.register(server);
         // On the loop's own thread, binding is over when the call returns.

@@ -3,6 +3,7 @@ package halyard.runtime;
 import static halyard.runtime.TestLoop.frames;
 
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,6 +62,27 @@ class InputClockTest {
                 Thread.sleep(300);
                 socket.getOutputStream().write(frames("c"));
                 test.expect("fresh");
+            }
+        }
+    }
+
+    @Test
+    void everyConnectionThatWaitedToBeAcceptedIsOld() throws Exception {
+        CompletableFuture<Boolean> thaw = freeze();
+        var waiting = new ArrayList<Socket>();
+        try {
+            for (int i = 0; i < 50; i++) {
+                waiting.add(test.dial());
+                waiting.get(i).getOutputStream().write(frames("a"));
+            }
+            Thread.sleep(OLD_MS + 100);
+            thaw.complete(true);
+            for (int i = 0; i < waiting.size(); i++) {
+                test.expect("old");
+            }
+        } finally {
+            for (Socket socket : waiting) {
+                socket.close();
             }
         }
     }
