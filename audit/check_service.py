@@ -79,7 +79,9 @@ def refuses_rightly(evidence: Evidence) -> Violations:
     acked_at |= {(e.connection, told.execution.key): e.time for e, told in reversed(list(evidence.each(FixReport)))}
     for attempt in evidence.every_attempt():
         answer = attempt.answer.message if attempt.answer else None
-        if answer and isinstance(answer, Invalid) == evidence.is_valid(attempt.action):
+        # FIX looks a bad request's ID up before it calls it invalid, and that may find an order or need a retry.
+        looked_up = evidence.interface_of(attempt) == "fix" and isinstance(answer, (FixReport, Reject))
+        if answer and not looked_up and isinstance(answer, Invalid) == evidence.is_valid(attempt.action):
             yield Promise.REFUSED, f"{attempt.sent} got {answer}"
         known = acked_at.get((attempt.sent.connection, key_of(attempt.action)), attempt.sent.time) < attempt.sent.time
         if known and attempt.action.resubmission and isinstance(answer, Reject) and answer.cause == Cause.OVERLOAD:

@@ -138,5 +138,7 @@ class Evidence:
 
     def _answer(self, key: Key, entry: Entry) -> None:
         for attempt in self.attempts.get(key, ()):
-            if attempt.sent.connection == entry.connection and self.is_valid(attempt.action):
+            # FIX answers a used ID with its first reports, even if the other fields are now invalid.
+            fits = self.is_valid(attempt.action) or isinstance(entry.message, FixReport)
+            if attempt.sent.connection == entry.connection and fits:
                 attempt.answer = attempt.answer or entry

@@ -2,8 +2,8 @@
 
 from audit.evidence import Promise
 from audit.fix import Fix, frame, report_in, take_frames
-from audit.record import Connected, Entry, Execution, FixReport, LoggedOn
-from audit.wire import Kind, Logon, Outcome
+from audit.record import Connected, Disconnected, Entry, Execution, FixReport, LoggedOn
+from audit.wire import Cause, Kind, Logon, Outcome, Reject
 
 from .story import BUY
 from .test_checks import StoryTest
@@ -16,7 +16,7 @@ _MADE = FixReport(Execution(1, 2, 4, 2, 60, 7, "s", "F", "1-2-2-M0", "1-1", 6, 4
 
 
 class FixTest(StoryTest):
-    def told(self, connection: int, *reports: FixReport) -> None:
+    def told(self, connection: int, *reports: object) -> None:
         for message in (Connected("south-gateway-1", "south", "fix"), Logon(2, ()), *reports):
             self.story[f"added {len(self.story)}"] = Entry(len(self.story) / 100, "fix", connection, message)
 
@@ -42,6 +42,18 @@ class FixTest(StoryTest):
     def test_wrong_total(self) -> None:
         self.told(9, _NEW, _TRADE._replace(execution=_TRADE.execution._replace(filled=5)))
         self.assertEqual(self.broken(), {Promise.FIX})
+
+    def test_bad_request_for_a_used_id_is_answered_by_its_reports(self) -> None:
+        self.told(9, BUY._replace(request=50, quantity=0), _NEW, _TRADE)
+        self.add(9, Disconnected("closed"), 9)
+        self.assertEqual(self.broken(), set())
+
+    def test_bad_request_may_be_rejected_but_not_ignored(self) -> None:
+        self.told(9, _NEW, _TRADE, BUY._replace(request=50, quantity=0, client_id="c"))
+        self.add(9, Disconnected("closed"), 9)
+        self.assertEqual(self.broken(), {Promise.ANSWERED})
+        self.add(1, Reject(50, 10, Cause.NO_PRIMARY, 3), 9)
+        self.assertEqual(self.broken(), set())
 
     def test_drop_copy_needs_every_session(self) -> None:
         self.told(9, _NEW._replace(copy_of=2), _TRADE._replace(copy_of=2))
