@@ -185,4 +185,19 @@ def answers_from_no_old_disk(evidence: Evidence) -> Violations:
                 yield Promise.RECOVERED, f"{view.entry} is before {floors[view.shard]}, acked before {site} restarted"
 
 
-CHECKS = (follows_the_rules, answers_from_no_old_disk)
+def queries_are_fresh(evidence: Evidence) -> Violations:
+    """A query is true at or after every position that any client had seen acked when it was sent."""
+    acked = dict.fromkeys(evidence.shards, 0)
+    floors: dict[int, dict[int, int]] = {}
+    for entry in evidence.entries:
+        if isinstance(message := entry.message, Ack):
+            shard = evidence.scope.shard_of(message.instrument)
+            acked[shard] = max(acked[shard], message.position)
+        elif isinstance(message, (StatusRequest, OpenOrdersRequest)):
+            floors[message.request] = acked.copy()
+    for view in views(evidence):
+        if view.request and view.position < (floor := floors[view.request.request][view.shard]):
+            yield Promise.FRESH, f"{view.entry} is before {floor}, which was acked before {view.request} was sent"
+
+
+CHECKS = (follows_the_rules, answers_from_no_old_disk, queries_are_fresh)

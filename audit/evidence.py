@@ -32,6 +32,7 @@ class Promise(Enum):
     GUARDED = "Cancel-on-disconnect takes the orders of just those who left"
     FIX = "FIX sessions and drop copies are told the same, with no gap"
     RECOVERED = "A restarted node catches up before it votes or answers"
+    FRESH = "A query reflects all that was acked before it"
     SOUND = "Nodes stay up and recover, and the run ends"
 
 

@@ -134,7 +134,12 @@ class CheckTest(StoryTest):
 
     def test_answer_from_an_old_disk(self) -> None:
         self.change("status", position=2, open_quantity=10, filled_quantity=0)
-        self.assertEqual(self.broken(), {Promise.RECOVERED})
+        self.assertEqual(self.broken(), {Promise.RECOVERED, Promise.FRESH})
+
+    def test_stale_answer_with_no_restart(self) -> None:
+        self.drop("down")
+        self.change("status", position=2, open_quantity=10, filled_quantity=0)
+        self.assertEqual(self.broken(), {Promise.FRESH})
 
     def test_vote_from_an_old_disk(self) -> None:
         self.add(self.story["idle"].time, Span("halt", "south", self.story["sold"].time))
