@@ -30,7 +30,7 @@ final class StalledMatcher implements Handicap {
 
     /** Before South's engine starts. The engine dials this process, so that it has no debugging port of its own. */
     StalledMatcher(LocalCluster cluster, int shard) {
-        threadName = "shard-" + shard + "-history-index";
+        threadName = "matcher-" + shard + "-history-index";
         ListeningConnector connector = Bootstrap.virtualMachineManager().listeningConnectors().stream()
                 .filter(each -> each.transport().name().equals("dt_socket"))
                 .findFirst()
