@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times one lane's submissions where their callers stand: each must be answered in time, and no order may enter the
@@ -61,13 +62,20 @@ final class CallerAudit {
     private final Int2ObjectHashMap<Witnesses> witnesses = new Int2ObjectHashMap<>();
     private final List<Suspect> suspects = new ArrayList<>();
 
+    /** A client sends inside its {@code submit}, so an attempt is usually noted just before its submission. */
+    private @Nullable Key justSent;
+
     CallerAudit(Evidence evidence) {
         findings = evidence.findings;
         limitMicros = evidence.settings.answerLimit().toNanos() / 1000;
     }
 
     void onSubmitted(int client, ScopedId id, boolean newId, long ageMicros, long now) {
-        Story story = stories.computeIfAbsent(new Key(client, id), key -> new Story());
+        var key = new Key(client, id);
+        Story story = stories.computeIfAbsent(key, unused -> new Story());
+        if (key.equals(justSent)) {
+            onAttempt(client, id, now);
+        }
         if (newId && story.wantedAt == Long.MIN_VALUE) {
             story.bornAt = now;
         }
@@ -76,7 +84,9 @@ final class CallerAudit {
     }
 
     void onAttempt(int client, ScopedId id, long now) {
-        Story story = stories.get(new Key(client, id));
+        var key = new Key(client, id);
+        Story story = stories.get(key);
+        justSent = story == null ? key : null;
         if (story != null && story.firstSentAt == Long.MIN_VALUE) {
             story.firstSentAt = now;
         }
@@ -109,8 +119,8 @@ final class CallerAudit {
             } else if (!ack.kind.isUrgent() && ack.seenAt - story.wantedAt > ENTRY_LIMIT_MICROS) {
                 suspects.add(new Suspect(ack, shard, story.wantedAt));
             }
+            story.inDoubt = false; // After a repeat, the report that is judged may still come.
         }
-        story.inDoubt = false;
         forgetIfSettled(key, story);
     }
 

@@ -243,6 +243,18 @@ class PlantedViolationTest {
     }
 
     @Test
+    void aSubmissionThatIsNotedJustAfterItsAttemptWasSentInTime() {
+        Action order = order(1, "a1", Side.SELL, 100, 10);
+        alice.attempt(order);
+        venue.submitted(order);
+        venue.nowMicros += 1_900_000;
+        venue.answered(order, true);
+        venue.nowMicros += 200_000;
+        venue.send(alice, order);
+        assertBroken("no violation");
+    }
+
+    @Test
     void anAckThatIsOnlySeenLateProvesNothing() {
         enterBehindAnOrderSubmittedAfter(1_400_000);
         assertBroken("no violation");
