@@ -34,6 +34,7 @@ final class Connection implements LinkHandler, Client {
 
     private final BinaryServer server;
     private final Link link;
+    private final SocketQueue queue = new SocketQueue();
     private @Nullable Session session;
     private long heardNs;
     private boolean closed;
@@ -48,6 +49,11 @@ final class Connection implements LinkHandler, Client {
 
     long silenceNs() {
         return server.core.awakeNs() - heardNs;
+    }
+
+    /** Whether an order that is read now counts as expired. */
+    boolean sheds() {
+        return queue.sheds(link.inputSinceNs(), server.core.awakeNs());
     }
 
     long defaultExpiryNs() {

@@ -168,7 +168,7 @@ final class RequestReader {
         }
         long deadlineNs = hasDeadlines() ? submit.deadlineNs() : 0;
         long expiresNs = deadlineNs == 0 ? connection.defaultExpiryNs() : Math.max(0, deadlineNs);
-        session.submit(submit.request(), action, submit.resubmission() == Bool.YES, expiresNs);
+        session.submit(submit.request(), action, submit.resubmission() == Bool.YES, connection.sheds() ? 0 : expiresNs);
     }
 
     private void massCancel(Session session, Connection connection) {

@@ -1,0 +1,37 @@
+package halyard.gateway.binary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SocketQueueTest {
+    private final SocketQueue queue = new SocketQueue();
+    private long nowMs;
+
+    @Test
+    void burstsAreNeverShed() {
+        for (int burst = 0; burst < 10; burst++) {
+            assertThat(shedMsOfABacklog(120)).isZero();
+        }
+    }
+
+    @Test
+    void afterALongBacklogOnlyAShortOneIsAllowedUntilItIsCalm() {
+        assertThat(shedMsOfABacklog(150)).isEqualTo(30);
+        assertThat(shedMsOfABacklog(15)).isEqualTo(10);
+
+        for (int i = 0; i < 20; i++) {
+            assertThat(shedMsOfABacklog(5)).isZero();
+        }
+        assertThat(shedMsOfABacklog(120)).isZero();
+    }
+
+    private int shedMsOfABacklog(int ms) {
+        long emptyNs = nowMs * 1_000_000;
+        int shed = 0;
+        for (int i = 0; i <= ms; i++) {
+            shed += queue.sheds(emptyNs, nowMs++ * 1_000_000) ? 1 : 0;
+        }
+        return shed;
+    }
+}
