@@ -28,8 +28,23 @@ could carry. What the rule really guarded against was a gateway that can't keep 
 **A stall.** Our first rule was that a queue which has stood for 50 ms is overload. A review ported a test of the old controller, which we had deleted with it: when the
 primary stopped for 80 ms at 200,000 orders a second, 11,706 of 40,000 were rejected. The queue's clock now stops when nothing has been served for 10 ms, until the takeover timeout.
 
+## A gateway that is full
+
+Credit protects the shards, but the gateway's own thread is now the first limit, and its queue is in its clients' sockets. We first left that to the
+orders' deadlines, since [shedding by age had collapsed before](overload.md#2-shedding-by-age-rejected-everything). That was wrong. An early reject matters because the client then doesn't cancel that
+order, and cancels can't be shed. Now a connection that has not been read to its end for 120 ms has its new orders rejected until it has.
+
+| 2 million/s offered to one shard, one run each, on different machines | deadlines alone | with that rule |
+| --- | --- | --- |
+| accepted a second | 1.14 million | 1.40 million |
+| p99 of the accepted, ms | 1,729 | 451 |
+| p99 a second after the end, ms | 365 | 7 |
+| `fairness`: rows that ended unknown | 338,359 | 0 |
+| `fairness`, one instrument flooded: others rejected | 21% | 6.4% |
+
+The price is that one client which pipelines without a bound gets rejects sooner.
+
 ## What is still wrong
 
-Credit protects the shards, but nothing sheds early for a gateway whose own thread is full, and that is now the first limit. Its input then waits in the
-sockets until the orders' deadlines, and cancels wait there with them. Rejecting by the input's age is the obvious rule, and [it collapsed before](overload.md#2-shedding-by-age-rejected-everything). By the
-profile a reject still costs a quarter of an accept, and cancels can't be rejected, so at three times capacity we expect it to collapse again. It was not built.
+0.1.0 accepted a fifth as much from a flood, but with a p99 of 36 ms and 0.5% of the others rejected. We don't yet know where the 451 ms are spent. The suspects are a gateway that is full with
+cancels and events alone, and the standby's matcher, whose lag no credit counts. The other interfaces have only the deadlines.

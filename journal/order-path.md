@@ -84,3 +84,29 @@ A program with nothing of ours in it showed why. Twenty threads each chased poin
 
 At times, then, a tenth of the cores have no shared cache to speak of. The floor fits in a core's own cache and hardly notices, so the ratio to it is unfair to any real
 program on such a day. It also means that cost grows with what is in flight, and so a thread that falls behind gets slower. That is why the last three changes above are about memory.
+
+## Against the earlier versions
+
+Each pair ran alternately on a second machine, three times, each time on a new venue. The spike lasted 20 s and the storms' runs 9. The floor's p99 was 3.8 to 5.6 ms.
+Cells give North's p99 for each run, in ms. The new path is at commit `a75515b`.
+
+| | the spike | cancel storm | resubmit storm | rejected in the storms |
+| --- | --- | --- | --- | --- |
+| 0.1.0 (`048bdeb`) | 29, 9.5, 8.8 | 1,161, 1,315, 1,306 | 12,141, 2,001, 2,595 | 3 to 30% |
+| the new path | 13.9, 13.6, 10.8 | 22, 21, 16 | 47, 28, 16 | 0 to 0.015% |
+| the baseline (`4e4a05f`) | 51, 27, 17 | | | |
+| the new path | 12.8, 8.1, 7.2 | | | |
+
+The first pair made us fear that the plain spike had got worse. The host had withheld more CPU from the new path's runs, so we ran it again, with variants, for 12 s each:
+
+| | p50 | p99 | cores |
+| --- | --- | --- | --- |
+| 0.1.0 | 4.5, 4.0, 3.9 | 17.8, 8.7, 9.7 | 9.6 to 12.1 |
+| **four shards** | 4.4, 4.5, 4.2 | 11.9, 9.5, 8.2 | 12.1 to 13.3 |
+| two shards | 3.8, 3.7, 3.7 | 7.9, 8.2, 7.6 | 10.1 to 10.4 |
+| four, paced at 300 and 100 µs | 4.2, 4.1, 4.2 | 8.3, 8.4, 8.8 | 12.6 to 12.9 |
+| two, sealing every 200 µs | 3.9, 3.8, 3.7 | 8.8, 8.1, 8.4 | 9.9 |
+
+So on a calm host the new path has not improved the plain spike. Its median is about 0.3 ms worse, which we put down to the two wake-ups around the matcher. What it has bought is headroom.
+Two shards are a little quicker, but on a quiet host their resubmit storm had a p99 of 42 ms against 7 to 10. With all flow on one shard (`one-instrument`) the
+venue used 7.6 cores and had a p99 of 4.7 ms, which suggests what sharing one sequencer and its links among a node's shards could give.
