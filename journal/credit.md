@@ -44,7 +44,16 @@ order, and cancels can't be shed. Now a connection that has not been read to its
 
 The price is that one client which pipelines without a bound gets rejects sooner.
 
+That rule alone still failed on a slower machine. The loudest sessions got 16 KB a turn like any other, so they never drained though all their orders were rejected, and their
+cancels waited behind those. A connection that is being shed now gets 16 times as much.
+
+| `surge --one-shard --capacity 600000`, three runs each | accepted a second | p99 of the accepted, ms | rows that ended unknown |
+| --- | --- | --- | --- |
+| 0.1.0 | 324,000 to 376,000 | 96, 154, 138 | 0 |
+| the rule alone (commit `a90a515`), alternately with it | 1.11 to 1.15 million | 1,122, 1,761, 1,704 | 0, 59,670 and 218,289 |
+| **with longer reads while shedding** | 1.07 to 1.19 million | 198, 127, 106 | 0 |
+
 ## What is still wrong
 
-0.1.0 accepted a fifth as much from a flood, but with a p99 of 36 ms and 0.5% of the others rejected. We don't yet know where the 451 ms are spent. The suspects are a gateway that is full with
-cancels and events alone, and the standby's matcher, whose lag no credit counts. The other interfaces have only the deadlines.
+The target is 15 ms. What is left is about the 120 ms that a backlog may stand before shedding starts, but we have not shown that to be the cause. No credit counts the lag of the standby's matcher,
+and the other interfaces have only the deadlines.

@@ -37,4 +37,7 @@ public interface Link {
 
     /** Tries to flush, then closes. No more frames are delivered, and {@code onClosed} comes in a later callback. */
     void close();
+
+    /** Has each turn read far more of a client's link than usual, or ends that. For input that costs little. */
+    default void setHurried(boolean hurried) {}
 }

@@ -19,6 +19,8 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private static final int USUAL_READ_PER_TURN = 96 * 1024;
     /** What a gateway hasn't read costs it nothing, and what it has read stays in its cache only if that is little. */
     private static final int CLIENT_READ_PER_TURN = InputClock.LITTLE_BYTES;
+
+    private static final int HURRIED_READS_PER_TURN = 16;
     /** A link that is made for large frames carries a stream, which must keep up however long the turns are. */
     private static final int TURNS_FOR_LARGEST_FRAME = 16;
 
@@ -67,6 +69,14 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     NettyLink acceptClient(SocketChannel accepted, Function<Link, LinkHandler> acceptor) {
         maxReadPerTurn = CLIENT_READ_PER_TURN;
         return accept(accepted, acceptor);
+    }
+
+    @Override
+    public void setHurried(boolean hurried) {
+        channel()
+                .config()
+                .<FixedRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(hurried ? HURRIED_READS_PER_TURN : 1);
     }
 
     void setRoles(Set<Role> proven) {

@@ -38,6 +38,7 @@ final class Connection implements LinkHandler, Client {
     private @Nullable Session session;
     private long heardNs;
     private boolean closed;
+    private boolean shedding;
     /** A client of version 2 gets the nearest cause that it knows. */
     private boolean knowsBookFull;
 
@@ -53,7 +54,11 @@ final class Connection implements LinkHandler, Client {
 
     /** Whether an order that is read now counts as expired. */
     boolean sheds() {
-        return queue.sheds(link.inputSinceNs(), server.core.awakeNs());
+        if (shedding != queue.sheds(link.inputSinceNs(), server.core.awakeNs())) {
+            shedding = !shedding;
+            link.setHurried(shedding); // Rejects are cheap, and its cancels wait behind them.
+        }
+        return shedding;
     }
 
     long defaultExpiryNs() {
