@@ -24,8 +24,9 @@ public final class GatewayProcess {
             loop.logLongTurns();
             loop.start(started -> {
                 var gateway = new Gateway(venue, node, started, GatewaySettings.DEFAULT, meters);
-                watch.vetWith(changed -> vet(changed, gateway, loop));
+                // In this order: the watcher holds its lock while it waits for this thread to vet, and listen needs it.
                 watch.listen(changed -> loop.execute(() -> gateway.update(changed)));
+                watch.vetWith(changed -> vet(changed, gateway, loop));
                 return nowNs -> {
                     long dueNs = gateway.work(nowNs);
                     gateway.requireSoundFile();
