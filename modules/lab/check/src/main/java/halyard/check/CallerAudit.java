@@ -92,6 +92,11 @@ final class CallerAudit {
         }
     }
 
+    /** Anything but an attempt has been noted, so no later submission can have caused the last one. */
+    void onOtherNote() {
+        justSent = null;
+    }
+
     void onAnswered(int client, ScopedId id, boolean unknown, long now) {
         var key = new Key(client, id);
         Story story = stories.get(key);

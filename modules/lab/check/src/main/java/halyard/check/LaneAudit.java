@@ -58,6 +58,9 @@ final class LaneAudit implements RecordSource.BlockHandler {
                 case SUBMITTED -> callers.onSubmitted(number, readId(), coder.flag(false), coder.number(0), now);
                 case ANSWERED -> callers.onAnswered(number, readId(), coder.flag(false), now);
             }
+            if (kind != NoteKind.ATTEMPT) {
+                callers.onOtherNote();
+            }
         }
     }
 

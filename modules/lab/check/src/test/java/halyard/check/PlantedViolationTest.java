@@ -243,6 +243,18 @@ class PlantedViolationTest {
     }
 
     @Test
+    void anEarlierAttemptOfTheSameIdDoesNotHideALateOrder() {
+        Action order = order(1, "a1", Side.SELL, 100, 10);
+        alice.attempt(order);
+        alice.reject();
+        venue.submitted(order);
+        venue.nowMicros += 2_100_000;
+        venue.send(alice, order);
+        venue.answered(order, false);
+        assertBroken("entered the market over 2 s after its submission", Promise.ANSWERED);
+    }
+
+    @Test
     void aSubmissionThatIsNotedJustAfterItsAttemptWasSentInTime() {
         Action order = order(1, "a1", Side.SELL, 100, 10);
         alice.attempt(order);
