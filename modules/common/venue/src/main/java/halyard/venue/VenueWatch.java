@@ -16,7 +16,9 @@ public final class VenueWatch {
     private static final long PERIOD_MS = 200;
 
     private final Path file;
+    /** Its own lock, which a check doesn't hold: that may wait for a thread that is about to listen. */
     private final List<Consumer<Venue>> listeners = new ArrayList<>();
+
     private final Venue first;
     private volatile Consumer<Venue> check = venue -> {};
     private volatile Venue current;
@@ -48,9 +50,11 @@ public final class VenueWatch {
     }
 
     /** The listener hears the present venue at once, and each later one on the watcher's thread. */
-    public synchronized void listen(Consumer<Venue> listener) {
-        listeners.add(listener);
-        listener.accept(current);
+    public void listen(Consumer<Venue> listener) {
+        synchronized (listeners) {
+            listeners.add(listener);
+            listener.accept(current);
+        }
     }
 
     /** A change is ignored if the check, which runs on the watcher's thread, throws. */
@@ -121,12 +125,14 @@ public final class VenueWatch {
 
     private void adopt(Venue read, Consumer<String> log) {
         first.credentials().follow(read.credentials());
-        current = read;
-        for (Consumer<Venue> listener : listeners) {
-            try {
-                listener.accept(read);
-            } catch (RuntimeException e) {
-                log.accept("could not apply part of a change to the venue file: " + e);
+        synchronized (listeners) {
+            current = read;
+            for (Consumer<Venue> listener : listeners) {
+                try {
+                    listener.accept(read);
+                } catch (RuntimeException e) {
+                    log.accept("could not apply part of a change to the venue file: " + e);
+                }
             }
         }
         log.accept("has read a change to " + file);

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +35,21 @@ class VenueWatchTest {
 
         assertThat(heard).hasSize(2).last().isEqualTo(files.read()).isEqualTo(watch.current());
         assertThat(files.log).singleElement().asString().startsWith("has read a change");
+    }
+
+    @Test
+    void aCheckMayWaitForAThreadThatIsStartingToListen() {
+        List<Venue> heardLate = new ArrayList<>();
+        watch.vetWith(changed -> CompletableFuture.runAsync(() -> watch.listen(heardLate::add))
+                .orTimeout(10, TimeUnit.SECONDS)
+                .join());
+        Venue before = watch.current();
+
+        files.edit(text -> text.replace("firm-8", "acme"));
+        files.show(watch);
+
+        assertThat(files.log).singleElement().asString().startsWith("has read a change");
+        assertThat(heardLate).containsExactly(before, files.read());
     }
 
     @Test

@@ -24,7 +24,6 @@ public final class GatewayProcess {
             loop.logLongTurns();
             loop.start(started -> {
                 var gateway = new Gateway(venue, node, started, GatewaySettings.DEFAULT, meters);
-                // In this order: the watcher holds its lock while it waits for this thread to vet, and listen needs it.
                 watch.listen(changed -> loop.execute(() -> gateway.update(changed)));
                 watch.vetWith(changed -> vet(changed, gateway, loop));
                 return nowNs -> {
