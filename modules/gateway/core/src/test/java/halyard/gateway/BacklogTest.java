@@ -53,6 +53,16 @@ class BacklogTest {
     }
 
     @Test
+    void ordersThatAreServedTooSlowlyAreRejectedOnceABurstWouldBeOver() {
+        useUpOrderCredit();
+
+        overload(45, () -> sendOrders(loud, 1, 150));
+        assertThat(rejects(loud)).isZero();
+        overload(10, () -> sendOrders(loud, 1, 150));
+        assertThat(rejects(loud)).isPositive();
+    }
+
+    @Test
     void aStallOfThePrimaryIsNoOverload() {
         for (int ms = 0; ms < 200; ms++) {
             primary.withholding = ms >= 50 && ms < 130;
