@@ -58,7 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--hold",
             paramLabel = "R",
-            description = "capacity, instrument: the first rate to try. Default: found by a ramp")
+            description = "capacity, even, instrument: the first rate to try. Default: found by a ramp")
     @Nullable
     Integer hold;
 

@@ -56,6 +56,9 @@ final class LoadFlowOptions {
     @Nullable
     Double hotShare;
 
+    @Option(names = "--even", description = "Spaces the profile's actions equally, with no bursts.")
+    boolean even;
+
     void check(CommandLine command) {
         if ((file == null) == (profile == null)) {
             throw new ParameterException(command, "give either --flow or --profile");
@@ -64,10 +67,12 @@ final class LoadFlowOptions {
             throw new ParameterException(command, "give --seconds or --rows, not both");
         }
         if (file != null
-                && Stream.of(rate, seconds, rows, seed, uuidShare, hotShare).anyMatch(Objects::nonNull)) {
+                && (even
+                        || Stream.of(rate, seconds, rows, seed, uuidShare, hotShare)
+                                .anyMatch(Objects::nonNull))) {
             throw new ParameterException(
                     command,
-                    "--rate, --seconds, --rows, --seed, --uuid-share and --hot-share shape a --profile; a --flow takes --speed");
+                    "--rate, --seconds, --rows, --seed, --uuid-share, --hot-share and --even shape a --profile; a --flow takes --speed");
         }
     }
 
@@ -77,7 +82,8 @@ final class LoadFlowOptions {
                 ? Profile.freshSeed()
                 : new SplittableRandom(start.toEpochMilli()).nextInt(Integer.MAX_VALUE);
         Profile shape = Profile.named(Objects.requireNonNull(profile), seed == null ? fresh : seed)
-                .withScope(scope);
+                .withScope(scope)
+                .withEvenPace(even);
         shape = rate == null ? shape : shape.withRate(rate);
         shape = seconds == null ? shape : shape.withSeconds(seconds);
         shape = rows == null ? shape : shape.withRows(rows);

@@ -25,11 +25,14 @@ final class ProfileOptions {
     @Nullable
     Double uuidShare;
 
+    @Option(names = "--even", description = "Spaces the profile's actions equally, with no bursts.")
+    boolean even;
+
     Profile profile(String name) {
         if (seconds != null && rows != null) {
             throw new IllegalArgumentException("give --seconds or --rows, not both");
         }
-        Profile profile = Profile.named(name, seed);
+        Profile profile = Profile.named(name, seed).withEvenPace(even);
         if (uuidShare != null) {
             profile = profile.withUuidShare(uuidShare);
         }

@@ -10,7 +10,7 @@ final class FillFlow implements FlowSource {
 
     FillFlow(Profile profile) {
         var random = new SplittableRandom(profile.seed());
-        pacer = new Pacer(profile.phases(), random.split());
+        pacer = new Pacer(profile.phases(), profile.even(), random.split());
         orders = new FarOrders(profile, profile, random);
     }
 

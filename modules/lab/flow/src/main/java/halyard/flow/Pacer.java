@@ -1,11 +1,12 @@
 package halyard.flow;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /**
  * Gives each row its time. Every second of a phase has exactly its rate in rows, spread unevenly over its milliseconds,
- * of which three carry ten times the mean.
+ * of which three carry ten times the mean. At an even pace, all carry the same.
  */
 final class Pacer {
     private static final int MILLIS = 1000;
@@ -18,6 +19,7 @@ final class Pacer {
     private static final double SWELL_MEMORY = 0.95;
 
     private final List<Phase> phases;
+    private final boolean even;
     private final SplittableRandom random;
     private final double[] weights = new double[MILLIS];
     private final int[] rowsByMilli = new int[MILLIS];
@@ -29,8 +31,9 @@ final class Pacer {
     private int rowInMilli;
     private double swell;
 
-    Pacer(List<Phase> phases, SplittableRandom random) {
+    Pacer(List<Phase> phases, boolean even, SplittableRandom random) {
         this.phases = phases;
+        this.even = even;
         this.random = random;
         unplannedRows = phases.get(0).rows();
     }
@@ -66,7 +69,11 @@ final class Pacer {
         windowStartMillis += windowMillis;
         windowMillis = (int) ((rows * MILLIS + rate() - 1) / rate());
         milli = 0;
-        drawWeights();
+        if (even) {
+            Arrays.fill(weights, 1);
+        } else {
+            drawWeights();
+        }
         double weightSoFar = 0;
         long rowsSoFar = 0;
         for (int i = 0; i < windowMillis; i++) {

@@ -16,9 +16,17 @@ import java.util.stream.IntStream;
  * @param phases without a storm, which takes the middle of the last
  * @param uuidShare the share of accounts whose client IDs are random UUIDs; the others have those of the mix
  * @param hotShare the share of a trading flow's new orders that go to the hot instrument; at 1, that never changes
+ * @param even whether rows are equally spaced, in place of bursty
  */
 public record Profile(
-        Course course, Mix mix, List<Phase> phases, long seed, double uuidShare, double hotShare, FlowScope scope) {
+        Course course,
+        Mix mix,
+        List<Phase> phases,
+        long seed,
+        double uuidShare,
+        double hotShare,
+        FlowScope scope,
+        boolean even) {
     public static final int NORMAL_RATE = 40_000;
     public static final int SPIKE_RATE = 400_000;
     public static final double DEFAULT_UUID_SHARE = 0.25;
@@ -59,7 +67,8 @@ public record Profile(
                 seed,
                 DEFAULT_UUID_SHARE,
                 DEFAULT_HOT_SHARE,
-                FlowScope.DEFAULT);
+                FlowScope.DEFAULT,
+                false);
     }
 
     /** Rests that many orders far from the mid, a quarter of them in one book. */
@@ -71,7 +80,8 @@ public record Profile(
                 seed,
                 DEFAULT_UUID_SHARE,
                 DEFAULT_HOT_SHARE,
-                FlowScope.DEFAULT);
+                FlowScope.DEFAULT,
+                false);
     }
 
     /** A random seed that is short, because every counter ID starts with it. */
@@ -106,27 +116,31 @@ public record Profile(
     }
 
     public Profile withUuidShare(double share) {
-        return new Profile(course, mix, phases, seed, share, hotShare, scope);
+        return new Profile(course, mix, phases, seed, share, hotShare, scope, even);
     }
 
     public Profile withHotShare(double share) {
-        return new Profile(course, mix, phases, seed, uuidShare, share, scope);
+        return new Profile(course, mix, phases, seed, uuidShare, share, scope, even);
+    }
+
+    public Profile withEvenPace(boolean isEven) {
+        return new Profile(course, mix, phases, seed, uuidShare, hotShare, scope, isEven);
     }
 
     public Profile withScope(FlowScope other) {
-        return new Profile(course, mix, phases, seed, uuidShare, hotShare, other);
+        return new Profile(course, mix, phases, seed, uuidShare, hotShare, other, even);
     }
 
     public Profile withPhases(List<Phase> others) {
-        return new Profile(course, mix, others, seed, uuidShare, hotShare, scope);
+        return new Profile(course, mix, others, seed, uuidShare, hotShare, scope, even);
     }
 
     Profile withCourse(Course other) {
-        return new Profile(other, mix, phases, seed, uuidShare, hotShare, scope);
+        return new Profile(other, mix, phases, seed, uuidShare, hotShare, scope, even);
     }
 
     Profile withMix(Mix other) {
-        return new Profile(course, other, phases, seed, uuidShare, hotShare, scope);
+        return new Profile(course, other, phases, seed, uuidShare, hotShare, scope, even);
     }
 
     public long rows() {
@@ -191,7 +205,7 @@ public record Profile(
     /** A part's own seed is drawn, so that runs with neighbouring seeds share no IDs. */
     Profile ofPart(int part) {
         long other = part == 0 ? seed : new SplittableRandom(seed ^ (long) part << Integer.SIZE).nextLong(1L << 36);
-        return new Profile(course, mix, phases, other, uuidShare, hotShare, scope);
+        return new Profile(course, mix, phases, other, uuidShare, hotShare, scope, even);
     }
 
     /** The number of rows before the middle of the peak phase, where the hot instrument changes. */

@@ -40,7 +40,7 @@ final class TradingFlow implements FlowSource {
         Profile own = profile.ofPart(part);
         mix = profile.mix();
         peakRate = profile.peak().rate();
-        pacer = new Pacer(profile.schedule(), new SplittableRandom(profile.seed()).split());
+        pacer = new Pacer(profile.schedule(), profile.even(), new SplittableRandom(profile.seed()).split());
         random = new SplittableRandom(own.seed());
         market = new Market(profile, profile.hotShare(), random.split().split());
         traders = new Traders(own, '-', random.split());

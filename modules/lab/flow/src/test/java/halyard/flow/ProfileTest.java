@@ -40,6 +40,19 @@ class ProfileTest {
     }
 
     @Test
+    void anEvenPaceSpacesTheRowsEqually() {
+        for (String name : List.of("spike", "fill")) {
+            Profile profile =
+                    Profile.named(name, 3).withEvenPace(true).withRate(20_000).withSeconds(2);
+
+            assertThat(rows(profile, row -> Long.toString(row.timeMicros)))
+                    .isEqualTo(IntStream.range(0, 40_000)
+                            .mapToObj(row -> Long.toString(50L * row))
+                            .toList());
+        }
+    }
+
+    @Test
     void thePartsOfAFlowHaveItsTimesAndItsHotInstrumentsAndShareNoId() {
         Profile profile = Profile.of(5, Phase.of(10_000, 2));
         FlowRow row = new FlowRow();

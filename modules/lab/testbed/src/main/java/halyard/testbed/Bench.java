@@ -34,7 +34,8 @@ public final class Bench {
             case LATENCY -> new LatencyBench(rig).withUsualClients();
             case PROFILES -> new LatencyBench(rig).withEachProfile();
             case SESSIONS -> new LatencyBench(rig).withCrowd();
-            case CAPACITY, INSTRUMENT -> new CapacityBench(rig, part).run();
+            case CAPACITY, EVEN, INSTRUMENT -> new CapacityBench(rig, part).run();
+            case REPLAY -> new ReplayBench(rig).run();
         };
     }
 }

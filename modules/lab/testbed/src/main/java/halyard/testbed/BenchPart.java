@@ -10,10 +10,14 @@ public enum BenchPart {
     PROFILES,
     /** The highest rate that holds. */
     CAPACITY,
+    /** The same at an even pace. */
+    EVEN,
     /** The same on one instrument. */
     INSTRUMENT,
     /** Against the floor at the peak, with many sessions and feeds. */
-    SESSIONS;
+    SESSIONS,
+    /** How fast a restarted replica matches its journal. */
+    REPLAY;
 
     @Override
     public String toString() {

@@ -1,6 +1,8 @@
 package halyard.testbed;
 
 import halyard.admin.ClusterException;
+import halyard.check.CheckResult;
+import halyard.check.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,11 +32,19 @@ final class BenchRig {
     }
 
     <T> T measure(int rate, double expectedSeconds, Measurement<T> measurement) {
-        try (ScratchCluster scratch = new ScratchCluster(parent, "bench", plan)) {
+        return measure(plan, rate, expectedSeconds, measurement);
+    }
+
+    <T> T measureOneShard(int rate, double expectedSeconds, Measurement<T> measurement) {
+        return measure(new ClusterPlan(1, plan.basePort(), null, null), rate, expectedSeconds, measurement);
+    }
+
+    private <T> T measure(ClusterPlan planned, int rate, double expectedSeconds, Measurement<T> measurement) {
+        try (ScratchCluster scratch = new ScratchCluster(parent, "bench", planned)) {
             Trial trial = new Trial(scratch, size.economy(), narrator);
             T result = TimeLimit.within(TimeLimit.forLoad(rate, expectedSeconds), () -> {
                 T taken = measurement.take(trial, scratch.path());
-                trial.check();
+                check(trial);
                 return taken;
             });
             problems.addAll(trial.problems());
@@ -45,6 +55,20 @@ final class BenchRig {
                 throw new ClusterException("the load ended early: the disk ran low");
             }
             return result;
+        }
+    }
+
+    private void check(Trial trial) throws IOException {
+        trial.sendStandIns();
+        List<CheckResult> results = trial.check();
+        if (!results.isEmpty()) {
+            long actions = results.stream()
+                    .mapToLong(result -> result.count(Verdict.VERIFIED) + result.count(Verdict.PARTLY_VERIFIED))
+                    .sum();
+            narrator.accept(Text.format("check replayed %,d actions on the reference book", actions));
+            if (actions == 0) {
+                trial.fail("check had nothing to replay");
+            }
         }
     }
 

@@ -16,7 +16,6 @@ final class CapacityBench {
     private static final int STEP_SECONDS = 2;
     private static final int MOST_HOLDS = 4;
     private static final double STEP_DOWN = 0.88;
-    private static final int CHECKED_SECONDS = 2;
 
     private final BenchRig rig;
     private final BenchSize size;
@@ -52,7 +51,8 @@ final class CapacityBench {
                 : rig.measure(size.rate(), Ramp.longestSeconds(STEP_SECONDS), (trial, folder) -> climb(trial));
         for (int attempt = 0; attempt < MOST_HOLDS && rate > 0; attempt++) {
             int tried = rate;
-            if (rig.measure(tried, size.toNs() / 1e9 + CHECKED_SECONDS, (trial, folder) -> holds(trial, tried))) {
+            if (rig.measure(
+                    tried, size.toNs() / 1e9 + Traffic.STAND_IN_SECONDS, (trial, folder) -> holds(trial, tried))) {
                 return tried;
             }
             rate = (int) (STEP_DOWN * tried);
@@ -64,14 +64,14 @@ final class CapacityBench {
         trial.start();
         try (WestLag lag = new WestLag(trial.cluster.venue())) {
             return new Ramp(trial, size.rate() / 2, STEP_SECONDS)
-                    .climb(scope(trial), step -> isQuick(step, lag.takeWorstMs()));
+                    .climb(phases -> traffic(trial, phases), step -> isQuick(step, lag.takeWorstMs()));
         }
     }
 
     private boolean holds(Trial trial, int rate) {
         trial.start();
         Usage before = Usage.of(trial.cluster, NodeKind.ENGINE);
-        Traffic traffic = trial.traffic(scope(trial), size.phaseAt(rate));
+        Traffic traffic = traffic(trial, size.phaseAt(rate));
         double[] worstLagMs = new double[1];
         LoadReport report;
         try (WestLag lag = new WestLag(trial.cluster.venue())) {
@@ -91,12 +91,6 @@ final class CapacityBench {
                 window.rejectedPercent(),
                 worstLagMs[0],
                 (double) written / Site.COUNT / report.acked()));
-        if (held && traffic.recorded() != null && traffic.recorded().isEmpty()) {
-            // One instrument can't be sampled, so check gets a short load of its own.
-            Profile last = Profile.of(Profile.freshSeed(), Phase.of(rate, CHECKED_SECONDS))
-                    .withScope(scope(trial));
-            trial.load(Traffic.whole(last.source()), Overload::withoutRetries, load -> {});
-        }
         return held;
     }
 
@@ -126,6 +120,11 @@ final class CapacityBench {
 
     private static boolean isQuick(Window window, double westLagMs) {
         return Scorecard.p99(window) < MAX_P99_MS && westLagMs < MAX_WEST_LAG_MS;
+    }
+
+    private Traffic traffic(Trial trial, Phase... phases) {
+        return trial.traffic(
+                scope(trial), Profile.of(Profile.freshSeed(), phases).withEvenPace(part == BenchPart.EVEN));
     }
 
     private FlowScope scope(Trial trial) {

@@ -23,7 +23,8 @@ record Overload(FlowScope scope, int capacity) {
         int firstRate = size.rate() / 2;
         int capacity = given != null
                 ? given
-                : new Ramp(trial, firstRate, 1).climb(scope, step -> Scorecard.p99(step) < SUSTAINED_P99_MS);
+                : new Ramp(trial, firstRate, 1)
+                        .climb(phases -> trial.traffic(scope, phases), step -> Scorecard.p99(step) < SUSTAINED_P99_MS);
         if (capacity == 0) {
             trial.card.note("No step of the ramp held, so its first stands in for the capacity.");
             capacity = firstRate;

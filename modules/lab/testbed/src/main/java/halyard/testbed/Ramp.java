@@ -1,9 +1,9 @@
 package halyard.testbed;
 
-import halyard.flow.FlowScope;
 import halyard.flow.Phase;
 import halyard.load.Window;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,10 +43,10 @@ final class Ramp {
     }
 
     /** Returns 0 if no step was carried and met the goal, which is asked once for each step, just after it. */
-    int climb(FlowScope scope, Predicate<Window> goal) {
+    int climb(Function<Phase[], Traffic> traffic, Predicate<Window> goal) {
         Phase[] phases = Stream.concat(Stream.of(Phase.of(steps.get(0).rate(), LEAD_SECONDS)), steps.stream())
                 .toArray(Phase[]::new);
-        trial.load(trial.traffic(scope, phases), Overload::withoutRetries, load -> {
+        trial.load(traffic.apply(phases), Overload::withoutRetries, load -> {
             trial.announce(load, "a ramp begins");
             int misses = 0;
             for (int step = 0; step < STEPS && misses < MISSES_IN_A_ROW; step++) {

@@ -48,6 +48,7 @@ final class Trial {
     private final long diskReserve;
     private final List<String> problems = new ArrayList<>();
     private final List<CheckedLoad> recorded = new ArrayList<>();
+    private final List<Profile> standIns = new ArrayList<>();
     private int loads;
     private int returns;
     private boolean firstIsRecorded;
@@ -86,12 +87,15 @@ final class Trial {
     }
 
     Traffic traffic(FlowScope scope, Phase... phases) {
-        Profile profile = Profile.of(Profile.freshSeed(), phases).withScope(scope);
-        return traffic(profile, (double) profile.rows());
+        return traffic(scope, Profile.of(Profile.freshSeed(), phases));
     }
 
     Traffic traffic(Profile profile) {
-        return traffic(profile.withScope(wholeVenue()), (double) profile.rows());
+        return traffic(wholeVenue(), profile);
+    }
+
+    Traffic traffic(FlowScope scope, Profile profile) {
+        return traffic(profile.withScope(scope), (double) profile.rows());
     }
 
     /** For a load on the whole venue that its script stops after about that long. */
@@ -120,7 +124,17 @@ final class Trial {
         firstIsRecorded |= loads == 0;
         LoadReport report = send(load, script);
         recorded.add(load);
+        if (traffic.standIn() != null) {
+            standIns.add(traffic.standIn());
+        }
         return report;
+    }
+
+    /** Gives check something real in place of each load that could not be sampled. */
+    void sendStandIns() {
+        while (!standIns.isEmpty() && !diskRanLow) {
+            load(Traffic.whole(standIns.remove(0).source()), Overload::withoutRetries, load -> {});
+        }
     }
 
     LoadReport loadUnrecorded(FlowSource flow, Consumer<CheckedLoad> script) {

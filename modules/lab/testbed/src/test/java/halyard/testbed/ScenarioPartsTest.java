@@ -103,6 +103,22 @@ class ScenarioPartsTest {
     }
 
     @Test
+    void oneInstrumentCannotBeSampledSoAShortLoadOnItIsChecked() {
+        Profile profile = Profile.named("one-instrument", 1).withRate(20_000).withSeconds(10);
+
+        Profile standIn =
+                Objects.requireNonNull(Traffic.of(profile, 200_000, 20_000, 4).standIn());
+
+        int rows = 0;
+        FlowRow row = new FlowRow();
+        for (FlowSource flow = standIn.source(); flow.next(row); rows++) {
+            assertThat(row.action.instrument).isEqualTo(profile.hotInstruments().get(0));
+        }
+        assertThat(rows).isEqualTo(20_000);
+        assertThat(Traffic.of(profile, 200_000, 200_000, 4).standIn()).isNull();
+    }
+
+    @Test
     void aSteadyCycleIsAsBusyAsTheDiskAllows() {
         SteadyCycle roomy = SteadyCycle.fitting(30, 400_000, 2_400_000, 1e9);
         SteadyCycle tight = SteadyCycle.fitting(30, 400_000, 2_400_000, 4_640_000);
