@@ -8,7 +8,7 @@ from typing import Any, Literal, TypeVar
 
 Json = dict[str, Any]
 Side = Literal["buy", "sell"]
-TimeInForce = Literal["gtc", "ioc", "fok", "post"]
+TimeInForce = Literal["gtc", "ioc", "fok", "post", "day", "day_post"]
 
 _T = TypeVar("_T")
 

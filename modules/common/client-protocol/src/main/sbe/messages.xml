@@ -38,6 +38,8 @@
       <validValue name="IOC">1</validValue>
       <validValue name="FOK">2</validValue>
       <validValue name="POST">3</validValue>
+      <validValue name="DAY" sinceVersion="3">4</validValue>
+      <validValue name="DAY_POST" sinceVersion="3">5</validValue>
     </enum>
     <enum name="SiteCode" encodingType="uint8">
       <validValue name="NORTH">0</validValue>
@@ -75,6 +77,12 @@
       <validValue name="MASS_CANCEL">1</validValue>
       <validValue name="DISCONNECT">2</validValue>
       <validValue name="BLOCK">3</validValue>
+      <validValue name="END_OF_DAY" sinceVersion="3">4</validValue>
+    </enum>
+    <enum name="TradingStateCode" encodingType="uint8">
+      <validValue name="OPEN">0</validValue>
+      <validValue name="CANCEL_ONLY">1</validValue>
+      <validValue name="HALTED">2</validValue>
     </enum>
     <enum name="ScopeCode" encodingType="uint8">
       <validValue name="ACCOUNT">0</validValue>
@@ -176,6 +184,10 @@
   <sbe:message name="Listing" id="20" description="Part of the listing, which comes before LogonAccepted. Each later listing follows too.">
     <group name="instruments" id="1">
       <field name="instrument" id="2" type="int32"/>
+      <field name="tickDigits" id="4" type="int64" sinceVersion="3" description="The tick is this, divided by ten to the power of tickScale."/>
+      <field name="lotDigits" id="5" type="int64" sinceVersion="3"/>
+      <field name="tickScale" id="6" type="uint8" sinceVersion="3"/>
+      <field name="lotScale" id="7" type="uint8" sinceVersion="3"/>
       <data name="symbol" id="3" type="Id"/>
     </group>
   </sbe:message>
@@ -333,5 +345,37 @@
       <field name="epoch" id="7" type="int32"/>
       <field name="shard" id="8" type="uint16"/>
     </group>
+  </sbe:message>
+  <sbe:message name="SnapshotStatuses" id="36" sinceVersion="3" description="Between a snapshot's first and last part. Instruments that are open without limits are left out.">
+    <field name="shard" id="1" type="uint16"/>
+    <group name="instruments" id="2">
+      <field name="maxQuantity" id="3" type="int64"/>
+      <field name="minPrice" id="4" type="int64"/>
+      <field name="maxPrice" id="5" type="int64"/>
+      <field name="instrument" id="6" type="int32"/>
+      <field name="state" id="7" type="TradingStateCode"/>
+    </group>
+  </sbe:message>
+  <sbe:message name="FeedListed" id="37" sinceVersion="3" description="An instrument was listed here, open and without limits. An earlier Listing has its terms.">
+    <field name="position" id="1" type="int64"/>
+    <field name="timeMicros" id="2" type="int64"/>
+    <field name="epoch" id="3" type="int32"/>
+    <field name="instrument" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="FeedState" id="38" sinceVersion="3" description="An instrument's state from here on.">
+    <field name="position" id="1" type="int64"/>
+    <field name="timeMicros" id="2" type="int64"/>
+    <field name="epoch" id="3" type="int32"/>
+    <field name="instrument" id="4" type="int32"/>
+    <field name="state" id="5" type="TradingStateCode"/>
+  </sbe:message>
+  <sbe:message name="FeedLimits" id="39" sinceVersion="3" description="An instrument's limits from here on. Each end is allowed, and the widest are 10^12 lots and 1 to 10^15 ticks.">
+    <field name="position" id="1" type="int64"/>
+    <field name="timeMicros" id="2" type="int64"/>
+    <field name="epoch" id="3" type="int32"/>
+    <field name="instrument" id="4" type="int32"/>
+    <field name="maxQuantity" id="5" type="int64"/>
+    <field name="minPrice" id="6" type="int64"/>
+    <field name="maxPrice" id="7" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

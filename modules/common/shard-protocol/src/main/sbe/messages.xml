@@ -168,6 +168,10 @@
     <field name="historyOffset" id="3" type="int64"/>
     <data name="sequences" id="4" type="Bytes" description="Pairs of varints: an instrument and its last sequence number. Those still at 0 are left out."/>
   </sbe:message>
+  <sbe:message name="ViewStatuses" id="70" description="Follows ViewStart, unless all the view's instruments are open without limits.">
+    <field name="request" id="1" type="int64"/>
+    <data name="statuses" id="2" type="Bytes" description="InstrumentStatus.write, repeated, for the others"/>
+  </sbe:message>
   <sbe:message name="ViewPage" id="28" description="Up to 256 KiB of orders, in no particular order.">
     <field name="request" id="1" type="int64"/>
     <field name="last" id="2" type="Bool"/>

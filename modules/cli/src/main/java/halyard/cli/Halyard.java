@@ -1,6 +1,7 @@
 package halyard.cli;
 
 import halyard.admin.CredentialsCommand;
+import halyard.admin.EndOfDayCommand;
 import halyard.admin.FirmCommand;
 import halyard.admin.HandoverCommand;
 import halyard.admin.InitCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.TypeConversionException;
             ResumeCommand.class,
             InstrumentCommand.class,
             FirmCommand.class,
+            EndOfDayCommand.class,
             FlowCommand.class,
             FloorCommand.class,
             SimulateCommand.class,

@@ -317,7 +317,7 @@ public final class ClientCore implements Duty {
                 case ListingDecoder.TEMPLATE_ID -> listener.onListing(learn(from.listing()));
                 default -> {
                     if (feed != null) {
-                        feed.onMessage(templateId, frame);
+                        feed.onMessage(templateId, frame, Objects.requireNonNull(listing));
                     }
                 }
             }
@@ -337,7 +337,7 @@ public final class ClientCore implements Duty {
 
         /** A gateway that has just started may not yet know of a listing that an earlier one named. */
         private Listing learn(Listing latest) {
-            listing = listing == null ? latest : latest.with(listing.instrumentsBySymbol());
+            listing = listing == null ? latest : latest.with(listing.instrumentsBySymbol(), listing.termsBySymbol());
             return listing;
         }
 

@@ -18,6 +18,8 @@ import halyard.orders.MalformedDataException;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,7 @@ final class Connection implements LinkHandler {
     private final PingEncoder ping = new PingEncoder();
     private final SubmitEncoder submit = new SubmitEncoder();
     private final Map<String, Integer> instruments = new LinkedHashMap<>();
+    private final Map<String, Listing.Terms> terms = new HashMap<>();
     private @Nullable Listing listing;
     private int reach = -1;
     private boolean ended;
@@ -242,24 +245,37 @@ final class Connection implements LinkHandler {
             if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
                 readHeartbeat(frame);
             } else if (templateId == ListingDecoder.TEMPLATE_ID) {
-                listing = listing.with(readListing(frame));
+                readListing(frame);
+                listing = withWhatWasRead(listing);
             }
             owner.onMessage(this, templateId, frame);
         } else if (templateId == ListingDecoder.TEMPLATE_ID && !owner.isProbe()) {
-            instruments.putAll(readListing(frame));
+            readListing(frame);
         } else if (templateId == LogonAcceptedDecoder.TEMPLATE_ID) {
             onAccepted(new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, headerIn));
         }
     }
 
-    private Map<String, Integer> readListing(DirectBuffer frame) {
-        var listed = new LinkedHashMap<String, Integer>();
+    private void readListing(DirectBuffer frame) {
         for (var entry :
                 new ListingDecoder().wrapAndApplyHeader(frame, 0, headerIn).instruments()) {
             int instrument = entry.instrument();
-            listed.put(entry.symbol(), instrument);
+            var stated = new Listing.Terms(
+                    BigDecimal.valueOf(entry.tickDigits(), entry.tickScale()),
+                    BigDecimal.valueOf(entry.lotDigits(), entry.lotScale()));
+            String symbol = entry.symbol();
+            instruments.put(symbol, instrument);
+            if (stated.tick().signum() > 0 && stated.lot().signum() > 0) {
+                terms.put(symbol, stated); // Version 2 has neither.
+            }
         }
-        return listed;
+    }
+
+    private Listing withWhatWasRead(Listing known) {
+        Listing more = known.with(instruments, terms);
+        instruments.clear();
+        terms.clear();
+        return more;
     }
 
     private void readHeartbeat(DirectBuffer frame) {
@@ -287,8 +303,8 @@ final class Connection implements LinkHandler {
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");
         }
-        listing = new Listing(in.venueId(), in.shardCount(), in.firstAccount(), in.lastAccount(), Map.of(), Map.of())
-                .with(instruments);
+        listing = withWhatWasRead(new Listing(
+                in.venueId(), in.shardCount(), in.firstAccount(), in.lastAccount(), Map.of(), Map.of(), Map.of()));
         owner.onAccepted(this);
     }
 

@@ -1,5 +1,7 @@
 package halyard.client;
 
+import halyard.orders.InstrumentStatus;
+import halyard.orders.StatusChange;
 import java.util.List;
 
 /** Hears the public feed of a {@link ClientCore}, on its loop's thread. */
@@ -8,6 +10,12 @@ public interface FeedListener {
      * Replaces all that is known of one shard's subscribed instruments. Those left out are empty and at sequence 0.
      */
     default void onSnapshot(int shard, long position, List<BookSnapshot> books) {}
+
+    /** Comes just before a snapshot. The shard's other subscribed instruments are open, without limits. */
+    default void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {}
+
+    /** A listing, or a change of state or limits, in its place among the updates. */
+    default void onStatusChange(StatusChange change) {}
 
     /** The instrument's next sequence number, whole. */
     void onUpdate(FeedUpdate update);

@@ -4,11 +4,13 @@ import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
+import halyard.clientprotocol.sbe.SnapshotStatusesDecoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.clientprotocol.sbe.SubscribedDecoder;
 import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
+import halyard.orders.StatusChange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +83,7 @@ final class FeedStream {
     }
 
     /** Messages that this version doesn't know are ignored. */
-    void onMessage(int templateId, DirectBuffer frame) {
+    void onMessage(int templateId, DirectBuffer frame, Listing listing) {
         if (!confirmed) {
             confirmed = templateId == SubscribedDecoder.TEMPLATE_ID
                     && hasRequest(new SubscribedDecoder()
@@ -93,6 +95,17 @@ final class FeedStream {
             onSnapshotPart(frame);
         } else if (templateId == FeedHeartbeatDecoder.TEMPLATE_ID) {
             onIdle(frame);
+        } else if (templateId == SnapshotStatusesDecoder.TEMPLATE_ID) {
+            onSnapshotStatuses(frame);
+        } else {
+            onStatusChange(StatusChanges.read(templateId, frame, listing));
+        }
+    }
+
+    private void onStatusChange(@Nullable StatusChange change) {
+        if (change != null) {
+            shardOf(change.instrument()).take(change);
+            listener.onStatusChange(change);
         }
     }
 
@@ -119,8 +132,18 @@ final class FeedStream {
             List<BookSnapshot> books = snapshot.finish();
             shard.restartAt(part.position(), books);
             shard.era = Wire.era(part.era());
+            listener.onSnapshotStatuses(part.shard(), part.position(), snapshot.statuses());
             listener.onSnapshot(part.shard(), part.position(), books);
         }
+    }
+
+    private void onSnapshotStatuses(DirectBuffer frame) {
+        var statuses = new SnapshotStatusesDecoder().wrapAndApplyHeader(frame, 0, header);
+        SnapshotAssembler snapshot = Wire.ofShard(shards, statuses.shard()).snapshot;
+        if (snapshot == null) {
+            throw new MalformedDataException("a snapshot has no first part");
+        }
+        snapshot.add(statuses);
     }
 
     private void onUpdate(DirectBuffer frame) {
@@ -223,6 +246,16 @@ final class FeedStream {
             knowsEverySequence = true;
             sequences.clear();
             books.forEach(book -> sequences.put(book.instrument(), book.sequence()));
+        }
+
+        /** A change is all that its position has. */
+        void take(StatusChange change) {
+            if (change.position() <= position) {
+                throw new MalformedDataException("a change of status is from position " + change.position()
+                        + ", and the feed has passed " + position);
+            }
+            advanceTo(change.position());
+            era = Math.max(era, Era.of(change.epoch()));
         }
 
         /** Moves the cursor past the update. Returns false if it was delivered before. */

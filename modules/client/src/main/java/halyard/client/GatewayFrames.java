@@ -4,6 +4,9 @@ import halyard.clientprotocol.Layout;
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
+import halyard.clientprotocol.sbe.FeedLimitsDecoder;
+import halyard.clientprotocol.sbe.FeedListedDecoder;
+import halyard.clientprotocol.sbe.FeedStateDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
@@ -16,6 +19,7 @@ import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.RejectDecoder;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
+import halyard.clientprotocol.sbe.SnapshotStatusesDecoder;
 import halyard.clientprotocol.sbe.SubscribedDecoder;
 import halyard.clientprotocol.sbe.UnknownDecoder;
 import halyard.orders.MalformedDataException;
@@ -37,6 +41,15 @@ final class GatewayFrames {
     private static final Layout INVALID = new Layout("Invalid", InvalidDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
     private static final Layout LISTING = Layout.withIdInEachEntry(
             "Listing", ListingDecoder.BLOCK_LENGTH, ListingDecoder.InstrumentsDecoder.sbeBlockLength());
+    private static final Layout LISTING_WITHOUT_TERMS = Layout.withIdInEachEntry(
+            "Listing", ListingDecoder.BLOCK_LENGTH, ListingDecoder.InstrumentsDecoder.tickDigitsEncodingOffset());
+    private static final Layout STATUSES = fixed(
+            "SnapshotStatuses",
+            SnapshotStatusesDecoder.BLOCK_LENGTH,
+            SnapshotStatusesDecoder.InstrumentsDecoder.sbeBlockLength());
+    private static final Layout LISTED = fixed("FeedListed", FeedListedDecoder.BLOCK_LENGTH);
+    private static final Layout STATE = fixed("FeedState", FeedStateDecoder.BLOCK_LENGTH);
+    private static final Layout LIMITS = fixed("FeedLimits", FeedLimitsDecoder.BLOCK_LENGTH);
     private static final Layout OPEN_ORDERS = Layout.withIdInEachEntry(
             "OpenOrders", OpenOrdersDecoder.BLOCK_LENGTH, OpenOrdersDecoder.OrdersDecoder.sbeBlockLength());
     private static final Layout ACCEPTED = fixed("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH);
@@ -88,7 +101,14 @@ final class GatewayFrames {
             case SnapshotPartDecoder.TEMPLATE_ID -> SNAPSHOT;
             case CloseDecoder.TEMPLATE_ID -> CLOSE;
             case InvalidDecoder.TEMPLATE_ID -> INVALID;
-            case ListingDecoder.TEMPLATE_ID -> LISTING;
+            case ListingDecoder.TEMPLATE_ID ->
+                header.version() >= ListingDecoder.InstrumentsDecoder.tickDigitsSinceVersion()
+                        ? LISTING
+                        : LISTING_WITHOUT_TERMS;
+            case SnapshotStatusesDecoder.TEMPLATE_ID -> STATUSES;
+            case FeedListedDecoder.TEMPLATE_ID -> LISTED;
+            case FeedStateDecoder.TEMPLATE_ID -> STATE;
+            case FeedLimitsDecoder.TEMPLATE_ID -> LIMITS;
             case OpenOrdersDecoder.TEMPLATE_ID -> OPEN_ORDERS;
             case LogonAcceptedDecoder.TEMPLATE_ID -> hasClock ? ACCEPTED : ACCEPTED_WITHOUT_CLOCK;
             case RejectDecoder.TEMPLATE_ID -> REJECT;

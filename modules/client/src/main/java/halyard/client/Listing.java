@@ -1,5 +1,6 @@
 package halyard.client;
 
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,7 +13,19 @@ public record Listing(
         int firstAccount,
         int lastAccount,
         Map<String, Integer> instrumentsBySymbol,
-        Map<Integer, String> symbolsByInstrument) {
+        Map<Integer, String> symbolsByInstrument,
+        Map<String, Terms> termsBySymbol) {
+    /** What one tick of a price and one lot of a quantity stand for. */
+    public record Terms(BigDecimal tick, BigDecimal lot) {}
+
+    /** Throws {@link IllegalArgumentException} for a symbol that isn't listed, or if the gateway is too old to tell. */
+    public Terms termsOf(String symbol) {
+        Terms terms = termsBySymbol.get(symbol);
+        if (terms == null) {
+            throw new IllegalArgumentException("no gateway has given the tick and lot of '" + symbol + "'");
+        }
+        return terms;
+    }
 
     /** Throws {@link IllegalArgumentException} for a symbol that isn't listed. */
     public int instrumentOf(String symbol) {
@@ -30,7 +43,9 @@ public record Listing(
     }
 
     /** With more instruments, by symbol. */
-    Listing with(Map<String, Integer> more) {
+    Listing with(Map<String, Integer> more, Map<String, Terms> moreTerms) {
+        var terms = new HashMap<>(termsBySymbol);
+        terms.putAll(moreTerms);
         var instruments = new LinkedHashMap<>(instrumentsBySymbol);
         instruments.putAll(more);
         var symbols = new HashMap<Integer, String>();
@@ -41,6 +56,7 @@ public record Listing(
                 firstAccount,
                 lastAccount,
                 Collections.unmodifiableMap(instruments),
-                Collections.unmodifiableMap(symbols));
+                Collections.unmodifiableMap(symbols),
+                Collections.unmodifiableMap(terms));
     }
 }

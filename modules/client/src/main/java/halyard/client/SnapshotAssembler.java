@@ -1,6 +1,8 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
+import halyard.clientprotocol.sbe.SnapshotStatusesDecoder;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.Side;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +19,7 @@ final class SnapshotAssembler {
             .thenComparingLong(BookSnapshot.Order::priority);
 
     private final Map<Integer, Book> books = new TreeMap<>();
+    private final List<InstrumentStatus> statuses = new ArrayList<>();
 
     void add(SnapshotPartDecoder part) {
         for (var entry : part.sequences()) {
@@ -27,6 +30,21 @@ final class SnapshotAssembler {
             (Wire.side(order.sideRaw()) == Side.BUY ? book.bids : book.asks)
                     .add(new BookSnapshot.Order(order.orderId(), order.priority(), order.price(), order.quantity()));
         }
+    }
+
+    void add(SnapshotStatusesDecoder part) {
+        for (var each : part.instruments()) {
+            statuses.add(new InstrumentStatus(
+                    each.instrument(),
+                    Wire.state(each.stateRaw()),
+                    each.maxQuantity(),
+                    each.minPrice(),
+                    each.maxPrice()));
+        }
+    }
+
+    List<InstrumentStatus> statuses() {
+        return List.copyOf(statuses);
     }
 
     List<BookSnapshot> finish() {

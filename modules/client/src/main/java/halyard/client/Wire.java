@@ -9,6 +9,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Side;
+import halyard.orders.TradingState;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -20,8 +21,13 @@ final class Wire {
     private static final RejectCause[] CAUSES = RejectCause.values();
     private static final OrderStatus[] STATUSES = OrderStatus.values();
     private static final FeedEventKind[] EVENT_KINDS = FeedEventKind.values();
+    private static final TradingState[] STATES = TradingState.values();
 
     private Wire() {}
+
+    static TradingState state(int code) {
+        return constant(STATES, code);
+    }
 
     static ActionKind kind(int code) {
         return constant(KINDS, code);

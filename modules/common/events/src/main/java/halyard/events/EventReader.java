@@ -76,7 +76,7 @@ public final class EventReader {
             position++;
         }
         int tag = in.peekByte();
-        if (tag < Action.FIRST_OTHER_TAG) {
+        if (Action.isTag(tag)) {
             cancelCause = CancelCause.NONE;
             action.read(in);
             readResult();
@@ -98,7 +98,7 @@ public final class EventReader {
      * time of {@link #next}, and leaves only its position, instrument and sequence to be read.
      */
     public boolean skim(IntPredicate wantedSessions) {
-        if (!in.hasMore() || in.peekByte() >= Action.FIRST_OTHER_TAG) {
+        if (!in.hasMore() || !Action.isTag(in.peekByte())) {
             return false;
         }
         int start = in.offset();

@@ -10,13 +10,15 @@ public final class Action {
     public static final int MAX_INSTRUMENT = 1_000_000;
     /** Room that {@link #write} needs. */
     public static final int MAX_ENCODED_LENGTH = 128;
-    /** An action's first byte is below this. Higher values mark other kinds of journal entry and event. */
+    /** An action's first byte never has this bit, which marks other kinds of journal entry and event. */
     public static final int FIRST_OTHER_TAG = 0x40;
 
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
     private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
     private static final int RESERVATION_BIT = 0x20;
+    /** Stands for the third bit of the time in force. */
+    private static final int DAY_BIT = 0x80;
 
     public ActionKind kind = ActionKind.NEW;
     /** See {@link SessionKey}. */
@@ -36,6 +38,11 @@ public final class Action {
      * (this one included) has had {@link #refId} as its ID, so the cancel reserves it.
      */
     public boolean reservation;
+
+    /** Whether an entry or event with this first byte is an action. */
+    public static boolean isTag(int firstByte) {
+        return (firstByte & FIRST_OTHER_TAG) == 0;
+    }
 
     /** Whether this is a cancel that the venue made. It has no ID of its own, and is only ever seen in events. */
     public boolean isByVenue() {
@@ -72,7 +79,7 @@ public final class Action {
             return "the quantity must be 1 to 10^12 lots";
         }
         if (kind == ActionKind.NEW && price == MARKET_PRICE) {
-            return timeInForce == TimeInForce.POST ? "a market order can't be post-only" : null;
+            return timeInForce.isPostOnly() ? "a market order can't be post-only" : null;
         }
         return hasPrice() && (price < 1 || price > MAX_PRICE) ? "the price must be 1 to 10^15 ticks" : null;
     }
@@ -92,7 +99,8 @@ public final class Action {
     }
 
     public void write(ByteWriter out) {
-        int terms = kind == ActionKind.NEW ? side.ordinal() << 2 | timeInForce.ordinal() << 3 : 0;
+        int time = timeInForce.ordinal();
+        int terms = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
         out.writeByte(kind.ordinal() | terms | (reservation ? RESERVATION_BIT : 0));
         out.writeVarLong(session);
         out.writeVarLong(account);
@@ -112,12 +120,13 @@ public final class Action {
     /** Reads what {@link #write} wrote. It leaves the check of {@link #problem} to the caller. */
     public void read(ByteReader in) {
         int flags = in.readByte();
-        if (flags >= FIRST_OTHER_TAG) {
+        int time = (flags >> 3 & 3) | (flags & DAY_BIT) >> 5;
+        if (!isTag(flags) || time >= TIMES_IN_FORCE.length) {
             throw new MalformedDataException("unknown record " + flags);
         }
         kind = KINDS[flags & 3];
         side = SIDES[flags >> 2 & 1];
-        timeInForce = TIMES_IN_FORCE[flags >> 3 & 3];
+        timeInForce = TIMES_IN_FORCE[time];
         reservation = (flags & RESERVATION_BIT) != 0;
         session = in.readVarInt();
         account = in.readVarInt();

@@ -8,7 +8,9 @@ public enum CancelCause {
     /** The order's session asked for cancel-on-disconnect, and stayed away. */
     DISCONNECT,
     /** An operator blocked the firm. */
-    BLOCK;
+    BLOCK,
+    /** An operator ended the day, and the order was only for the day. */
+    END_OF_DAY;
 
     private static final CancelCause[] ALL = values();
 

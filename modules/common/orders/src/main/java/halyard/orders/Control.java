@@ -2,7 +2,7 @@ package halyard.orders;
 
 /**
  * A journal entry that is not an action, or the event of one: a {@link Setting}, or a step of a sweep. A sweep cancels
- * all that a mass cancel, a disconnect or a block covers, and is named by the position at which it started.
+ * all that a mass cancel, a disconnect, a block or the end of a day covers, and is named by the position at which it started.
  */
 public sealed interface Control
         permits Setting,
@@ -23,12 +23,13 @@ public sealed interface Control
     /** Its event is {@link Swept}, unless the sweep has already ended. */
     record EndSweep(long sweep) implements Control {}
 
-    /** Only an event. For a disconnect or a block, the request is one that the venue made up. */
+    /** Only an event. Unless it ends a mass cancel, the request is one that the venue made up. */
     record Swept(long sweep, CancelCause cause, int session, MassCancel request, long cancelled) implements Control {}
 
     /** Whether the next entry or event is a control. */
     static boolean isNext(ByteReader in) {
-        return in.peekByte() >= ControlCodec.FIRST_TAG;
+        int tag = in.peekByte();
+        return tag >= ControlCodec.FIRST_TAG && !Action.isTag(tag);
     }
 
     /** Throws {@link MalformedDataException} unless it is well formed. */

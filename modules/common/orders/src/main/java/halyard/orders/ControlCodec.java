@@ -19,6 +19,7 @@ final class ControlCodec {
     private static final int ACCOUNTS = FIRST_TAG + 11;
     private static final int SEEDED = FIRST_TAG + 12;
     private static final int LIMITS = FIRST_TAG + 13;
+    private static final int DAY_END = FIRST_TAG + 15;
     private static final TradingState[] STATES = TradingState.values();
 
     private ControlCodec() {}
@@ -56,6 +57,7 @@ final class ControlCodec {
                             in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readVarLong(), tag == LIMITS);
                 case BLOCK -> new Setting.Block(in.readVarInt(), in.readVarInt() != 0);
                 case RATE -> new Setting.Rate(in.readVarInt(), in.readVarInt());
+                case DAY_END -> new Setting.DayEnd(in.readVarInt(), in.readVarInt() != 0, in.readVarLong());
                 case GUARD -> new Setting.Guard(in.readVarInt(), in.readVarInt());
                 case START_MASS_CANCEL -> new Control.StartMassCancel(in.readVarInt(), MassCancel.read(in));
                 case DISCONNECT -> new Control.Disconnect(in.readVarInt());
@@ -104,6 +106,8 @@ final class ControlCodec {
             write(out, BLOCK, block.firm(), block.blocked() ? 1 : 0);
         } else if (setting instanceof Setting.Rate rate) {
             write(out, RATE, rate.firm(), rate.perSecond());
+        } else if (setting instanceof Setting.DayEnd end) {
+            write(out, DAY_END, end.day(), end.finished() ? 1 : 0, end.cancelled());
         } else {
             write(out, GUARD, setting.subject(), ((Setting.Guard) setting).graceMs());
         }

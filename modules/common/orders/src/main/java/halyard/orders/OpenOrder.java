@@ -15,12 +15,13 @@ public final class OpenOrder {
 
     public Side side = Side.BUY;
     public boolean postOnly;
+    public boolean forTheDay;
     public long price;
     public long openQuantity;
     public long filledQuantity;
 
     public void write(ByteWriter out) {
-        out.writeByte(side.ordinal() | (postOnly ? 2 : 0));
+        out.writeByte(side.ordinal() | (postOnly ? 2 : 0) | (forTheDay ? 4 : 0));
         out.writeVarLong(instrument);
         out.writeVarLong(account);
         out.writeVarLong(session);
@@ -36,6 +37,7 @@ public final class OpenOrder {
         int flags = in.readByte();
         side = (flags & 1) == 0 ? Side.BUY : Side.SELL;
         postOnly = (flags & 2) != 0;
+        forTheDay = (flags & 4) != 0;
         instrument = in.readVarInt();
         account = in.readVarInt();
         session = in.readVarInt();

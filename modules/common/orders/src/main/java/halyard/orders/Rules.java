@@ -15,6 +15,7 @@ public final class Rules {
     private final Int2ObjectHashMap<Setting> blocks = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> rates = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> guards = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Setting> dayEnds = new Int2ObjectHashMap<>();
     private boolean restricts;
     private long hash;
     private long gatewayHash;
@@ -55,6 +56,30 @@ public final class Rules {
         return restricts && limits.get(instrument) instanceof Setting.Limits set && set.boundsTrades() ? set : null;
     }
 
+    public InstrumentStatus statusOf(int instrument) {
+        return InstrumentStatus.unrestricted(instrument)
+                .with(new Setting.Trading(instrument, stateOf(instrument)))
+                .with(limitsOf(instrument));
+    }
+
+    /** Whether it is anything but open without limits. */
+    public boolean restricts(int instrument) {
+        return tradings.containsKey(instrument) || limits.containsKey(instrument);
+    }
+
+    /** Of each instrument that is not open without limits, by rising ID. */
+    public List<InstrumentStatus> restrictedStatuses() {
+        return Stream.concat(tradings.keySet().stream(), limits.keySet().stream())
+                .distinct()
+                .sorted()
+                .map(this::statusOf)
+                .toList();
+    }
+
+    public Setting.DayEnd lastDayEnd() {
+        return dayEnds.get(0) instanceof Setting.DayEnd end ? end : Setting.DayEnd.NONE;
+    }
+
     public boolean isBlocked(int firm) {
         return blocks.containsKey(firm);
     }
@@ -84,7 +109,7 @@ public final class Rules {
     /** All but the guards. */
     public List<Setting> forOperators() {
         List<Setting> settings = forGateways(0);
-        Stream.of(tradings, limits, blocks).forEach(table -> settings.addAll(table.values()));
+        Stream.of(tradings, limits, blocks, dayEnds).forEach(table -> settings.addAll(table.values()));
         return settings;
     }
 
@@ -129,6 +154,9 @@ public final class Rules {
         }
         if (setting instanceof Setting.Limits) {
             return limits;
+        }
+        if (setting instanceof Setting.DayEnd) {
+            return dayEnds;
         }
         return setting instanceof Setting.Block ? blocks : rates;
     }

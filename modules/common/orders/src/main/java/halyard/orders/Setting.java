@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The constructors throw {@link IllegalArgumentException} for values that make no sense.
  */
 public sealed interface Setting extends Control {
-    /** The instrument, firm or {@link SessionKey} that it is about. */
+    /** The instrument, firm or {@link SessionKey} that it is about, or 0 for the whole shard. */
     int subject();
 
     /** Whether it says what holds when there is no setting. */
@@ -206,6 +206,35 @@ public sealed interface Setting extends Control {
         @Override
         public boolean isDefault() {
             return graceMs == 0;
+        }
+    }
+
+    /**
+     * The latest end of a trading day, which sweeps the Day orders. A shard counts its days, and starts only the end of
+     * the next one, once the last has finished. So this too can be given twice.
+     *
+     * @param finished set by the shard itself, with the number of orders that it cancelled
+     */
+    record DayEnd(int day, boolean finished, long cancelled) implements Setting {
+        public static final DayEnd NONE = new DayEnd(0, true, 0);
+
+        public DayEnd {
+            require(day >= 0 && cancelled >= 0, "a day and its count can't be negative");
+        }
+
+        /** What an operator gives to end the day after this one. */
+        public DayEnd next() {
+            return new DayEnd(day + 1, false, 0);
+        }
+
+        @Override
+        public int subject() {
+            return 0;
+        }
+
+        @Override
+        public boolean isDefault() {
+            return day == 0;
         }
     }
 

@@ -5,5 +5,22 @@ public enum TimeInForce {
     GTC,
     IOC,
     FOK,
-    POST
+    POST,
+    /** Rests until an operator ends the day. */
+    DAY,
+    /** Both {@link #POST} and {@link #DAY}. */
+    DAY_POST;
+
+    /** Whether what is left of a limit order stays in the book. */
+    public boolean mayRest() {
+        return this != IOC && this != FOK;
+    }
+
+    public boolean isPostOnly() {
+        return this == POST || this == DAY_POST;
+    }
+
+    public boolean isForTheDay() {
+        return this == DAY || this == DAY_POST;
+    }
 }

@@ -18,6 +18,7 @@ import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
+import halyard.shardprotocol.sbe.ViewStatusesDecoder;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 
@@ -48,6 +49,7 @@ public final class ReplicaFrames {
             case HistoryPageDecoder.TEMPLATE_ID -> holds(frame, header, HistoryPageDecoder.BLOCK_LENGTH, BYTES);
             case OrderStateDecoder.TEMPLATE_ID -> holds(frame, header, OrderStateDecoder.BLOCK_LENGTH, BYTES);
             case ViewStartDecoder.TEMPLATE_ID -> holds(frame, header, ViewStartDecoder.BLOCK_LENGTH, BYTES);
+            case ViewStatusesDecoder.TEMPLATE_ID -> holds(frame, header, ViewStatusesDecoder.BLOCK_LENGTH, BYTES);
             case ViewPageDecoder.TEMPLATE_ID -> holds(frame, header, ViewPageDecoder.BLOCK_LENGTH, BYTES);
             case FreshDecoder.TEMPLATE_ID -> holds(frame, header, FreshDecoder.BLOCK_LENGTH, NO_DATA);
             case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);

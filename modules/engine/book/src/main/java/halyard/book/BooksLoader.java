@@ -37,7 +37,8 @@ public final class BooksLoader {
             throw new MalformedDataException("order " + order.clientId + " has impossible terms");
         }
         OrderTable table = resting.table();
-        long at = table.at(table.create(order.account, order.instrument, order.clientId, order.side, order.postOnly));
+        long at = table.at(table.create(
+                order.account, order.instrument, order.clientId, order.side, order.postOnly, order.forTheDay));
         int hash = resting.index().hash(order.account, order.instrument, order.clientId);
         resting.admit(book, at, hash, order.session, order.orderId);
         resting.place(

@@ -61,7 +61,7 @@ final class Matcher {
         TimeInForce timeInForce = action.timeInForce;
         long open = action.quantity;
         if (Ladder.hasLevelThrough(makers, limit)) {
-            if (timeInForce == TimeInForce.POST) {
+            if (timeInForce.isPostOnly()) {
                 return Outcome.REFUSED_WOULD_CROSS;
             }
             if (startsOutsideBand(makers, action.instrument)) {
@@ -75,11 +75,16 @@ final class Matcher {
                 return endOfTrading(open);
             }
         }
-        if (market || timeInForce == TimeInForce.IOC || timeInForce == TimeInForce.FOK) {
+        if (market || !timeInForce.mayRest()) {
             return Outcome.CANCELLED_UNFILLED;
         }
         int order = orders.create(
-                action.account, action.instrument, action.clientId, action.side, timeInForce == TimeInForce.POST);
+                action.account,
+                action.instrument,
+                action.clientId,
+                action.side,
+                timeInForce.isPostOnly(),
+                timeInForce.isForTheDay());
         long at = orders.at(order);
         int hash = index.hash(action.account, action.instrument, action.clientId);
         resting.admit(book, at, hash, action.session, result.sequence);

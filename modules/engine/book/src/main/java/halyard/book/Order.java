@@ -13,7 +13,10 @@ final class Order {
     static final int POST_ONLY = 2;
     static final int LONG_ID = 4;
     static final int FLAG_BITS = 3;
+    /** Above the instrument, because stored state hashes cover the place of the other bits. */
+    static final int FOR_THE_DAY = 1 << 30;
 
+    private static final int INSTRUMENT_MASK = -1 >>> FLAG_BITS;
     private static final int LINKS = 0;
     private static final int INDEX = 1;
     private static final int PLACE = 6;
@@ -39,7 +42,12 @@ final class Order {
     }
 
     static int instrument(long at) {
-        return (int) Memory.get(at, OWNER) >>> FLAG_BITS;
+        return (int) scope(at) & INSTRUMENT_MASK;
+    }
+
+    /** The account and the instrument. */
+    static long scope(long at) {
+        return (Memory.get(at, OWNER) & ~FOR_THE_DAY) >>> FLAG_BITS;
     }
 
     static Side side(long at) {

@@ -7,6 +7,8 @@ import org.agrona.collections.IntHashSet;
 /** Selects the orders of some owners on some instruments. No instruments means all of them. */
 public final class OrderFilter {
     public static final OrderFilter ALL = new OrderFilter(1, Integer.MAX_VALUE, new int[0]);
+    /** Of every owner, the orders that are only for the day. */
+    public static final OrderFilter DAY_ORDERS = new OrderFilter(1, Integer.MAX_VALUE, new int[0], true);
 
     private final int firstAccount;
     private final int lastAccount;
@@ -14,9 +16,15 @@ public final class OrderFilter {
     private final IntHashSet sessions = new IntHashSet();
     private final IntHashSet firms = new IntHashSet();
     private final int[] instruments;
+    private final boolean onlyForTheDay;
 
     /** Both ends of the range are included. */
     public OrderFilter(int firstAccount, int lastAccount, int[] instruments) {
+        this(firstAccount, lastAccount, instruments, false);
+    }
+
+    private OrderFilter(int firstAccount, int lastAccount, int[] instruments, boolean onlyForTheDay) {
+        this.onlyForTheDay = onlyForTheDay;
         this.firstAccount = firstAccount;
         this.lastAccount = lastAccount;
         this.instruments = Arrays.stream(instruments).sorted().distinct().toArray();
@@ -31,7 +39,11 @@ public final class OrderFilter {
         firms.forEach(this.firms::add);
     }
 
-    boolean hasOwner(int account, int session) {
+    boolean selects(long at) {
+        return hasOwner(Order.account(at), Order.session(at)) && (!onlyForTheDay || Order.has(at, Order.FOR_THE_DAY));
+    }
+
+    private boolean hasOwner(int account, int session) {
         return (account >= firstAccount && account <= lastAccount)
                 || accounts.contains(account)
                 || sessions.contains(session)

@@ -24,11 +24,14 @@ final class OrderTable {
     }
 
     /** Makes an order that has a name and a side, and nothing else yet. */
-    int create(int account, int instrument, ClientId id, Side side, boolean postOnly) {
+    int create(int account, int instrument, ClientId id, Side side, boolean postOnly, boolean forTheDay) {
         int order = records.allocate(Order.WORDS);
         long at = at(order);
         boolean longId = id.wordCount() > INLINE_ID_WORDS;
-        int flags = side.ordinal() | (postOnly ? Order.POST_ONLY : 0) | (longId ? LONG_ID : 0);
+        int flags = side.ordinal()
+                | (postOnly ? Order.POST_ONLY : 0)
+                | (longId ? LONG_ID : 0)
+                | (forTheDay ? Order.FOR_THE_DAY : 0);
         Memory.set(at, OWNER, scope(account, instrument) << FLAG_BITS | flags);
         Memory.set(at, ID, id.word(0));
         Memory.set(at, ID + 1, id.word(1));
@@ -50,7 +53,7 @@ final class OrderTable {
     }
 
     boolean isNamed(long at, int account, int instrument, ClientId id) {
-        long difference = (Memory.get(at, OWNER) >>> FLAG_BITS ^ scope(account, instrument))
+        long difference = (Order.scope(at) ^ scope(account, instrument))
                 | (Memory.get(at, ID) ^ id.word(0))
                 | (Memory.get(at, ID + 1) ^ id.word(1));
         return difference == 0

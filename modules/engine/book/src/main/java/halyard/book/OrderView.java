@@ -37,7 +37,7 @@ public final class OrderView implements AutoCloseable {
         owed = candidates.anyLeft() ? cursor.orderCount() : 0;
     }
 
-    /** An estimate, the same on every machine, of the time that has gone on other owners' orders. */
+    /** An estimate, the same on every machine, of the time that has gone on orders that it doesn't select. */
     public long wastedNs() {
         return passedOver * cursor.stepNs();
     }
@@ -87,7 +87,7 @@ public final class OrderView implements AutoCloseable {
         long at = orders.at(order);
         candidates.meet(Order.session(at));
         owed = candidates.anyLeft() ? owed - 1 : 0;
-        if (filter.hasOwner(Order.account(at), Order.session(at))) {
+        if (filter.selects(at)) {
             resting.read(order, delivered);
             consumer.accept(delivered);
         } else {

@@ -114,6 +114,7 @@ final class RestingOrders {
         out.priority = Order.priority(at);
         out.side = Order.side(at);
         out.postOnly = Order.has(at, Order.POST_ONLY);
+        out.forTheDay = Order.has(at, Order.FOR_THE_DAY);
         out.price = Ladder.price(ladderOf(at), levelOf(at));
         out.openQuantity = Order.openQuantity(at);
         out.filledQuantity = Order.filledQuantity(at);

@@ -82,11 +82,13 @@ final class RandomFlow {
         action.account = 1 + random.nextInt(ACCOUNTS);
         action.instrument = 1 + random.nextInt(INSTRUMENTS);
         action.side = Side.values()[random.nextInt(2)];
-        action.timeInForce = random.nextBoolean() ? TimeInForce.GTC : TimeInForce.values()[random.nextInt(4)];
+        action.timeInForce = random.nextBoolean()
+                ? TimeInForce.GTC
+                : TimeInForce.values()[random.nextInt(TimeInForce.values().length)];
         if (action.timeInForce == TimeInForce.FOK) {
             action.quantity = Math.min(action.quantity * random.nextInt(1, 5), Action.MAX_QUANTITY);
         }
-        boolean market = action.timeInForce != TimeInForce.POST && random.nextInt(20) == 0;
+        boolean market = !action.timeInForce.isPostOnly() && random.nextInt(20) == 0;
         action.price = market ? Action.MARKET_PRICE : price(action.side);
         orders.add(action);
     }

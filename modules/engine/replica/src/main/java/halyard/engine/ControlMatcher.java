@@ -16,6 +16,7 @@ import halyard.orders.Setting;
 /** Carries out final controls, alike on all three replicas. Each makes exactly one event. */
 final class ControlMatcher {
     private static final ClientId VENUE = ClientId.of("venue");
+    private static final int NO_SESSION = 0;
     private static final Result NO_RESULT = new Result();
 
     private final EventWriter events;
@@ -50,6 +51,11 @@ final class ControlMatcher {
             int number = SessionKey.number(gone.session());
             if (number != 0 && rules.apply(new Setting.Guard(gone.session(), 0))) {
                 sweep(state, CancelCause.DISCONNECT, gone.session(), MassCancel.ofSession(number, 0, VENUE));
+            }
+        } else if (control instanceof Setting.DayEnd end) {
+            if (rules.lastDayEnd().finished() && end.equals(rules.lastDayEnd().next())) {
+                rules.apply(end);
+                sweep(state, CancelCause.END_OF_DAY, NO_SESSION, MassCancel.ofFirm(0, VENUE));
             }
         } else if (control instanceof Setting setting) {
             if (rules.apply(setting) && setting instanceof Setting.Block block && block.blocked()) {
@@ -92,6 +98,9 @@ final class ControlMatcher {
             var standIn = new Action();
             sweep.request.toStandIn(sweep.session, standIn);
             sink.note(standIn, NO_RESULT, start);
+        } else if (sweep.cause == CancelCause.END_OF_DAY) {
+            Rules rules = state.books.rules();
+            rules.apply(new Setting.DayEnd(rules.lastDayEnd().day(), true, sweep.cancelled));
         }
     }
 }

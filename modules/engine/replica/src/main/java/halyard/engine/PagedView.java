@@ -3,10 +3,13 @@ package halyard.engine;
 import halyard.book.Books;
 import halyard.book.OrderFilter;
 import halyard.orders.ByteWriter;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.OpenOrder;
+import halyard.orders.Rules;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntHashSet;
 
@@ -47,6 +50,7 @@ final class PagedView {
         });
         replies.viewStart(request, state, filling, out.offset());
         out.wrap(filling, 0);
+        sendStatuses(instruments);
         var filter = new OrderFilter(query.firstAccount(), query.lastAccount(), instruments);
         view = parts.matcher().queryScans().pace(books.view(filter, this::add));
         scanned = query.firstAccount() > query.lastAccount();
@@ -83,6 +87,18 @@ final class PagedView {
 
     void close() {
         view.close();
+    }
+
+    private void sendStatuses(int[] instruments) {
+        Rules rules = books.rules();
+        Stream<InstrumentStatus> statuses = instruments.length == 0
+                ? rules.restrictedStatuses().stream()
+                : Arrays.stream(instruments).filter(rules::restricts).mapToObj(rules::statusOf);
+        statuses.forEach(status -> status.write(out));
+        if (out.offset() > 0) {
+            replies.viewStatuses(request, filling, out.offset());
+            out.wrap(filling, 0);
+        }
     }
 
     private void add(OpenOrder order) {

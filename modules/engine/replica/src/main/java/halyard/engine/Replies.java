@@ -31,6 +31,7 @@ import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
+import halyard.shardprotocol.sbe.ViewStatusesEncoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -172,6 +173,14 @@ final class Replies {
                 .position(state.position)
                 .historyOffset(state.historyOffset)
                 .putSequences(sequences, 0, length)
+                .limit());
+    }
+
+    void viewStatuses(long request, DirectBuffer statuses, int length) {
+        link.commit(new ViewStatusesEncoder()
+                .wrapAndApplyHeader(claim(length), 0, header)
+                .request(request)
+                .putStatuses(statuses, 0, length)
                 .limit());
     }
 

@@ -6,7 +6,6 @@ import halyard.orders.ActionKind;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
-import halyard.orders.TimeInForce;
 import halyard.replication.Replication;
 import org.jspecify.annotations.Nullable;
 
@@ -82,10 +81,7 @@ final class Room {
     }
 
     private static boolean mayRest(Action action) {
-        return action.kind == ActionKind.NEW
-                && action.price != Action.MARKET_PRICE
-                && action.timeInForce != TimeInForce.IOC
-                && action.timeInForce != TimeInForce.FOK;
+        return action.kind == ActionKind.NEW && action.price != Action.MARKET_PRICE && action.timeInForce.mayRest();
     }
 
     private static CancelRoom.Kind kindOf(Action action, boolean targetIsKnown) {

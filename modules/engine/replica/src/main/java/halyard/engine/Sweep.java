@@ -14,13 +14,13 @@ import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
-/** A mass cancel, disconnect or block whose orders may not all be gone yet. */
+/** A mass cancel, disconnect, block or end of a day whose orders may not all be gone yet. */
 final class Sweep {
     /** The position at which it started. */
     final long id;
 
     final CancelCause cause;
-    /** The session that asked for it, or at least one of the firm that it concerns. */
+    /** The session that asked for it, or at least one of the firm that it concerns. 0 for the end of a day. */
     final int session;
 
     final MassCancel request;

@@ -2,6 +2,7 @@ package halyard.engine;
 
 import halyard.book.Books;
 import halyard.book.OrderFilter;
+import halyard.orders.CancelCause;
 import halyard.orders.Control;
 import halyard.orders.OpenOrder;
 import halyard.orders.SessionKey;
@@ -17,7 +18,9 @@ final class SweepRound {
     /** The scan rests while it is this far ahead of the journal. */
     private static final int MAX_FOUND = 1024;
 
+    /** 0 for the end of a day, which has a round to itself. */
     final int firm;
+
     private final Books books;
     private final ScanShare.Scan view;
     private final ArrayDeque<Sweep> unended;
@@ -43,10 +46,12 @@ final class SweepRound {
         int[] instruments =
                 sweeps.stream().mapToInt(sweep -> sweep.request.instrument()).toArray();
         boolean everywhere = Arrays.stream(instruments).anyMatch(instrument -> instrument == 0);
-        view = share.pace(books.view(
-                new OrderFilter(
-                        byAccount.keySet(), bySession.keySet(), byFirm.keySet(), everywhere ? new int[0] : instruments),
-                this::onOrder));
+        boolean endsDay = sweeps.get(0).cause == CancelCause.END_OF_DAY;
+        OrderFilter filter = endsDay
+                ? OrderFilter.DAY_ORDERS
+                : new OrderFilter(
+                        byAccount.keySet(), bySession.keySet(), byFirm.keySet(), everywhere ? new int[0] : instruments);
+        view = share.pace(books.view(filter, this::onOrder));
     }
 
     /** Returns whether there was anything to do. */
@@ -86,7 +91,7 @@ final class SweepRound {
                 earliest(byAccount.get(order.account), order),
                 Math.min(
                         earliest(bySession.get(order.session), order),
-                        earliest(byFirm.get(SessionKey.firm(order.session)), order)));
+                        earliest(byFirm.get(firm == 0 ? 0 : SessionKey.firm(order.session)), order)));
         if (sweep != Long.MAX_VALUE) {
             found.add(new Control.CancelOrder(sweep, order.account, order.instrument, order.clientId.copy()));
         }

@@ -5,6 +5,9 @@ import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
+import halyard.clientprotocol.sbe.FeedLimitsDecoder;
+import halyard.clientprotocol.sbe.FeedListedDecoder;
+import halyard.clientprotocol.sbe.FeedStateDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
@@ -200,6 +203,12 @@ final class ConnectionAudit {
                     client.feed.onLatestSequence(Wire.instrument(entry.instrument()), entry.sequence(), now);
                 }
             }
+            case FeedListedDecoder.TEMPLATE_ID ->
+                client.feed.onStatus(SeenStatus.of(new FeedListedDecoder().wrapAndApplyHeader(frame, 0, header)), now);
+            case FeedStateDecoder.TEMPLATE_ID ->
+                client.feed.onStatus(SeenStatus.of(new FeedStateDecoder().wrapAndApplyHeader(frame, 0, header)), now);
+            case FeedLimitsDecoder.TEMPLATE_ID ->
+                client.feed.onStatus(SeenStatus.of(new FeedLimitsDecoder().wrapAndApplyHeader(frame, 0, header)), now);
             case UnsubscribeDecoder.TEMPLATE_ID -> {
                 client.feed.finish();
                 client.subscribed = null;

@@ -22,6 +22,7 @@ final class Evidence {
     final int groupCount;
     final EpochAudit epochs = new EpochAudit();
     final MassCancels massCancels = new MassCancels(findings);
+    final Map<SeenStatus.Place, SeenStatus> statusChanges = new ConcurrentHashMap<>();
     final Coverage coverage = new Coverage();
     final Queue<Watermark> watermarks = new ConcurrentLinkedQueue<>();
     final AtomicInteger snapshotCount = new AtomicInteger();

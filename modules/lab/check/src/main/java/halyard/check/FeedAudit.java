@@ -116,6 +116,20 @@ final class FeedAudit {
         }
     }
 
+    void onStatus(SeenStatus status, long now) {
+        int shard = Sharding.shardOf(status.instrument(), shardCount);
+        ShardFeed feed = feed(shard);
+        SeenStatus first = evidence.statusChanges.putIfAbsent(
+                new SeenStatus.Place(shard, status.position(), status.epoch()), status);
+        String seen = "subscriber " + client + " got " + status;
+        if (first != null && !first.equals(status)) {
+            evidence.findings.report(Promise.ORDERED, now, seen + ", and another got " + first);
+        } else if (feed.snapshot != null || status.position() < feed.lowestPosition) {
+            evidence.findings.report(Promise.ORDERED, now, seen + " out of order");
+        }
+        onHeartbeat(shard, status.position(), now);
+    }
+
     void onHeartbeat(int shard, long position, long now) {
         ShardFeed feed = feed(shard);
         if (feed.snapshot == null) {

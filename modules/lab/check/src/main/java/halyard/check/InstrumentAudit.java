@@ -34,6 +34,7 @@ final class InstrumentAudit {
 
     void onStep(Step step) {
         passMarksThrough(step.sequence - 1, List.of());
+        step.updates.sort(SeenUpdate::compare);
         List<Sighting> sightings = step.sightings();
         if (!sightings.isEmpty()) {
             boolean everyIdIsKnown = ackedCount == step.sequence - 1;

@@ -65,6 +65,13 @@ final class SeenUpdate extends Sighting {
         return events;
     }
 
+    /** The fullest first. Subscribers' versions of an update come in no set order, and a verdict must not depend on it. */
+    static int compare(SeenUpdate one, SeenUpdate other) {
+        return one.length != other.length
+                ? Integer.compare(other.length, one.length)
+                : Arrays.compare(one.fields, 0, one.length, other.fields, 0, other.length);
+    }
+
     boolean sameEventsAs(SeenUpdate other) {
         return Arrays.equals(fields, 0, length, other.fields, 0, other.length);
     }

@@ -1,9 +1,13 @@
 package halyard.check;
 
+import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
+import halyard.orders.Outcome;
 import halyard.referencebook.RestingOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Checks on one instrument that each mass cancel took all that it covered, and that the venue cancelled nothing else. */
@@ -15,6 +19,9 @@ final class SweepAudit {
     private final int instrument;
     private final ArrayDeque<MassCancels.Done> coming;
     private final List<Running> running = new ArrayList<>();
+    /** The record's orders that may have been sent as Day orders. */
+    private final LongHashSet dayOrders = new LongHashSet();
+
     private long sequence;
 
     SweepAudit(Evidence evidence, int instrument) {
@@ -29,8 +36,11 @@ final class SweepAudit {
             passTo(position, step.sequence == sequence + 1, book);
         }
         sequence = step.sequence;
-        if (!step.acked.isEmpty() && evidence.settings.wholeHistory()) {
-            requireCause(step.acked.get(0).ack());
+        if (!step.acked.isEmpty()) {
+            followDayOrders(step, step.acked.get(0));
+            if (evidence.settings.wholeHistory()) {
+                requireCause(step.acked.get(0).ack());
+            }
         }
     }
 
@@ -45,6 +55,26 @@ final class SweepAudit {
             }
         }
         running.removeIf(sweep -> sweep.done.part().end() < position);
+    }
+
+    private void followDayOrders(Step step, AckedAction acked) {
+        SeenAck ack = acked.ack();
+        if (ack.cancelCause == CancelCause.END_OF_DAY) {
+            if (!dayOrders.remove(ack.orderId) && step.refSequence == ack.orderId) {
+                evidence.findings.report(Promise.RIGHT, ack, "cancels an order that was not sent as a Day order");
+            }
+        } else if (ack.kind == ActionKind.NEW && ack.outcome == Outcome.RESTED && mayBeForTheDay(acked)) {
+            dayOrders.add(ack.orderId);
+        }
+    }
+
+    private static boolean mayBeForTheDay(AckedAction acked) {
+        for (Terms terms : acked.candidates()) {
+            if (terms.timeInForce().isForTheDay()) {
+                return true;
+            }
+        }
+        return acked.candidates().isEmpty();
     }
 
     private void requireGone(Running sweep, KnownBook book) {
@@ -69,7 +99,7 @@ final class SweepAudit {
                                         && (ack.orderId <= sweep.lastCovered || !sweep.exact))
                         || evidence.massCancels.isInDoubtFor(instrument, ack.account, ack.session);
             case DISCONNECT -> evidence.massCancels.isGuarded(ack.account, ack.session);
-            case NONE, BLOCK -> true;
+            case NONE, BLOCK, END_OF_DAY -> true;
         };
         if (!asked) {
             evidence.findings.report(Promise.RIGHT, ack, "cancels an order that nothing asked to be cancelled");

@@ -88,8 +88,7 @@ final class RandomTrading {
         }
         action.side = pick(List.of(Side.values()));
         action.timeInForce = random.nextBoolean() ? TimeInForce.GTC : pick(List.of(TimeInForce.values()));
-        boolean market =
-                action.kind == ActionKind.NEW && action.timeInForce != TimeInForce.POST && random.nextInt(20) == 0;
+        boolean market = action.kind == ActionKind.NEW && !action.timeInForce.isPostOnly() && random.nextInt(20) == 0;
         action.price = market ? Action.MARKET_PRICE : 100L + random.nextInt(5);
         action.quantity = 1L + random.nextInt(20);
         past.add(action);

@@ -67,7 +67,7 @@ final class RowParser {
         action.price = action.hasPrice() && !isMarket ? number(Column.PRICE, 1, Action.MAX_PRICE) : Action.MARKET_PRICE;
         action.quantity = action.hasQuantity() ? number(Column.QUANTITY, 1, Action.MAX_QUANTITY) : 0;
         action.timeInForce = isNew && !isEmpty(Column.TIF) ? keyword(Column.TIF, TIMES_IN_FORCE) : TimeInForce.GTC;
-        if (isMarket && action.timeInForce == TimeInForce.GTC) {
+        if (isMarket && (action.timeInForce == TimeInForce.GTC || action.timeInForce == TimeInForce.DAY)) {
             action.timeInForce = TimeInForce.IOC;
         }
         String problem = action.problem();

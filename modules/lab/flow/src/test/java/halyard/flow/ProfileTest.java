@@ -84,7 +84,8 @@ class ProfileTest {
         assertThat(percent(ActionKind.CANCEL)).isBetween(41.5, 44.0);
         assertThat(percent(ActionKind.REPLACE)).isBetween(8.5, 9.5);
         assertThat(percent(ActionKind.REDUCE)).isBetween(0.3, 0.7);
-        assertThat(NORMAL.timesInForce).doesNotContain(0);
+        assertThat(List.of(TimeInForce.IOC, TimeInForce.FOK, TimeInForce.POST))
+                .allMatch(timeInForce -> NORMAL.timesInForce[timeInForce.ordinal()] > 0);
         assertThat(NORMAL.marketOrders).isPositive();
         assertThat(NORMAL.percent(NORMAL.trades)).isBetween(4.3, 5.7);
     }

@@ -2,7 +2,6 @@ package halyard.load;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.TimeInForce;
 import org.agrona.collections.LongHashSet;
 
 /** The orders that a sender gave up on, so that it doesn't cancel or change what never was. */
@@ -13,7 +12,7 @@ final class RejectedOrders {
     private final LongHashSet hashes = new LongHashSet(2 * MAX_ORDERS);
 
     void add(Action rejected) {
-        boolean couldRest = rejected.timeInForce == TimeInForce.GTC || rejected.timeInForce == TimeInForce.POST;
+        boolean couldRest = rejected.timeInForce.mayRest();
         if (rejected.kind == ActionKind.NEW && couldRest && rejected.price != Action.MARKET_PRICE) {
             if (hashes.size() == MAX_ORDERS) {
                 hashes.clear();

@@ -152,7 +152,14 @@ final class StandInGateway implements Duty {
 
         private void sendListing(Instrument instrument) {
             var out = new ListingEncoder().wrapAndApplyHeader(link.claim(ROOM), 0, header);
-            out.instrumentsCount(1).next().instrument(instrument.id()).symbol(instrument.symbol());
+            out.instrumentsCount(1)
+                    .next()
+                    .instrument(instrument.id())
+                    .tickDigits(1)
+                    .lotDigits(1)
+                    .tickScale((short) 0)
+                    .lotScale((short) 0)
+                    .symbol(instrument.symbol());
             link.commit(out.limit());
         }
 

@@ -67,7 +67,7 @@ public final class MatchingRules {
 
     private Ruling place(Action action, long sequence, @Nullable Outcome refusal) {
         var owner = new RestingOrder.Owner(action.account, action.session, action.clientId.copy());
-        boolean postOnly = action.timeInForce == TimeInForce.POST;
+        boolean postOnly = action.timeInForce == TimeInForce.POST || action.timeInForce == TimeInForce.DAY_POST;
         long limit = action.price == Action.MARKET_PRICE ? band.endFor(action.side) : action.price;
         var order = new RestingOrder(sequence, sequence, owner, action.side, postOnly, limit, action.quantity, 0);
         if (action.reservation) {
@@ -85,7 +85,8 @@ public final class MatchingRules {
         if (action.timeInForce == TimeInForce.FOK && !book.canFill(order, obstacle)) {
             return Ruling.withoutTrades(Outcome.CANCELLED_UNFILLED, BookChange.NONE, order.withOpen(0));
         }
-        boolean mayRest = action.price != Action.MARKET_PRICE && (postOnly || action.timeInForce == TimeInForce.GTC);
+        boolean mayRest = action.price != Action.MARKET_PRICE
+                && (postOnly || action.timeInForce == TimeInForce.GTC || action.timeInForce == TimeInForce.DAY);
         return match(order, mayRest, BookChange.ADDED, BookChange.NONE);
     }
 

@@ -3,7 +3,9 @@ package halyard.simulator;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
+import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
@@ -11,6 +13,8 @@ import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Side;
+import halyard.orders.StatusChange;
+import halyard.orders.TimeInForce;
 import halyard.referencebook.ReferenceBooks;
 import halyard.referencebook.RestingOrder;
 import java.util.ArrayList;
@@ -41,7 +45,11 @@ final class ControlAudit {
 
     private record Accepted(int shard, Setting setting) {}
 
+    private record DayOrder(int account, ClientId name) {}
+
     private record Answered(MassCancel request, MassCancelResult.Shard part) {}
+
+    private static final Set<TimeInForce> DAY_TERMS = Set.of(TimeInForce.DAY, TimeInForce.DAY_POST);
 
     private final SimulatedVenue venue;
     private final List<Accepted> accepted = new ArrayList<>();
@@ -74,6 +82,9 @@ final class ControlAudit {
             venue.tally.addAll(replay.tally);
             replay.accepted.forEach(accepted::remove);
             answered.removeAll(replay.answered);
+            for (SimulatedClient client : venue.clients) {
+                client.statusAudits().forEach(audit -> audit.verify(replay.shard, replay.statusChanges, venue.tally));
+            }
             replay.requireGone(
                     new Sweep(CancelCause.DISCONNECT, 0, owner -> hasLeft.test(owner.session()), 0, replay.sequences));
         }
@@ -101,11 +112,15 @@ final class ControlAudit {
         final Set<Integer> guarded = new HashSet<>();
         final Map<Integer, Long> sequences = new TreeMap<>();
 
-        private final int shard;
+        final List<StatusChange> statusChanges = new ArrayList<>();
+        final int shard;
+
+        private final Set<DayOrder> dayOrders = new HashSet<>();
         private final ReferenceBooks books = new ReferenceBooks();
         private final Set<Integer> blocked = new HashSet<>();
         private final Set<MassCancel> started = new HashSet<>();
         private long uncounted;
+        private int daysEnded;
 
         Replay(int shard) {
             this.shard = shard;
@@ -138,6 +153,9 @@ final class ControlAudit {
                     expected.outcome == event.result.outcome && expected.openQuantity == event.result.openQuantity,
                     action + " was " + event.result.outcome + ", and the rules give " + expected.outcome);
             sequences.put(action.instrument, expected.sequence);
+            if (action.kind == ActionKind.NEW && DAY_TERMS.contains(action.timeInForce)) {
+                dayOrders.add(new DayOrder(action.account, action.clientId.copy()));
+            }
             tally.add(Milestone.RULE_REFUSAL, expected.outcome.isByRule() ? 1 : 0);
             if (action.isByVenue()) {
                 var owner = new RestingOrder.Owner(action.account, action.session, action.refId);
@@ -171,6 +189,19 @@ final class ControlAudit {
         private void onSetting(EventReader event, Setting setting) {
             books.set(setting);
             accepted.add(new Accepted(shard, setting));
+            if (StatusChange.isPublic(setting)) {
+                statusChanges.add(new StatusChange(event.position, event.epoch, event.timeMicros, setting));
+            }
+            if (setting instanceof Setting.DayEnd end
+                    && end.day() == daysEnded + 1
+                    && sweeps.values().stream().noneMatch(sweep -> sweep.cause == CancelCause.END_OF_DAY)) {
+                daysEnded++;
+                start(
+                        event,
+                        CancelCause.END_OF_DAY,
+                        0,
+                        owner -> dayOrders.contains(new DayOrder(owner.account(), owner.name())));
+            }
             Set<Integer> subjects = setting instanceof Setting.Guard
                     ? guarded
                     : setting instanceof Setting.Block ? blocked : new HashSet<>();
@@ -198,6 +229,7 @@ final class ControlAudit {
                     switch (swept.cause()) {
                         case DISCONNECT -> Milestone.DISCONNECT_CANCELLED;
                         case BLOCK -> Milestone.BLOCK_CANCELLED;
+                        case END_OF_DAY -> Milestone.DAY_ORDER_CANCELLED;
                         case MASS_CANCEL, NONE -> Milestone.MASS_CANCELLED;
                     },
                     swept.cancelled());

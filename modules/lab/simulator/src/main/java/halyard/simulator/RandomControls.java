@@ -32,6 +32,7 @@ final class RandomControls {
     private final ControlAudit audit;
     private final long meanGapNs;
     private int unanswered;
+    private int daysEnded;
     private boolean stopped;
 
     RandomControls(SimulatedVenue venue, RandomTrading trading) {
@@ -77,10 +78,11 @@ final class RandomControls {
         if (stopped) {
             return;
         }
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
             case 0, 1 -> massCancel();
             case 2, 3 -> restrictForAWhile();
             case 4 -> comeOrGo();
+            case 5 -> endDay();
             default -> tradeGuarded();
         }
         venue.world.after(random.nextLong(2 * meanGapNs), this::act);
@@ -102,6 +104,12 @@ final class RandomControls {
             unanswered--;
             audit.expect(cancel, result);
         });
+    }
+
+    /** Now and then it repeats the last end, as a command does after a takeover. That must cancel nothing. */
+    private void endDay() {
+        daysEnded += daysEnded == 0 || (unanswered == 0 && random.nextInt(4) > 0) ? 1 : 0;
+        insist(new Setting.DayEnd(daysEnded, false, 0));
     }
 
     private void restrictForAWhile() {
@@ -159,7 +167,7 @@ final class RandomControls {
 
     private IntStream shardsOf(Setting setting) {
         int count = venue.venue.shardCount();
-        return setting.isOfFirm()
+        return setting.isOfFirm() || setting instanceof Setting.DayEnd
                 ? IntStream.range(0, count)
                 : IntStream.of(Sharding.shardOf(setting.subject(), count));
     }

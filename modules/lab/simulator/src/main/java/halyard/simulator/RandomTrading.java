@@ -62,7 +62,9 @@ final class RandomTrading {
         action.instrument = instrument;
         action.clientId.set(freshId());
         action.side = random.nextBoolean() ? Side.BUY : Side.SELL;
-        action.timeInForce = random.nextInt(4) == 0 ? TimeInForce.values()[random.nextInt(4)] : TimeInForce.GTC;
+        action.timeInForce = random.nextInt(3) == 0
+                ? TimeInForce.values()[random.nextInt(TimeInForce.values().length)]
+                : TimeInForce.GTC;
         action.price = 100L + random.nextInt(-3, 4) + (action.side == Side.BUY ? -2 : 2);
         action.quantity = random.nextInt(30) == 0 ? 500 : random.nextInt(1, 20);
         return action;

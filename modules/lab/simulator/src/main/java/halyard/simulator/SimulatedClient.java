@@ -21,13 +21,17 @@ import halyard.client.Subscription;
 import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import halyard.orders.StatusChange;
 import halyard.runtime.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -59,6 +63,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     final List<String> refusals = new ArrayList<>();
 
     private final SimulatedVenue venue;
+    private final ArrayDeque<StatusAudit> statusAudits = new ArrayDeque<>();
     private final FakeLoop loop;
     private final Long2ObjectHashMap<Answer> answers = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Failure> failures = new Long2ObjectHashMap<>();
@@ -152,9 +157,23 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     }
 
     void subscribe(Subscription subscription) {
+        noteFeedPositions();
         subscribed = true;
+        statusAudits.add(new StatusAudit(subscription, venue.venue.shardCount()));
         core.subscribe(subscription, this);
         loop.wake();
+    }
+
+    /** One for each subscription that it has made. */
+    Collection<StatusAudit> statusAudits() {
+        noteFeedPositions();
+        return statusAudits;
+    }
+
+    private void noteFeedPositions() {
+        if (subscribed) {
+            statusAudits.getLast().reach(core::feedPosition);
+        }
     }
 
     /** The position up to which its reports, and any feed, have all come. */
@@ -236,6 +255,16 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     @Override
     public void onSnapshot(int shard, long position, List<BookSnapshot> books) {
         venue.tally.add(Milestone.LATE_SNAPSHOT, books.isEmpty() ? 0 : 1);
+    }
+
+    @Override
+    public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
+        statusAudits.getLast().onSnapshot(shard, position, restricted);
+    }
+
+    @Override
+    public void onStatusChange(StatusChange change) {
+        statusAudits.getLast().onChange(change);
     }
 
     @Override

@@ -16,6 +16,7 @@ import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.orders.Site;
+import halyard.orders.TimeInForce;
 import halyard.orders.TradingState;
 import halyard.simulator.SimulatedClient.VenueCancel;
 import java.util.ArrayList;
@@ -55,6 +56,52 @@ final class ControlsTest extends Scenario {
                 .hasSize(600)
                 .map(VenueCancel::order)
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aNewPrimaryFinishesTheEndOfADayAndSparesOtherOrdersAndLaterOnes() {
+        List<Action> spared = new ArrayList<>(List.of(bid(TimeInForce.GTC), bid(TimeInForce.POST)));
+        spared.forEach(order -> ack(south, order));
+        rest(300, TimeInForce.DAY);
+        rest(300, TimeInForce.DAY_POST);
+        Setting.DayEnd end = Setting.DayEnd.NONE.next();
+        Operator.changeRules(venue, north, List.of(end), objection -> {});
+        runUntil(
+                "the first cancels", SECOND, () -> !clientAt(south).venueCancels.isEmpty());
+        venue.losePower(Site.NORTH);
+        spared.add(bid(TimeInForce.DAY));
+        clientAt(south).submit(spared.get(2), false);
+        world.runFor(50 * MS);
+        assertThat(clientAt(south).venueCancels).hasSizeLessThan(600);
+
+        runUntil("every cancel", 10 * SECOND, () -> clientAt(south).venueCancels.size() >= 600);
+        runUntil("the later order's ack", 5 * SECOND, () -> venue.ackOf(spared.get(2)) != null);
+        change(end); // As the command sends it again, when it loses the primary.
+        world.runFor(SECOND);
+
+        assertThat(clientAt(south).venueCancels)
+                .hasSize(600)
+                .allMatch(cancel -> cancel.cause() == CancelCause.END_OF_DAY)
+                .map(VenueCancel::order)
+                .doesNotHaveDuplicates();
+        assertThat(spared).allMatch(order -> ack(south, cancelOf(order)).outcome() == Outcome.CANCELLED);
+    }
+
+    @Test
+    void aDayOrderAndTheCountOfDaysOutlastARestartOfEveryReplica() {
+        change(Setting.DayEnd.NONE.next());
+        Action order = bid(TimeInForce.DAY);
+        ack(south, order);
+        rest(400);
+        venue.replicas.forEach(Scenario::restart);
+        venue.awaitAllServing();
+
+        change(Setting.DayEnd.NONE.next());
+        assertThat(clientAt(south).venueCancels).isEmpty();
+        change(Setting.DayEnd.NONE.next().next());
+        runUntil("its cancel", 5 * SECOND, () -> !clientAt(south).venueCancels.isEmpty());
+
+        assertThat(clientAt(south).venueCancels).map(VenueCancel::order).containsExactly(order.clientId.toString());
     }
 
     @Test
@@ -259,8 +306,18 @@ final class ControlsTest extends Scenario {
     }
 
     private void rest(int count) {
+        rest(count, TimeInForce.GTC);
+    }
+
+    private Action bid(TimeInForce timeInForce) {
+        Action bid = bid();
+        bid.timeInForce = timeInForce;
+        return bid;
+    }
+
+    private void rest(int count, TimeInForce timeInForce) {
         for (int i = 0; i < count; i++) {
-            clientAt(south).submit(bid(), false);
+            clientAt(south).submit(bid(timeInForce), false);
             world.runFor(MS / 4);
         }
         venue.settle();

@@ -10,11 +10,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Reads and changes one shard's rules at its primary, and waits out a takeover. Failures are {@link ClusterException}s. */
 record ShardRules(Venue venue, int shard) {
     private static final Duration PRIMARY_LIMIT = Duration.ofSeconds(15);
     private static final Duration SPREAD_LIMIT = Duration.ofSeconds(2);
+    private static final Duration SWEEP_LIMIT = Duration.ofMinutes(30);
     private static final int SETTINGS_A_COMMAND = 4096;
 
     Rules read() {
@@ -34,6 +36,22 @@ record ShardRules(Venue venue, int shard) {
                 throw new ClusterException("shard " + shard + " did not confirm the change: " + answer.message());
             }
         }
+    }
+
+    /** Cancels the Day orders that rest now, and returns once they are gone. An end that is under way finishes first. */
+    Setting.DayEnd endDay() {
+        Setting.DayEnd next = awaitDayEnd(0).next();
+        change(List.of(next));
+        return awaitDayEnd(next.day());
+    }
+
+    private Setting.DayEnd awaitDayEnd(int day) {
+        Predicate<Setting.DayEnd> over = end -> end.finished() && end.day() >= day;
+        Setting.DayEnd end = Wait.poll(SWEEP_LIMIT, () -> read().lastDayEnd(), over);
+        if (!over.test(end)) {
+            throw new ClusterException("its Day orders are still being cancelled");
+        }
+        return end;
     }
 
     /** Gives the backups a moment to match what the primary has, since gateways learn of changes from them. */

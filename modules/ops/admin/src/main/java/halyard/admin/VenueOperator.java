@@ -21,8 +21,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -126,6 +128,23 @@ public final class VenueOperator {
         });
     }
 
+    /** Ends the day on some shards, all at once. {@code onEnded} hears of each on a thread of its own. */
+    void endDay(Collection<Integer> shards, BiConsumer<Integer, Setting.DayEnd> onEnded) {
+        var ended = ConcurrentHashMap.<Integer>newKeySet();
+        List<String> failures = failuresOn(shards, shard -> {
+            rules(shard); // A venue file that contradicts the journal may be another venue's.
+            onEnded.accept(shard, new ShardRules(venue, shard).endDay());
+            ended.add(shard);
+        });
+        if (!failures.isEmpty()) {
+            String left = shards.stream()
+                    .filter(shard -> !ended.contains(shard))
+                    .map(shard -> " --shard " + shard)
+                    .collect(Collectors.joining());
+            throw new ClusterException(failures.get(0) + "; to finish, run: halyard end-of-day" + left);
+        }
+    }
+
     private Optional<Instrument> find(String symbol) {
         Predicate<Instrument> named = instrument -> instrument.symbol().equalsIgnoreCase(symbol);
         // The likely shard goes first, so that another that is down is no obstacle.
@@ -157,11 +176,22 @@ public final class VenueOperator {
         return new Seed(venue).instrumentsWith(rules(shard).definitions(), shard).stream();
     }
 
-    private List<Integer> shards() {
+    List<Integer> shards() {
         return IntStream.range(0, venue.shardCount()).boxed().toList();
     }
 
     private static void onShards(Collection<Integer> shards, Consumer<Integer> job) {
+        List<String> failures = failuresOn(shards, job);
+        if (!failures.isEmpty()) {
+            String extent = shards.size() == 1
+                    ? ""
+                    : " (" + failures.size() + " of " + shards.size()
+                            + " shards failed; the command is safe to run again)";
+            throw new ClusterException(failures.get(0) + extent);
+        }
+    }
+
+    private static List<String> failuresOn(Collection<Integer> shards, Consumer<Integer> job) {
         List<CompletableFuture<Void>> jobs = shards.stream()
                 .map(shard -> CompletableFuture.runAsync(
                         () -> job.accept(shard), task -> new Thread(task, "operator").start()))
@@ -174,12 +204,6 @@ public final class VenueOperator {
                 failures.add(Objects.requireNonNullElse(e.getCause(), e).getMessage());
             }
         }
-        if (!failures.isEmpty()) {
-            String extent = jobs.size() == 1
-                    ? ""
-                    : " (" + failures.size() + " of " + jobs.size()
-                            + " shards failed; the command is safe to run again)";
-            throw new ClusterException(failures.get(0) + extent);
-        }
+        return failures;
     }
 }

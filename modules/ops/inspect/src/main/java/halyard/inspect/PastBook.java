@@ -12,7 +12,6 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.OpenOrder;
 import halyard.orders.Result;
 import halyard.orders.Side;
-import halyard.orders.TimeInForce;
 import halyard.venue.Instrument;
 import java.io.IOException;
 import java.io.Writer;
@@ -154,7 +153,8 @@ public final class PastBook {
         order.clientId.set(action.clientId);
         order.orderId = result.orderId;
         order.side = result.side;
-        order.postOnly = action.timeInForce == TimeInForce.POST;
+        order.postOnly = action.timeInForce.isPostOnly();
+        order.forTheDay = action.timeInForce.isForTheDay();
         return order;
     }
 }

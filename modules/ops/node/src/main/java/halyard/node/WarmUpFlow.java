@@ -55,7 +55,7 @@ final class WarmUpFlow {
         action.side = random.nextBoolean() ? Side.BUY : Side.SELL;
         action.timeInForce =
                 random.nextInt(3) == 0 ? TIMES_IN_FORCE[random.nextInt(TIMES_IN_FORCE.length)] : TimeInForce.GTC;
-        boolean market = action.timeInForce != TimeInForce.POST && random.nextInt(50) == 0;
+        boolean market = !action.timeInForce.isPostOnly() && random.nextInt(50) == 0;
         action.price = market ? Action.MARKET_PRICE : price(action.side);
         action.quantity = 1 + random.nextLong(market && random.nextInt(20) == 0 ? 20_000 : 200);
         if (orders < KEPT) {

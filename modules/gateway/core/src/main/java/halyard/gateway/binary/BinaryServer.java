@@ -22,6 +22,7 @@ public final class BinaryServer {
     final int shardCount;
     final RequestReader requests = new RequestReader();
     final ReportWriter reports = new ReportWriter();
+    final StatusWriter statuses = new StatusWriter();
     final FeedWriter feed = new FeedWriter();
     final SessionWriter sessions;
     final EarlyLogons earlyLogons;

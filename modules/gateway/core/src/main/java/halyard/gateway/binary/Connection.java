@@ -12,11 +12,14 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
 import halyard.gateway.core.ViewPart;
+import halyard.orders.CancelCause;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import halyard.orders.StatusChange;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.venue.Instrument;
@@ -39,8 +42,8 @@ final class Connection implements LinkHandler, Client {
     private long heardNs;
     private boolean closed;
     private boolean shedding;
-    /** A client of version 2 gets the nearest cause that it knows. */
-    private boolean knowsBookFull;
+    /** A client of version 2 gets the nearest cause that it knows, and no trading status. */
+    private boolean isOfVersion2;
 
     Connection(BinaryServer server, Link link) {
         this.server = server;
@@ -130,7 +133,8 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        server.reports.ack(link, event, repeat);
+        boolean unknown = isOfVersion2 && event.cancelCause == CancelCause.END_OF_DAY;
+        server.reports.ack(link, event, unknown ? CancelCause.MASS_CANCEL : event.cancelCause, repeat);
     }
 
     @Override
@@ -155,7 +159,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
-        RejectCause known = cause == RejectCause.BOOK_FULL && !knowsBookFull ? RejectCause.OVERLOAD : cause;
+        RejectCause known = cause == RejectCause.BOOK_FULL && isOfVersion2 ? RejectCause.OVERLOAD : cause;
         server.reports.reject(link, request, known, retryAfterMs, trySite);
     }
 
@@ -187,6 +191,20 @@ final class Connection implements LinkHandler, Client {
     @Override
     public void onSnapshot(ViewPart part) {
         server.feed.snapshot(link, part);
+    }
+
+    @Override
+    public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
+        if (!isOfVersion2) {
+            server.statuses.snapshot(link, shard, restricted);
+        }
+    }
+
+    @Override
+    public void onStatusChange(StatusChange change) {
+        if (!isOfVersion2) {
+            server.statuses.change(link, change);
+        }
     }
 
     @Override
@@ -223,7 +241,7 @@ final class Connection implements LinkHandler, Client {
         } else if (server.core.isFull()) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else {
-            knowsBookFull = logon.knowsBookFull();
+            isOfVersion2 = logon.isOfVersion2();
             server.forgetStranger(this);
             server.sessions.accept(link, login.firm());
             session = server.core.open(login, logon.session(), logon.cursors(), this);

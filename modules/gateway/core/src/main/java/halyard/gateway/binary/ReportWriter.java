@@ -18,6 +18,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.ViewPart;
 import halyard.orders.Action;
+import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -44,7 +45,7 @@ final class ReportWriter {
     private final OrderStatusReplyEncoder orderStatus = new OrderStatusReplyEncoder();
     private final OpenOrdersEncoder openOrders = new OpenOrdersEncoder();
 
-    void ack(Link link, EventReader event, boolean repeat) {
+    void ack(Link link, EventReader event, CancelCause cause, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
         MutableDirectBuffer frame = link.claim(Frames.ROOM);
@@ -63,7 +64,7 @@ final class ReportWriter {
                 .kind(KindCode.get((short) action.kind.ordinal()))
                 .outcome(OutcomeCode.get((short) result.outcome.ordinal()))
                 .repeat(Frames.bool(repeat))
-                .cancelCause(CancelCauseCode.get((short) event.cancelCause.ordinal()));
+                .cancelCause(CancelCauseCode.get((short) cause.ordinal()));
         int refId = Frames.putId(frame, ack.limit(), action.clientId);
         link.commit(Frames.putId(frame, refId, action.refId));
     }

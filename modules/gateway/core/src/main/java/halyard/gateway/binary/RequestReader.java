@@ -32,9 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Checks and decodes what clients send. */
 final class RequestReader {
     private static final int OLDEST_VERSION = 2;
-    private static final int BOOK_FULL_VERSION = 3;
 
-    record Logon(int session, List<Cursor> cursors, String key, boolean knowsBookFull) {}
+    record Logon(int session, List<Cursor> cursors, String key, boolean isOfVersion2) {}
 
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
@@ -116,7 +115,7 @@ final class RequestReader {
             cursors.add(
                     new Cursor(cursor.shard(), cursor.position(), cursor.reportNumber(), cursor.era(), cursor.seen()));
         }
-        return new Logon(logon.session(), cursors, logon.key(), header.version() >= BOOK_FULL_VERSION);
+        return new Logon(logon.session(), cursors, logon.key(), header.version() == OLDEST_VERSION);
     }
 
     void dispatch(Session session, Connection connection) {
@@ -196,7 +195,7 @@ final class RequestReader {
         if (submit.sideRaw() >= SIDES.length) {
             return "the side must be 0 or 1";
         }
-        return submit.timeInForceRaw() >= TIMES_IN_FORCE.length ? "the time in force must be 0 to 3" : null;
+        return submit.timeInForceRaw() >= TIMES_IN_FORCE.length ? "the time in force must be 0 to 5" : null;
     }
 
     private void subscribe(Session session, Connection connection) {

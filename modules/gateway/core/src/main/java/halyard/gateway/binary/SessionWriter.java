@@ -107,7 +107,13 @@ final class SessionWriter {
         var frame = new ExpandableArrayBuffer();
         var listing = new ListingEncoder().wrapAndApplyHeader(frame, 0, header);
         var group = listing.instrumentsCount(part.size());
-        part.forEach(instrument -> group.next().instrument(instrument.id()).symbol(instrument.symbol()));
+        part.forEach(instrument -> group.next()
+                .instrument(instrument.id())
+                .tickDigits(instrument.tick().size().unscaledValue().longValueExact())
+                .lotDigits(instrument.lot().size().unscaledValue().longValueExact())
+                .tickScale((short) instrument.tick().size().scale())
+                .lotScale((short) instrument.lot().size().scale())
+                .symbol(instrument.symbol()));
         return new UnsafeBuffer(frame, 0, listing.limit());
     }
 }

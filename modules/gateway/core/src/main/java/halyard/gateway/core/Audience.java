@@ -14,6 +14,7 @@ final class Audience {
     private final Int2ObjectHashMap<List<Reader>> copiesByFirm = new Int2ObjectHashMap<>();
     private final List<Reader> wholeFeeds = new ArrayList<>();
     private final Int2ObjectHashMap<List<Reader>> feedsByInstrument = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<List<Reader>> watchersByInstrument = new Int2ObjectHashMap<>();
 
     void add(Reader reader) {
         if (reader.isCopy) {
@@ -26,7 +27,7 @@ final class Audience {
             wholeFeeds.add(reader);
         } else {
             for (int instrument : reader.instruments) {
-                feedsByInstrument
+                tableOf(reader)
                         .computeIfAbsent(instrument, absent -> new ArrayList<>())
                         .add(reader);
             }
@@ -45,9 +46,9 @@ final class Audience {
             wholeFeeds.remove(reader);
         } else {
             for (int instrument : reader.instruments) {
-                List<Reader> feeds = feedsOf(instrument);
+                List<Reader> feeds = tableOf(reader).getOrDefault(instrument, NOBODY);
                 if (feeds.remove(reader) && feeds.isEmpty()) {
-                    feedsByInstrument.remove(instrument);
+                    tableOf(reader).remove(instrument);
                 }
             }
         }
@@ -76,5 +77,17 @@ final class Audience {
 
     List<Reader> feedsOf(int instrument) {
         return feedsByInstrument.getOrDefault(instrument, NOBODY);
+    }
+
+    /** All who want an instrument's status changes. */
+    List<Reader> statusReadersOf(int instrument) {
+        var readers = new ArrayList<>(wholeFeeds);
+        readers.addAll(feedsOf(instrument));
+        readers.addAll(watchersByInstrument.getOrDefault(instrument, NOBODY));
+        return readers;
+    }
+
+    private Int2ObjectHashMap<List<Reader>> tableOf(Reader feed) {
+        return feed.watcher == null ? feedsByInstrument : watchersByInstrument;
     }
 }

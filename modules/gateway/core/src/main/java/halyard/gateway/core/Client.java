@@ -1,11 +1,13 @@
 package halyard.gateway.core;
 
 import halyard.events.EventReader;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import halyard.orders.StatusChange;
 import halyard.venue.Instrument;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +58,13 @@ public interface Client {
 
     void onSnapshot(ViewPart part);
 
+    /** Between a snapshot's first and last part: some of its instruments that are not open without limits. */
+    default void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {}
+
     void onFeedUpdate(FeedUpdate update);
+
+    /** A subscribed instrument's listing, or a change of its state or limits, in its place among the updates. */
+    default void onStatusChange(StatusChange change) {}
 
     void onFeedHeartbeat(Sequences idle);
 

@@ -1,6 +1,7 @@
 package halyard.gateway.core;
 
 import halyard.orders.ByteReader;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
@@ -9,6 +10,7 @@ import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
+import halyard.shardprotocol.sbe.ViewStatusesDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -78,6 +80,8 @@ final class Queries {
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
             case OrderStateDecoder.TEMPLATE_ID -> onOrderState(orderState.wrapAndApplyHeader(frame, 0, header));
             case ViewStartDecoder.TEMPLATE_ID -> onViewStart(viewStart.wrapAndApplyHeader(frame, 0, header));
+            case ViewStatusesDecoder.TEMPLATE_ID ->
+                onViewStatuses(new ViewStatusesDecoder().wrapAndApplyHeader(frame, 0, header));
             case ViewPageDecoder.TEMPLATE_ID -> onViewPage(viewPage.wrapAndApplyHeader(frame, 0, header));
             case QueryFailedDecoder.TEMPLATE_ID -> {
                 Query query =
@@ -211,6 +215,17 @@ final class Queries {
         if (query != null) {
             check.requireSequences(start.buffer(), in.offset(), start.sequencesLength());
             query.onViewStart(part, start.position(), start.historyOffset(), in);
+        }
+    }
+
+    private void onViewStatuses(ViewStatusesDecoder message) {
+        Query query = waiting(message.request());
+        in.wrap(
+                message.buffer(),
+                message.limit() + ViewStatusesDecoder.statusesHeaderLength(),
+                message.statusesLength());
+        if (query != null) {
+            query.onViewStatuses(InstrumentStatus.readAll(in));
         }
     }
 

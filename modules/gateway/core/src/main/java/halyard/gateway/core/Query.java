@@ -1,8 +1,10 @@
 package halyard.gateway.core;
 
 import halyard.orders.ByteReader;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,9 @@ abstract class Query {
     void onOrderState(OrderStateDecoder state, ByteReader openOrder) {}
 
     void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {}
+
+    /** Follows the start, unless all the view's instruments are unrestricted. */
+    void onViewStatuses(List<InstrumentStatus> restricted) {}
 
     void onViewPage(ViewPart part, boolean last, ByteReader orders) {}
 

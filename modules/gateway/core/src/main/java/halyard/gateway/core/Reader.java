@@ -1,8 +1,10 @@
 package halyard.gateway.core;
 
+import halyard.orders.StatusChange;
 import halyard.shardprotocol.Topic;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session's reports from one shard, or its feed from one shard. */
@@ -35,6 +37,10 @@ final class Reader {
     @Nullable
     Place coveredFrom = Place.START;
 
+    /** If set, it takes only status changes, and they go here and not to its session's client. */
+    @Nullable
+    Consumer<StatusChange> watcher;
+
     boolean live;
     boolean ended;
     /** It must leave its scan at the end of the block. */
@@ -58,7 +64,16 @@ final class Reader {
         return new Reader(session, true, instruments, cursor);
     }
 
+    static Reader ofStatus(Session session, int instrument, Consumer<StatusChange> watcher) {
+        var reader = new Reader(session, true, new int[] {instrument}, null);
+        reader.watcher = watcher;
+        return reader;
+    }
+
     int[] topics() {
+        if (watcher != null) {
+            return new int[0]; // Every excerpt has the controls.
+        }
         if (!isFeed) {
             return new int[] {session.key};
         }
@@ -78,5 +93,13 @@ final class Reader {
 
     boolean lacks(long position, long blockOffset) {
         return position > place().position() && blockOffset >= place().offset();
+    }
+
+    void tell(StatusChange change) {
+        if (watcher == null) {
+            session.client.onStatusChange(change);
+        } else {
+            watcher.accept(change);
+        }
     }
 }

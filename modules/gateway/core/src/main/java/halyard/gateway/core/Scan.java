@@ -3,6 +3,8 @@ package halyard.gateway.core;
 import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.orders.Setting;
+import halyard.orders.StatusChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ final class Scan {
     private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
     private final FeedUpdate update;
+    private final ShardRules rules;
     private final Observer observer;
     private final IntPredicate wantedSessions;
     private final Consumer<Reader> onBackedUp;
@@ -42,8 +45,9 @@ final class Scan {
     private @Nullable Place place;
 
     /** {@code onBackedUp} gets the readers that had to leave, with their places brought up to date. */
-    Scan(FeedUpdate update, Observer observer, Consumer<Reader> onBackedUp) {
+    Scan(FeedUpdate update, ShardRules rules, Observer observer, Consumer<Reader> onBackedUp) {
         this.update = update;
+        this.rules = rules;
         this.observer = observer;
         wantedSessions = session -> observer.watches(session) || audience.reportsOf(session) != null;
         this.onBackedUp = onBackedUp;
@@ -101,6 +105,7 @@ final class Scan {
         for (int start = nextStart(); group.next(); start = nextStart()) {
             if (event.kind == EventKind.CONTROL) {
                 observer.onEvent(event, buffer, start);
+                publishStatus();
             } else if (event.kind != EventKind.EPOCH_START) {
                 report();
                 observer.onEvent(event, buffer, start);
@@ -198,6 +203,19 @@ final class Scan {
             Reader reader = readers.get(i);
             if (reader.lacks(event.position, offset)) {
                 reader.session.client.onFeedUpdate(update);
+                checkBacklog(reader);
+            }
+        }
+    }
+
+    private void publishStatus() {
+        if (!(event.control instanceof Setting setting) || !rules.isNews(setting)) {
+            return;
+        }
+        var change = new StatusChange(event.position, event.epoch, event.timeMicros, setting);
+        for (Reader reader : audience.statusReadersOf(change.instrument())) {
+            if (reader.lacks(event.position, offset)) {
+                reader.tell(change);
                 checkBacklog(reader);
             }
         }

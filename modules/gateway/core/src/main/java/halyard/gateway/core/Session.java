@@ -10,8 +10,10 @@ import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One logged-on client, as a protocol adapter sees it. Every request is answered through its {@link Client}. */
@@ -31,6 +33,8 @@ public final class Session {
 
     final Backlog.@Nullable Lines[] lines;
     final AttemptTable.@Nullable Share[] shares;
+
+    final Set<StatusWatch> watches = new LinkedHashSet<>();
 
     int pendingQueries;
     int pendingMassCancels;
@@ -137,6 +141,22 @@ public final class Session {
         }
     }
 
+    /**
+     * Asks for the trading status of a listed instrument, or with 0 of all. The listener may hear a failure during this
+     * call.
+     */
+    public void queryTradingStatus(int instrument, StatusListener listener) {
+        askStatus(instrument, listener, null);
+    }
+
+    /** The same for one instrument, and then its changes until the watch or the session ends. The caller bounds how many. */
+    public StatusWatch watchTradingStatus(int instrument, StatusListener listener) {
+        var watch = new StatusWatch(this, core.shardOf(instrument), instrument, listener);
+        watches.add(watch);
+        askStatus(instrument, listener, watch);
+        return watch;
+    }
+
     /** For answers that are made from the feed. The listener may hear a failure during this call. */
     public void queryFresh(int shard, Freshness listener) {
         if (core.shards[shard].queries.size() >= settings.queries()) {
@@ -234,6 +254,7 @@ public final class Session {
         if (open) {
             open = false;
             unsubscribe();
+            List.copyOf(watches).forEach(StatusWatch::end);
             for (int shard = 0; shard < reports.length; shard++) {
                 core.shards[shard].streams.remove(reports[shard]);
             }
@@ -370,8 +391,21 @@ public final class Session {
         return false;
     }
 
+    private void askStatus(int instrument, StatusListener listener, @Nullable StatusWatch watch) {
+        List<Shard> shards = shardsOf(instrument);
+        if (hasRoomForQuery(shards.get(0))) {
+            new TradingStatusQuery(this, core.instruments(), instrument, shards, listener, watch).start();
+        } else {
+            listener.onFailed(RejectCause.OVERLOAD, null);
+        }
+    }
+
+    private boolean hasRoomForQuery(Shard shard) {
+        return pendingQueries < settings.queries() / 16 && shard.queries.size() < settings.queries();
+    }
+
     private boolean admitQuery(long request, Shard shard) {
-        if (pendingQueries >= settings.queries() / 16 || shard.queries.size() >= settings.queries()) {
+        if (!hasRoomForQuery(shard)) {
             reject(request, RejectCause.OVERLOAD, null);
             return false;
         }

@@ -43,7 +43,7 @@ final class Shard implements Scan.Observer {
         massCancels = new MassCancels(context, index, replicas);
         lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
-        streams = new Streams(context, queries, interests, update, this, router::onLateAck);
+        streams = new Streams(context, queries, interests, update, rules, this, router::onLateAck);
         cursors = new CursorCheck(context, this, queries);
     }
 

@@ -5,6 +5,7 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
+import halyard.orders.StatusChange;
 import halyard.venue.Instrument;
 import java.util.List;
 import org.agrona.collections.Int2IntHashMap;
@@ -27,6 +28,13 @@ final class ShardRules {
 
     boolean isKnown() {
         return position != UNKNOWN;
+    }
+
+    /** Whether the feed shows a journaled setting. A listing that lost its ID or symbol to an earlier one had no effect. */
+    boolean isNews(Setting setting) {
+        return setting instanceof Setting.Listing listing
+                ? listing.equals(definitions.listingOf(listing.instrument())) || definitions.admits(listing)
+                : StatusChange.isPublic(setting);
     }
 
     /** Counts a new order against the session's rate limit. If it doesn't pass, the session knows how long to wait. */

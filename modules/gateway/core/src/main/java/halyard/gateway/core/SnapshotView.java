@@ -1,11 +1,15 @@
 package halyard.gateway.core;
 
 import halyard.orders.ByteReader;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a subscriber one shard's books, and then starts its feed from that very position. */
 final class SnapshotView extends View {
+    private static final int STATUSES_A_PART = 512;
+
     private final Shard shard;
     private final Reader reader;
     private Place place = Place.after(0);
@@ -37,7 +41,7 @@ final class SnapshotView extends View {
     @Override
     void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {
         place = new Place(position, historyOffset, null);
-        boolean wantsNone = reader.instruments != null && reader.instruments.length == 0;
+        boolean wantsNone = wantsNone();
         boolean first = true;
         do {
             part.readSequences(sequences);
@@ -47,6 +51,14 @@ final class SnapshotView extends View {
             send(part, first, false);
             first = false;
         } while (!wantsNone && sequences.hasMore());
+    }
+
+    @Override
+    void onViewStatuses(List<InstrumentStatus> restricted) {
+        for (int from = 0; from < restricted.size() && !wantsNone(); from += STATUSES_A_PART) {
+            int to = Math.min(restricted.size(), from + STATUSES_A_PART);
+            reader.session.client.onSnapshotStatuses(shard.index, place.position(), restricted.subList(from, to));
+        }
     }
 
     @Override
@@ -64,6 +76,10 @@ final class SnapshotView extends View {
     @Override
     void onFailed(RejectCause cause) {
         retryLater();
+    }
+
+    private boolean wantsNone() {
+        return reader.instruments != null && reader.instruments.length == 0;
     }
 
     private void send(ViewPart part, boolean first, boolean last) {

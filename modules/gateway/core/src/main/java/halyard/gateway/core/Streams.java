@@ -49,15 +49,16 @@ final class Streams {
             Queries queries,
             Interests interests,
             FeedUpdate update,
+            ShardRules rules,
             Scan.Observer observer,
             Consumer<Action> onLateAck) {
         this.clock = context.clock();
         this.queries = queries;
         this.interests = interests;
         recent = new RecentHistory(context.settings().recentBytes());
-        live = new Scan(update, observer, this::fallBehind);
+        live = new Scan(update, rules, observer, this::fallBehind);
         this.onLateAck = onLateAck;
-        catchUp = new Scan(update, this::onCatchUpEvent, reader -> {});
+        catchUp = new Scan(update, rules, this::onCatchUpEvent, reader -> {});
     }
 
     boolean isStarted() {

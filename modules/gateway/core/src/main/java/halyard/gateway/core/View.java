@@ -14,8 +14,8 @@ abstract class View extends Query {
             this.instruments = instruments;
         }
 
-        static Scope noOrders() {
-            return new Scope(1, 0, new int[0]);
+        static Scope noOrders(int... instruments) {
+            return new Scope(1, 0, instruments);
         }
     }
 

@@ -220,7 +220,9 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
             case GTC -> out.put(Tag.TIME_IN_FORCE, 1);
             case IOC -> out.put(Tag.TIME_IN_FORCE, 3);
             case FOK -> out.put(Tag.TIME_IN_FORCE, 4);
-            case POST -> out.put(Tag.EXEC_INST, 6);
+            case POST -> out.put(Tag.TIME_IN_FORCE, 1).put(Tag.EXEC_INST, 6);
+            case DAY -> out.put(Tag.TIME_IN_FORCE, 0);
+            case DAY_POST -> out.put(Tag.TIME_IN_FORCE, 0).put(Tag.EXEC_INST, 6);
         }
     }
 }

@@ -1,0 +1,26 @@
+package halyard.admin;
+
+import halyard.venue.Venue;
+import java.io.PrintWriter;
+import java.util.Set;
+import java.util.TreeSet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+@Command(name = "end-of-day", description = "Cancels every Day order that rests now. Trading goes on.")
+public final class EndOfDayCommand extends RulesCommand {
+    @Option(names = "--shard", paramLabel = "N", description = "Only this shard. It may be given several times.")
+    Set<Integer> shards = new TreeSet<>();
+
+    @Override
+    void run(Venue venue, VenueOperator operator, PrintWriter out) {
+        if (!operator.shards().containsAll(shards)) {
+            throw new ParameterException(spec.commandLine(), "the shards are 0 to " + (venue.shardCount() - 1));
+        }
+        operator.endDay(
+                shards.isEmpty() ? operator.shards() : shards,
+                (shard, end) -> out.println("Shard " + shard + " has ended its day " + end.day()
+                        + ". Day orders cancelled: " + end.cancelled() + "."));
+    }
+}
