@@ -28,3 +28,7 @@ once; and no view is held open while West waits. Rejecting depth merely while no
 mechanism, and wrong until a timeout ran out.
 
 Streams don't wait. They are never current, and their heartbeats say whether each shard is in reach.
+
+Nor does a feed's snapshot. It names no firm's orders, it states its position, and every later event follows it without a gap, so a reader
+holds the same book at each position whether it waited or not. Waiting would only keep a cut-off site from starting a feed at all. Depth, which is
+a snapshot with no stream after it, does wait.

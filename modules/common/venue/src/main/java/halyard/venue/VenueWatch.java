@@ -26,9 +26,18 @@ public final class VenueWatch {
     private String readVersion = "";
 
     public VenueWatch(Path file) {
+        this(file, VenueFile.read(file));
+    }
+
+    private VenueWatch(Path file, Venue first) {
         this.file = file;
-        first = VenueFile.read(file);
+        this.first = first;
         current = first;
+    }
+
+    /** For a throwaway venue that has no file. It must not be started. */
+    public static VenueWatch fixed(Venue venue) {
+        return new VenueWatch(Path.of(""), venue);
     }
 
     public Path file() {

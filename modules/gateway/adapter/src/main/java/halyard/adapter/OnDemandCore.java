@@ -23,15 +23,18 @@ public final class OnDemandCore implements Duty {
     /** With the core's own 1.5 s for an answer, it must stay under the promised 2. */
     private static final long CONNECT_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(350);
 
+    /** The handshakes with all replicas can take longer than that on busy cores. */
+    private static final long PATIENT_LIMIT_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long IDLE_LIMIT_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final Host host;
     private final NettyLoop loop;
     private final Meters meters;
-    private final Queue<Consumer<GatewayCore>> waiting = new ArrayDeque<>();
+    private final Lobby hurried = new Lobby(CONNECT_LIMIT_NS);
+    private final Lobby patient = new Lobby(PATIENT_LIMIT_NS);
     private Logins logins;
     private @Nullable GatewayCore core;
-    private boolean connected;
     private long usedNs;
 
     public OnDemandCore(Host host, Service service, NettyLoop loop) {
@@ -52,16 +55,22 @@ public final class OnDemandCore implements Duty {
      * user may keep it for as long as it has a session open. The caller bounds how many wait.
      */
     public void use(Consumer<GatewayCore> user) {
+        hurried.enter(demand(), user);
+    }
+
+    /** Like {@link #use}, for what is no action and so can give a new core a second. */
+    public void usePatiently(Consumer<GatewayCore> user) {
+        patient.enter(demand(), user);
+    }
+
+    private GatewayCore demand() {
         usedNs = loop.nanoTime();
         if (core == null) {
             core = new GatewayCore(host.venue().forDialling(), host.site(), loop, GatewaySettings.DEFAULT, meters);
-            connected = false;
+            hurried.open = false;
+            patient.open = false;
         }
-        if (connected && waiting.isEmpty()) {
-            user.accept(core);
-        } else {
-            waiting.add(user);
-        }
+        return core;
     }
 
     @Override
@@ -71,17 +80,14 @@ public final class OnDemandCore implements Duty {
             return nowNs + IDLE_LIMIT_NS;
         }
         long dueNs = live.work(nowNs);
-        // By the core's clock, since a pause of this thread, as for loading classes, says nothing about the replicas.
-        connected = connected || live.awakeNs() > CONNECT_LIMIT_NS || live.knowsAllListings();
-        if (connected && !waiting.isEmpty()) {
-            while (!waiting.isEmpty()) {
-                waiting.remove().accept(live);
-            }
+        boolean letIn = hurried.letIn(live);
+        letIn |= patient.letIn(live);
+        if (letIn) {
             // A key may have been revoked while its user waited.
             live.update(host.venue().current());
             dueNs = nowNs;
         }
-        if (!live.isIdle() || !waiting.isEmpty()) {
+        if (!live.isIdle() || !hurried.waiting.isEmpty() || !patient.waiting.isEmpty()) {
             usedNs = nowNs;
         } else if (nowNs - usedNs > IDLE_LIMIT_NS) {
             live.close();
@@ -94,6 +100,36 @@ public final class OnDemandCore implements Duty {
         logins = new Logins(venue);
         if (core != null) {
             core.update(venue);
+        }
+    }
+
+    /** Users who wait, in order, until a new core has found the primaries or their limit has passed. */
+    private static final class Lobby {
+        private final long limitNs;
+        private final Queue<Consumer<GatewayCore>> waiting = new ArrayDeque<>();
+        private boolean open;
+
+        Lobby(long limitNs) {
+            this.limitNs = limitNs;
+        }
+
+        void enter(GatewayCore core, Consumer<GatewayCore> user) {
+            if (open && waiting.isEmpty()) {
+                user.accept(core);
+            } else {
+                waiting.add(user);
+            }
+        }
+
+        /** Returns whether anyone had waited. */
+        boolean letIn(GatewayCore core) {
+            // By the core's clock, since a pause of this thread says nothing about the replicas.
+            open = open || core.awakeNs() > limitNs || core.knowsAllListings();
+            boolean anyone = open && !waiting.isEmpty();
+            while (open && !waiting.isEmpty()) {
+                waiting.remove().accept(core);
+            }
+            return anyone;
         }
     }
 }

@@ -6,12 +6,18 @@ import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 import halyard.web.net.Peers;
+import java.io.IOException;
 
 /** Offers HTTP and WebSocket at a gateway's {@code http} address. */
 public final class WebAdapter implements Adapter {
     @Override
     public Service service() {
         return Service.HTTP;
+    }
+
+    @Override
+    public void rehearse() throws IOException {
+        Rehearsal.play();
     }
 
     @Override

@@ -10,6 +10,8 @@ import halyard.web.http.Api;
 import halyard.web.http.HttpConnection;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peers;
+import halyard.web.orders.ChainFollower;
+import halyard.web.orders.RecentActions;
 import halyard.web.socket.SocketServer;
 
 /**
@@ -27,8 +29,9 @@ public final class WebServer implements Duty {
         socketCore = new OnDemandCore(host, Service.HTTP, loop);
         peers = new Peers(loop, limits);
         var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
-        var sockets = new SocketServer(host, socketCore, market);
-        var api = new Api(host, loop, requestCore, market, sockets);
+        var chains = new ChainFollower.Shared(new RecentActions(), loop::execute);
+        var sockets = new SocketServer(host, socketCore, market, chains);
+        var api = new Api(host, loop, requestCore, market, sockets, chains);
         loop.sockets().listenForClients(address, channel -> HttpConnection.serve(peers.accept(channel), api));
     }
 

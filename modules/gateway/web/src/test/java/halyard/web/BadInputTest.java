@@ -5,6 +5,7 @@ import static halyard.web.Caller.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,9 @@ class BadInputTest extends VenueTest {
         try (var socket = new RawSocket(north.address())) {
             socket.upgrade().frame("{'type':'logon','key':'key-1','session':4}");
             for (int i = 0; i < 5000; i++) {
-                socket.frame(damage(MESSAGES.get(i % MESSAGES.size())));
+                // As UTF-8, since anything else ends the connection.
+                byte[] text = damage(MESSAGES.get(i % MESSAGES.size())).getBytes(StandardCharsets.UTF_8);
+                socket.frame(new String(text, StandardCharsets.ISO_8859_1));
             }
             socket.frame("{'type':'instruments'}");
             assertThat(socket.readThrough("\"type\":\"instruments\"")).contains("\"type\":\"invalid\"");

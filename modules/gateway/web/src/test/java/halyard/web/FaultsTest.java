@@ -18,6 +18,8 @@ class FaultsTest extends VenueTest {
     void withoutAPrimaryARepeatIsAnsweredAndTheRestAreToldApart() {
         north.place(101, "CENT", "s", "sell", "5", "1.00");
         JsonNode first = north.place(102, "CENT", "b", "buy", "2", "1.00");
+        String ofNothing = "{'account':102,'instrument':'CENT','client_id':'n1','ref_id':'nothing','quantity':1}";
+        north.post("/v1/orders/reduce", ofNothing).ok();
         Site leader = Site.owning(first.get("epoch").asInt());
         Caller beside = venue.caller(leader, 1);
         String doubtful = order(102, "CENT", "d", "buy", "1", "1.00");
@@ -29,11 +31,15 @@ class FaultsTest extends VenueTest {
         Caller.Answer rejected = beside.post("/v1/orders", order(102, "CENT", "r", "buy", "1", "1.00"));
         Caller.Answer repeated = beside.post("/v1/orders", order(102, "CENT", "b", "buy", "2", "1.00"));
         Caller.Answer perhapsListed = beside.post("/v1/orders", order(102, "NEW", "n", "buy", "1", "1"));
+        Caller.Answer repeatedReduce = beside.post("/v1/orders/reduce", ofNothing);
+        Caller.Answer unresolved = beside.post("/v1/orders/reduce", ofNothing.replace("n1", "n2"));
         venue.thaw();
         venue.awaitPrimaries();
 
         assertThat(unknown.status()).isEqualTo(504);
         assertThat(rejected.status()).isEqualTo(503);
+        assertHas(repeatedReduce.ok(), "{'repeat':true}");
+        assertThat(unresolved.status()).isEqualTo(503);
         assertThat(perhapsListed.status()).isEqualTo(503);
         assertThat(rejected.headers().firstValue("retry-after")).contains("1");
         assertHas(

@@ -1,6 +1,7 @@
 package halyard.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
@@ -10,8 +11,22 @@ import halyard.venue.Service;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FirstRequestTest extends VenueTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/depth?instrument=I3", "/v1/trades?instrument=I3", "/v1/fills", "/v1/orders"})
+    void aFirstQueryIsAnswered(String query) {
+        assertThat(new Caller(venue.newServer(Site.SOUTH), "key-1").get(query).status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void theRehearsalRunsToItsEnd() {
+        assertThatCode(new WebAdapter()::rehearse).doesNotThrowAnyException();
+    }
+
     @Test
     void aPauseOfTheGatewayItselfDoesNotEndTheWaitForThePrimaries() {
         var ready = new CompletableFuture<Boolean>();

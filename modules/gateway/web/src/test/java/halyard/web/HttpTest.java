@@ -53,6 +53,19 @@ class HttpTest extends VenueTest {
         assertHas(north.get("/v1/venue").ok(), "{'venue_id':'9223372036854775806','first_account':100}");
     }
 
+    @Test
+    void exactNumbersMayHaveExponentsAndAnIdKeepsItsText() {
+        String order = "{'account':1.2e2,'instrument':'CENT','client_id':1e2,'side':'buy','quantity':1.0E7,"
+                + "'price':5e-2,'session':7.0}";
+        north.post("/v1/orders", order).ok();
+
+        assertHas(
+                north.get("/v1/orders?account=120").ok().at("/orders/0"),
+                "{'client_id':'1e2','price':'0.05','open_quantity':'10000000','session':7}");
+        north.post("/v1/orders/cancel", "{'account':120,'instrument':'CENT','client_id':'c','ref_id':'1e2'}")
+                .ok();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             'price':'100.10','quantity':1                  | 100.10 is not a multiple of 0.25
@@ -60,7 +73,11 @@ class HttpTest extends VenueTest {
             'price':100,'quantity':'0.0005'                | is not a multiple of 0.001
             'price':0,'quantity':1                         | price must be from 0.25
             'price':-1,'quantity':1                        | plain decimal
-            'price':1e2,'quantity':1                       | plain decimal
+            'price':1e-1,'quantity':1                      | 0.1 is not a multiple of 0.25
+            'price':-1e2,'quantity':1                      | plain decimal
+            'price':1e999999999,'quantity':1               | price is too large
+            'price':1e-999999999,'quantity':1              | price is too fine
+            'price':1,'quantity':1,'session':15e-1         | session must be a whole number
             'price':1,'quantity':1000000000.001            | quantity must be from
             'price':null,'quantity':1                      | price is missing
             'prize':1,'quantity':1                         | there is no field 'prize'

@@ -99,6 +99,15 @@ final class TestVenue implements AutoCloseable {
         return new Caller(address(site), "key-" + firm);
     }
 
+    /** Another server in the site, which has had no request. */
+    Address newServer(Site site) {
+        Address address = freeAddresses(1).get(0);
+        NettyLoop loop = newLoop();
+        var host = new Host("fresh", site, watch, failures::add);
+        loop.start(on -> new WebServer(host, loop, address, Peers.Limits.DEFAULT));
+        return address;
+    }
+
     void awaitPrimaries() {
         for (Site site : Site.values()) {
             Caller caller = caller(site, FIRMS);

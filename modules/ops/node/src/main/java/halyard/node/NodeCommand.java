@@ -17,6 +17,7 @@ import halyard.venue.VenueWatch;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -79,7 +80,11 @@ public class NodeCommand implements Runnable {
         }
         for (GatewayNode gateway : venue.gateways()) {
             runners.put(gateway.name(), new Runner(NodeKind.GATEWAY, () -> {
-                WarmUp.run(venue, NodeKind.GATEWAY, securityOf(watch));
+                Security security = securityOf(watch);
+                var adapters = CompletableFuture.runAsync(
+                        () -> WarmUp.rehearse(gateway.services().keySet()));
+                WarmUp.run(venue, NodeKind.GATEWAY, security);
+                adapters.join();
                 var host = new Host(name, gateway.site(), watch, this::halt);
                 startServices(host, gateway.services());
                 GatewayProcess.run(watch, gateway, host.metersOf("binary"));

@@ -1,8 +1,10 @@
 package halyard.node;
 
+import halyard.adapter.Adapter;
 import halyard.client.AttemptObserver;
 import halyard.runtime.Failures;
 import halyard.runtime.Security;
+import halyard.venue.Service;
 import halyard.venue.Venue;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
@@ -10,6 +12,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import javax.management.JMException;
@@ -51,6 +55,19 @@ final class WarmUp {
             System.out.println("goes on without a full warm-up: " + Failures.describe(e));
         }
         System.gc(); // Gives back the scratch venue's direct memory.
+    }
+
+    /** Lets these services' adapters load their classes. It is brief, and matters most where cores are too few for more. */
+    static void rehearse(Set<Service> services) {
+        for (Adapter adapter : ServiceLoader.load(Adapter.class)) {
+            try {
+                if (services.contains(adapter.service())) {
+                    adapter.rehearse();
+                }
+            } catch (IOException | RuntimeException e) {
+                System.out.println("goes on without rehearsing " + adapter.service() + ": " + Failures.describe(e));
+            }
+        }
     }
 
     /** Keeps the optimizing compiler for the code that this node will run. The other parts are only the stage. */

@@ -1,6 +1,10 @@
 package halyard.gateway.core;
 
 import halyard.venue.Firm;
+import java.util.List;
 
 /** A firm, and which of its keys was shown. */
-public record Login(Firm firm, String keyDigest) {}
+public record Login(Firm firm, String keyDigest) {
+    /** For the gateway's own reading of the public feed. It owns no account, and has no key to revoke. */
+    public static final Login PUBLIC = new Login(new Firm(0, "public", 1, 0, List.of()), "");
+}

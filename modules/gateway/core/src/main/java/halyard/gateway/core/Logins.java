@@ -21,6 +21,9 @@ public final class Logins {
 
     /** Whether a login from an earlier file still gives the same rights. */
     boolean allows(Login login) {
+        if (login.equals(Login.PUBLIC)) {
+            return true;
+        }
         Login now = byKeyDigest.get(login.keyDigest());
         return now != null
                 && now.firm().id() == login.firm().id()

@@ -9,6 +9,7 @@ import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.runtime.Loop;
+import halyard.runtime.NettyLoop;
 import halyard.venue.Venue;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
@@ -19,6 +20,7 @@ import halyard.web.json.Requests;
 import halyard.web.market.MarketData;
 import halyard.web.net.Allowance;
 import halyard.web.net.Peer;
+import halyard.web.orders.ChainFollower;
 import halyard.web.socket.SocketServer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -29,6 +31,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request to what answers it. */
@@ -46,16 +50,24 @@ public final class Api {
     private final MarketData market;
     private final SocketServer sockets;
     private final SharedSessions sessions;
+    private final FillPage.Shared fillPages;
     private final byte[] description = readDescription();
     private final Allowance keylessRequests = new Allowance(KEYLESS_PER_SECOND);
 
-    public Api(Host host, Loop loop, OnDemandCore cores, MarketData market, SocketServer sockets) {
+    public Api(
+            Host host,
+            NettyLoop loop,
+            OnDemandCore cores,
+            MarketData market,
+            SocketServer sockets,
+            ChainFollower.Shared chains) {
         this.host = host;
         this.loop = loop;
         this.cores = cores;
         this.market = market;
         this.sockets = sockets;
-        sessions = new SharedSessions(host.venue().current().shardCount());
+        sessions = new SharedSessions(host.venue().current().shardCount(), chains);
+        fillPages = new FillPage.Shared(sessions.shardCount, new Int2IntCounterMap(0), loop::execute);
     }
 
     /** Returns whether the connection has become a WebSocket. */
@@ -105,6 +117,7 @@ public final class Api {
         switch (route) {
             case ORDER_STATUS -> onCore(exchange, (core, login) -> askStatus(exchange, fields, core, login));
             case OPEN_ORDERS -> onCore(exchange, (core, login) -> askOpenOrders(exchange, fields, core, login));
+            case FILLS -> onCore(exchange, (core, login) -> FillPage.start(fillPages, exchange, fields, core, login));
             case VENUE -> {
                 fields.requireAllRead();
                 onCore(exchange, (core, login) -> exchange.answer(describeVenue(core, login)));
@@ -176,7 +189,7 @@ public final class Api {
 
     /** The key is checked when the core is there, since it may be revoked during the wait. */
     private void onCore(Exchange exchange, BiConsumer<GatewayCore, Login> work) {
-        cores.use(core -> {
+        Consumer<GatewayCore> user = core -> {
             Login login = authenticate(exchange);
             try {
                 if (login != null) {
@@ -185,7 +198,12 @@ public final class Api {
             } catch (BadRequest e) {
                 e.tell(exchange);
             }
-        });
+        };
+        if (exchange.route == null) {
+            cores.use(user);
+        } else {
+            cores.usePatiently(user);
+        }
     }
 
     /** A connection's first key is checked at once, so that strangers never start a core. */

@@ -3,6 +3,7 @@ package halyard.web.http;
 import halyard.web.net.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -45,6 +46,9 @@ public final class HttpConnection implements Peer.Protocol {
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
     final Peer peer;
+    /** Where its latest action went. A mass cancel must not overtake that. */
+    @Nullable
+    SharedSession lastSession;
 
     private final Api api;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
@@ -72,7 +76,7 @@ public final class HttpConnection implements Peer.Protocol {
             return;
         }
         if (part.decoderResult().isFailure()) {
-            onMalformed("its line, headers or chunks are malformed or too long");
+            refuseMalformed("its line, headers or chunks are malformed or too long");
             return;
         }
         if (part instanceof HttpRequest request) {
@@ -112,8 +116,8 @@ public final class HttpConnection implements Peer.Protocol {
     }
 
     @Override
-    public void onMalformed(String reason) {
-        refuseAndEnd(HttpResponseStatus.BAD_REQUEST, "this is not an HTTP/1.1 request: " + reason);
+    public void onMalformed(DecoderException problem) {
+        refuseMalformed(String.valueOf(problem.getMessage()));
     }
 
     /** Its actions go on, unanswered. */
@@ -182,6 +186,10 @@ public final class HttpConnection implements Peer.Protocol {
 
     private boolean hasRoom() {
         return exchanges.size() < MAX_PIPELINED && peer.channel().isWritable();
+    }
+
+    private void refuseMalformed(String reason) {
+        refuseAndEnd(HttpResponseStatus.BAD_REQUEST, "this is not an HTTP/1.1 request: " + reason);
     }
 
     private void refuseBody() {

@@ -19,6 +19,7 @@ enum Route {
     MASS_CANCEL("/v1/orders/mass_cancel", null),
     OPEN_ORDERS("/v1/orders", null),
     ORDER_STATUS("/v1/orders/status", null),
+    FILLS("/v1/fills", null),
     VENUE("/v1/venue", null),
     STREAM("/v1/stream", null),
     INSTRUMENTS("/v1/instruments", null),

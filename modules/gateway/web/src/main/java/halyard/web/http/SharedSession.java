@@ -8,8 +8,6 @@ import halyard.gateway.core.Login;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Session;
 import halyard.gateway.core.ViewPart;
-import halyard.orders.Action;
-import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -22,6 +20,8 @@ import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
+import halyard.web.orders.ChainFollower;
+import halyard.web.orders.ScopedId;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One session of the core, for all the HTTP requests that name it. It hands each answer to the request that waits. */
@@ -39,12 +40,6 @@ final class SharedSession extends QuietClient {
 
     private static final int MAX_FILLS = 100_000;
     private static final int ENDED_RETRY_MS = 20;
-
-    private record ScopedId(int account, int instrument, ClientId id) {
-        ScopedId(Action action) {
-            this(action.account, action.instrument, action.clientId);
-        }
-    }
 
     private record Waiter(long request, Exchange exchange, ScopedId id, Instrument instrument, long sinceNs) {}
 
@@ -65,6 +60,7 @@ final class SharedSession extends QuietClient {
     private final GatewayCore core;
     private final int key;
     private final Session session;
+    private final ChainFollower actions;
     /** Oldest first. */
     private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
     /** Those of them that have had no ack. */
@@ -83,18 +79,23 @@ final class SharedSession extends QuietClient {
         this.key = key;
         receipts = new ArrayList<>(Collections.nCopies(sessions.shardCount + 1, List.of()));
         session = core.open(login, SessionKey.number(key), List.of(), this);
+        actions = new ChainFollower(sessions.chains, core, login, session, this);
     }
 
     void submit(Exchange exchange, Requests.Attempt attempt) {
-        var waiter = new Waiter(nextRequest(), exchange, new ScopedId(attempt.action()), attempt.instrument(), usedNs);
+        var waiter = new Waiter(nextRequest(), exchange, ScopedId.of(attempt.action()), attempt.instrument(), usedNs);
         waiters.put(waiter.request, waiter);
         byId.computeIfAbsent(waiter.id, id -> new ArrayList<>(1)).add(waiter);
-        session.submit(waiter.request, attempt.action(), attempt.resubmission(), exchange.expiresNs);
+        exchange.connection.lastSession = this;
+        actions.submit(waiter.request, attempt, exchange.expiresNs);
     }
 
     void massCancel(Exchange exchange, MassCancel cancel) {
-        queries.put(nextRequest(), new Query(exchange, null, null));
-        session.massCancel(lastRequest, cancel);
+        long request = nextRequest();
+        queries.put(request, new Query(exchange, null, null));
+        Objects.requireNonNullElse(exchange.connection.lastSession, this)
+                .actions
+                .afterActions(() -> session.massCancel(request, cancel));
     }
 
     void askStatus(Exchange exchange, Requests.OrderName name) {
@@ -110,7 +111,7 @@ final class SharedSession extends QuietClient {
     /** An ack names no request. It is the fate of its ID, and so answers every request that waits for that. */
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        List<Waiter> all = byId.remove(new ScopedId(event.action));
+        List<Waiter> all = byId.remove(ScopedId.of(event.action));
         if (all == null) {
             return; // The same session is in use elsewhere too.
         }
@@ -189,6 +190,7 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onTick() {
+        actions.advance();
         while (!waiters.isEmpty() && core.awakeNs() - oldest().sinceNs > ANSWER_LIMIT_NS) {
             onUnknown(oldest().request);
         }
@@ -200,6 +202,7 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
+        actions.abandon();
         sessions.forget(key);
         List.copyOf(waiters.keySet()).forEach(this::onUnknown);
         Map.copyOf(queries).forEach((request, query) -> {

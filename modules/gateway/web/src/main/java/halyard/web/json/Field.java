@@ -19,6 +19,7 @@ public enum Field {
     CANCEL_ON_DISCONNECT_MS,
     KEY,
     VENUE_ID,
+    CURSOR,
     CURSORS,
     INSTRUMENTS,
     SNAPSHOT,

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fields {
     private static final int MAX_NAME_LENGTH = 64;
+    private static final int MAX_DIGITS = 48;
+    private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]{1,9})?");
     private static final String NOT_UTF_8 = "JSON must be in UTF-8";
     // Strangers choose the names, and the parser keeps a table of those that it has seen.
     private static final JsonFactory FACTORY = JsonFactory.builder()
@@ -91,9 +95,16 @@ public final class Fields {
         return text;
     }
 
+    /** A number without its exponent, if it has one. Other text is left as it is. */
+    public String decimal(Field field) {
+        String text = text(field);
+        return text.indexOf('e') < 0 && text.indexOf('E') < 0 ? text : plain(field, text);
+    }
+
     public long number(Field field, long min, long max) {
+        String text = text(field);
         try {
-            long value = Long.parseLong(text(field));
+            long value = Long.parseLong(text.indexOf('.') < 0 ? decimal(field) : plain(field, text));
             if (value >= min && value <= max) {
                 return value;
             }
@@ -141,6 +152,18 @@ public final class Fields {
         if (!unread.isEmpty()) {
             throw new BadRequest("this request takes no " + unread.iterator().next());
         }
+    }
+
+    /** The bounds keep a short text from standing for a huge one. */
+    private static String plain(Field field, String text) {
+        if (text.length() > MAX_DIGITS || !NUMBER.matcher(text).matches()) {
+            return text;
+        }
+        BigDecimal value = new BigDecimal(text).stripTrailingZeros();
+        if (Math.abs(value.scale()) > MAX_DIGITS / 2) {
+            throw new BadRequest(field + " is too " + (value.scale() < 0 ? "large" : "fine"));
+        }
+        return value.toPlainString();
     }
 
     private static Fields readObject(JsonParser parser, boolean outermost) throws IOException {

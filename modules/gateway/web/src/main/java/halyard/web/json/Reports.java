@@ -38,7 +38,13 @@ public final class Reports {
     }
 
     public static JsonOut fill(EventReader event, OwnFill own, Instrument instrument, int shard, boolean repeat) {
-        JsonOut out = stamp(JsonOut.of("fill"), event, instrument, shard)
+        return fill(JsonOut.of("fill"), event, own, instrument, shard, repeat);
+    }
+
+    /** Adds a fill's fields to an object that has its type. */
+    public static JsonOut fill(
+            JsonOut out, EventReader event, OwnFill own, Instrument instrument, int shard, boolean repeat) {
+        stamp(out, event, instrument, shard)
                 .integer("account", own.account)
                 .id("client_id", own.orderName)
                 .wide("order_id", own.orderId);

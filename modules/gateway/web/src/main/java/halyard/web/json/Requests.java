@@ -116,7 +116,7 @@ public final class Requests {
     private static long steps(Fields fields, Field field, Step step, long max) {
         long count;
         try {
-            count = step.count(fields.text(field));
+            count = step.count(fields.decimal(field));
         } catch (IllegalArgumentException e) {
             throw new BadRequest(field + ": " + e.getMessage());
         }

@@ -8,7 +8,6 @@ import halyard.gateway.core.Login;
 import halyard.gateway.core.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
-import halyard.venue.Firm;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
 import java.util.ArrayDeque;
@@ -21,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * question, and ends when nobody has asked for a while.
  */
 abstract class FeedView extends QuietClient {
-    /** It owns no account. */
-    private static final Login PUBLIC = new Login(new Firm(0, "public", 1, 0, List.of()), "");
-
     private static final long IDLE_LIMIT_NS = 60_000_000_000L;
     private static final long WAIT_LIMIT_NS = 1_500_000_000;
     private static final int MAX_WAITING = 256;
@@ -43,7 +39,7 @@ abstract class FeedView extends QuietClient {
         this.core = core;
         this.shard = shard;
         this.onClosed = onClosed;
-        session = core.open(PUBLIC, 0, List.of(), this);
+        session = core.open(Login.PUBLIC, 0, List.of(), this);
     }
 
     static void rejectForRoom(Reply reply) {

@@ -46,7 +46,7 @@ public final class MarketData {
     }
 
     public void instruments(Consumer<byte[]> answer) {
-        cores.use(core -> {
+        cores.usePatiently(core -> {
             if (!core.instruments().equals(listed) || core.instruments().version() != listedVersion) {
                 listed = core.instruments();
                 listedVersion = listed.version();
@@ -92,7 +92,7 @@ public final class MarketData {
     private void ask(Fields fields, Reply reply, BiConsumer<GatewayCore, Instrument> work) {
         String symbol = fields.text(Field.INSTRUMENT);
         fields.requireAllRead();
-        cores.use(core -> {
+        cores.usePatiently(core -> {
             try {
                 work.accept(core, Requests.instrument(symbol, core));
             } catch (BadRequest e) {

@@ -29,7 +29,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         void onSweep();
 
         /** The bytes could not be decoded. It must close the peer. */
-        void onMalformed(String reason);
+        void onMalformed(DecoderException problem);
 
         void onClosed();
     }
@@ -225,9 +225,9 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (open
                 && protocol != null
-                && cause instanceof DecoderException
+                && cause instanceof DecoderException problem
                 && !(cause.getCause() instanceof IOException)) {
-            protocol.onMalformed(String.valueOf(cause.getMessage()));
+            protocol.onMalformed(problem);
         } else if (open) {
             abort();
         }

@@ -12,7 +12,10 @@ import halyard.web.json.Reports;
 import halyard.web.net.Peer;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
@@ -20,6 +23,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket: its frames, its logon and its end. */
@@ -40,10 +44,10 @@ final class SocketConnection implements Peer.Protocol {
 
     private final SocketServer server;
     private final ByteBuffer head = ByteBuffer.allocate(2 + Long.BYTES);
-    /** What was read along with the logon, while the core is still being built. Nothing more is read meanwhile. */
+    /** What was read after the logon, while the core is still being built. After one such read, no more follow. */
     private final List<Early> early = new ArrayList<>();
 
-    private boolean loggingOn;
+    private @Nullable Logon accepted;
     private @Nullable SocketSession session;
 
     SocketConnection(SocketServer server, Peer peer) {
@@ -68,10 +72,7 @@ final class SocketConnection implements Peer.Protocol {
     }
 
     void close(Closing cause, String reason) {
-        if (peer.isOpen()) {
-            send(JsonOut.of("close").name("cause", cause).text("reason", reason));
-            close(cause.status(), Names.of(cause));
-        }
+        close(cause, cause.status(), reason);
     }
 
     @Override
@@ -84,16 +85,17 @@ final class SocketConnection implements Peer.Protocol {
         } else if (message instanceof PingWebSocketFrame ping) {
             byte[] payload = ByteBufUtil.getBytes(ping.content());
             peer.write(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload)), CONTROL_BYTES);
-        } else if (message instanceof CloseWebSocketFrame) {
-            close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+        } else if (message instanceof CloseWebSocketFrame closing) {
+            int code = closing.statusCode();
+            end(code < 0 ? new CloseWebSocketFrame() : new CloseWebSocketFrame(code, ""));
         } else if (!(message instanceof PongWebSocketFrame)) {
-            onMalformed("send JSON in text frames");
+            close(Closing.MALFORMED, WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "send JSON in text frames");
         }
     }
 
     @Override
     public void onSweep() {
-        if (session == null && !loggingOn && peer.silenceNs() > LOGON_LIMIT_NS) {
+        if (session == null && accepted == null && peer.silenceNs() > LOGON_LIMIT_NS) {
             close(Closing.SILENT, "no logon came within 5 seconds");
         } else if (peer.silenceNs() > SILENCE_LIMIT_NS) {
             close(Closing.SILENT, "nothing came for 10 seconds; send a ping every second");
@@ -103,8 +105,14 @@ final class SocketConnection implements Peer.Protocol {
     }
 
     @Override
-    public void onMalformed(String reason) {
-        close(Closing.MALFORMED, reason);
+    public void onMalformed(DecoderException problem) {
+        WebSocketCloseStatus status = WebSocketCloseStatus.PROTOCOL_ERROR;
+        if (problem instanceof CorruptedWebSocketFrameException corrupted) {
+            status = corrupted.closeStatus();
+        } else if (problem instanceof TooLongFrameException) {
+            status = WebSocketCloseStatus.MESSAGE_TOO_BIG;
+        }
+        close(Closing.MALFORMED, status, Objects.requireNonNullElse(problem.getMessage(), status.reasonText()));
     }
 
     @Override
@@ -117,13 +125,18 @@ final class SocketConnection implements Peer.Protocol {
     private void onText(byte[] json) {
         if (session != null) {
             session.onRequest(json, peer.expiryNs());
-        } else if (loggingOn) {
+        } else if (accepted != null) {
             early.add(new Early(json, peer.expiryNs()));
+            if (early.size() == 1) {
+                // It may be an action, whose time is running.
+                peer.channel().config().setAutoRead(false);
+                server.cores.use(this::finishLogon);
+            }
         } else {
             try {
                 startLogon(Fields.ofJson(json));
             } catch (BadRequest e) {
-                onMalformed(e.reason());
+                close(Closing.MALFORMED, e.reason());
             }
         }
     }
@@ -141,15 +154,15 @@ final class SocketConnection implements Peer.Protocol {
         } else if (!peer.admit(login.firm())) {
             close(Closing.UNAVAILABLE, "this gateway has all the connections that it takes");
         } else {
-            loggingOn = true;
-            peer.channel().config().setAutoRead(false);
-            server.cores.use(core -> finishLogon(logon, core));
+            accepted = logon;
+            server.cores.usePatiently(this::finishLogon);
         }
     }
 
     /** The key is checked again, since it may have been revoked during the wait. */
-    private void finishLogon(Logon logon, GatewayCore core) {
-        Login login = peer.isOpen() ? authenticate(logon) : null;
+    private void finishLogon(GatewayCore core) {
+        Logon logon = Objects.requireNonNull(accepted);
+        Login login = peer.isOpen() && session == null ? authenticate(logon) : null;
         if (login == null) {
             return;
         }
@@ -174,8 +187,15 @@ final class SocketConnection implements Peer.Protocol {
         return login;
     }
 
-    private void close(WebSocketCloseStatus status, String reason) {
-        peer.write(new CloseWebSocketFrame(status, reason), CONTROL_BYTES);
+    private void close(Closing cause, WebSocketCloseStatus status, String reason) {
+        if (peer.isOpen()) {
+            send(JsonOut.of("close").name("cause", cause).text("reason", reason));
+            end(new CloseWebSocketFrame(status, Names.of(cause)));
+        }
+    }
+
+    private void end(CloseWebSocketFrame frame) {
+        peer.write(frame, CONTROL_BYTES);
         peer.close();
     }
 }

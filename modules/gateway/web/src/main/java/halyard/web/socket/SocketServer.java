@@ -4,12 +4,14 @@ import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
+import halyard.web.orders.ChainFollower;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
@@ -26,13 +28,15 @@ public final class SocketServer {
     final Host host;
     final OnDemandCore cores;
     final MarketData market;
+    final ChainFollower.Shared chains;
     final FeedMessages feed = new FeedMessages();
     final int shardCount;
 
-    public SocketServer(Host host, OnDemandCore cores, MarketData market) {
+    public SocketServer(Host host, OnDemandCore cores, MarketData market, ChainFollower.Shared chains) {
         this.host = host;
         this.cores = cores;
         this.market = market;
+        this.chains = chains;
         shardCount = host.venue().current().shardCount();
     }
 
@@ -56,7 +60,9 @@ public final class SocketServer {
         }
         ChannelPipeline pipeline = peer.channel().pipeline();
         if (pipeline.context(peer) != null) {
-            pipeline.addBefore(pipeline.context(peer).name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
+            String last = pipeline.context(peer).name();
+            pipeline.addBefore(last, null, new Utf8FrameValidator(false));
+            pipeline.addBefore(last, null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
         }
         peer.speak(new SocketConnection(this, peer));
         return true;

@@ -27,6 +27,7 @@ import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
+import halyard.web.orders.ChainFollower;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ final class SocketSession implements Client {
     private final SocketConnection connection;
     private final GatewayCore core;
     private final Session session;
+    private final ChainFollower actions;
     /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
     private final Map<Long, StatusQuery> statusQueries = new HashMap<>();
 
@@ -53,6 +55,7 @@ final class SocketSession implements Client {
         this.connection = connection;
         this.core = core;
         session = core.open(login, logon.session(), logon.cursors(), this);
+        actions = new ChainFollower(server.chains, core, login, session, this);
         if (logon.graceMs() != 0) {
             session.cancelOnDisconnect(logon.graceMs());
         }
@@ -60,7 +63,7 @@ final class SocketSession implements Client {
     }
 
     void close() {
-        session.close();
+        actions.afterActions(session::close);
     }
 
     void onRequest(byte[] json, long expiresNs) {
@@ -83,6 +86,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onTick() {
+        actions.advance();
         connection.send(FeedMessages.heartbeat(
                 session, core, server.shardCount, connection.peer.silenceNs(), connection.peer.clockNs()));
     }
@@ -179,6 +183,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
+        actions.abandon();
         Closing closing = switch (cause) {
             case TOO_SLOW -> Closing.TOO_SLOW;
             case SUPERSEDED -> Closing.SUPERSEDED;
@@ -198,7 +203,7 @@ final class SocketSession implements Client {
             case "mass_cancel" -> {
                 MassCancel cancel = Requests.massCancel(fields, core);
                 fields.requireAllRead();
-                session.massCancel(request, cancel);
+                actions.afterActions(() -> session.massCancel(request, cancel));
             }
             case "order_status" -> {
                 Requests.OrderName name = Requests.orderName(fields, core);
@@ -233,7 +238,7 @@ final class SocketSession implements Client {
         Requests.Attempt attempt = Requests.attempt(kind, fields, core);
         long deadlineNs = kind.isUrgent() ? expiresNs : fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
         fields.requireAllRead();
-        session.submit(request, attempt.action(), attempt.resubmission(), deadlineNs);
+        actions.submit(request, attempt, deadlineNs);
     }
 
     private void subscribe(long request, Fields fields) {

@@ -1,0 +1,86 @@
+package halyard.web;
+
+import static halyard.web.Caller.assertHas;
+import static halyard.web.Caller.order;
+import static halyard.web.Caller.with;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class ChainsTest extends VenueTest {
+    private static final String TERMS = "'price':2,'quantity':5";
+
+    @Test
+    void anyIdOfTheChainNamesTheOrderAtAnyGateway() {
+        north.place(101, "I3", "a", "buy", "5", "1");
+        south.post("/v1/orders/replace", with(action(101, "b", "a"), TERMS)).ok();
+        assertHas(
+                north.post("/v1/orders/replace", with(action(101, "c", "b"), TERMS))
+                        .ok(),
+                "{'ref_id':'a','open_quantity':'5'}");
+        assertHas(
+                south.post("/v1/orders/reduce", with(action(101, "d", "c"), "'quantity':1"))
+                        .ok(),
+                "{'open_quantity':'4'}");
+
+        assertHas(north.post("/v1/orders/cancel", action(101, "e", "d")).ok(), "{'outcome':'cancelled','ref_id':'a'}");
+        assertHas(south.post("/v1/orders/cancel", action(101, "e", "d")).ok(), "{'outcome':'cancelled','repeat':true}");
+    }
+
+    @Test
+    void anIdThatHasNoAnswerYetNamesTheOrderToo() throws IOException {
+        try (var socket = new RawSocket(north.address())) {
+            socket.write(RawSocket.post("/v1/orders", order(102, "I3", "a", "buy", "5", "1"))
+                    + RawSocket.post("/v1/orders/replace", with(action(102, "b", "a"), TERMS))
+                    + RawSocket.post("/v1/orders/replace", with(action(102, "c", "b"), TERMS))
+                    + RawSocket.post("/v1/orders/cancel", action(102, "d", "c")));
+            for (int i = 0; i < 3; i++) {
+                assertThat(socket.response()).contains("\"open_quantity\":\"5\"");
+            }
+            assertThat(socket.response()).contains("\"outcome\":\"cancelled\"");
+        }
+    }
+
+    @Test
+    void nothingOvertakesAnActionThatIsBeingLookedUp() throws IOException {
+        try (var socket = new RawSocket(north.address())) {
+            socket.write(RawSocket.post("/v1/orders/cancel", action(103, "c", "a"))
+                    + RawSocket.post("/v1/orders", order(103, "I3", "a", "buy", "5", "1"))
+                    + RawSocket.post("/v1/orders", order(103, "I3", "b", "buy", "5", "1"))
+                    + RawSocket.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'account','account':103}"));
+            assertThat(socket.response()).contains("\"outcome\":\"reserved\"");
+            assertThat(socket.response()).doesNotContain("\"outcome\":\"rested\"");
+            assertThat(socket.response()).contains("\"outcome\":\"rested\"");
+            assertThat(socket.response()).contains("\"type\":\"mass_cancelled\",\"cancelled\":\"1\"");
+        }
+    }
+
+    @Test
+    void aWebSocketsCancelIsCarriedOutThoughItClosesAtOnce() throws IOException {
+        south.place(104, "I3", "a", "buy", "5", "1");
+        south.post("/v1/orders/replace", with(action(104, "b", "a"), TERMS)).ok();
+        try (var socket = new RawSocket(north.address())) {
+            socket.upgrade().frame("{'type':'logon','key':'key-1','session':4}").readThrough("logon_accepted");
+            String cancel = with(action(104, "c", "b"), "'type':'cancel'").replace('\'', '"');
+            socket.write("\u0081" + (char) (0x80 | cancel.length()) + "\0\0\0\0" + cancel + "\u0088\u0080\0\0\0\0");
+            socket.rest();
+        }
+        TestVenue.await(
+                () -> south.get("/v1/orders?account=104").ok().get("orders").isEmpty());
+    }
+
+    @Test
+    void anotherFirmCanNeitherFollowAChainNorBendIt() {
+        south.place(105, "I3", "a", "buy", "5", "1");
+        south.post("/v1/orders/replace", with(action(105, "b", "a"), TERMS)).ok();
+        rival.post("/v1/orders/cancel", action(105, "c", "b")).refuses(400, "not the firm's");
+        rival.post("/v1/orders", order(105, "I3", "b", "buy", "1", "1")).refuses(400, "not the firm's");
+
+        assertHas(north.post("/v1/orders/cancel", action(105, "c", "b")).ok(), "{'outcome':'cancelled'}");
+    }
+
+    private static String action(int account, String id, String refId) {
+        return "{'account':%d,'instrument':'I3','client_id':'%s','ref_id':'%s'}".formatted(account, id, refId);
+    }
+}
