@@ -48,6 +48,33 @@ Philadelphia parses, checks and frames messages, on the adapter's own loop. Its 
 ResendRequest, which would lose reports, and hides the Heartbeats that are our receipts. Its parser trusts BodyLength, so it gets one measured
 message at a time. QuickFIX/J, with its own threads and message store, is the test client.
 
+## Our session layer, or an engine's
+
+The QuickFIX project's 59 acceptance definitions showed how far the session layer was from FIX 4.4: 29 passed. So we weighed an engine's again, by its design; none was built in or timed.
+
+| option | for | against |
+| --- | --- | --- |
+| QuickFIX/J's `Session` | Its own tests come from those definitions. | It needs both exact numbers from its store before it reads a Logon, so resuming in another site would still be our code, behind `MessageStore`. It ends a Logon whose number is too low, which 0.1.0's clients rely on. It brings its own threads and a map of strings for each message, and would not know how long an order waited in the socket. |
+| Artio | Fast, and well kept. | It keeps numbers and messages in a local Aeron archive, so the same problem remains, with a media driver and generated codecs as well. |
+| Philadelphia's | Already a dependency. | See above: it fills over every resend. |
+| Keep ours | The hard part, resuming, is ours in every case. | We must keep the rules right ourselves. |
+
+We kept ours, and 48 now pass. [docs/fix.md](../docs/fix.md#differences-from-fix-44) gives the reasons for the rest.
+
+A default initiator doesn't say which number it expects, and ends a session whose Logon is answered with a lower one. A higher one only makes it ask for
+the gap. So a mark holds a ceiling, kept ahead of the numbers in use. Holding messages at the ceiling would make it exact, but would also hold back retryable
+rejects while there is no primary. Passing it costs only another logon. The replay waits for the client's ResendRequest, since a long one would push itself out of the resend buffer.
+
+A name needs a session number. A hash alone could give two names one stream of reports, and a table in the venue file would need the operator for each
+new session. So the name is journalled like a mark, under the first free number from its hash on.
+
+## An ID under the wrong symbol
+
+A cancel with a live order's ID and another of the firm's symbols got OrdStatus 8, as FIX prescribes for an unknown order. An order manager that goes by ClOrdID
+would take the order for dead. Refusing it unsequenced would break firms that use one ID under several symbols, whose cancel must still reserve it. Answering every
+unknown order without a status would break 0.1.0's clients. So it is sequenced as before, and the answer has the live order's status. The history is indexed by account,
+symbol and ID together, so only orders that the gateway follows can be found.
+
 ## What went wrong
 
 - We expected an initiator to try its next host after a refused Logon. QuickFIX/J 2.3.1 goes back to its first host after any TCP connection that succeeded,

@@ -1,36 +1,64 @@
 package halyard.fix;
 
 import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Header;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 
 /** A request with a term that the venue doesn't have, such as a stop price, is refused rather than half obeyed. */
 final class AllowedTags {
-    /** The standard header, but for its encrypted and XML parts. */
-    private static final int[] HEADER = {34, 35, 43, 49, 50, 52, 56, 57, 97, 115, 116, 122, 128, 129, 142, 143, 347, 369
+    /** A repeating group. Each entry has one {@code first}, and {@code members} has those of nested groups too. */
+    private record Group(int first, IntHashSet members) {}
+
+    private static final int LAST_OF_FIX_4_4 = 956;
+
+    // These can't change what an order does. docs/fix.md names them.
+    private static final int[] NOTES = {58, 60, 75, 229, 354, 355, 376, 377, 494, 526, 583, 586};
+    private static final int[] OF_THE_CLIENT = {47, 76, 109, 453, 528, 529, 581, 582, 660, 1028};
+    private static final int[] HANDLING = {12, 13, 21, 70, 77, 100, 140, 203, 479, 544, 589, 590, 591, 635, 775};
+    private static final int[] OF_THE_INSTRUMENT = {
+        15, 22, 48, 106, 107, 167, 207, 223, 225, 228, 231, 255, 348, 349, 350, 351, 454, 460, 461, 470, 471, 472, 543,
+        762
     };
-    /** Notes and descriptions, which can't change what an order does. docs/fix.md names them. */
-    private static final int[] IGNORED = {15, 21, 22, 48, 58, 60, 100, 167, 207, 354, 355, 453, 526, 528};
-    /** Of the group Parties, which is ignored too. */
-    private static final IntHashSet PARTY = setOf(new int[] {447, 448, 452});
+
+    /** Terms that are accepted at the one value which says nothing new: regular settlement, per unit, and so on. */
+    private static final Int2ObjectHashMap<String> USUAL = new Int2ObjectHashMap<>();
+
+    private static final Int2ObjectHashMap<Group> GROUPS = new Int2ObjectHashMap<>();
+
+    static {
+        USUAL.put(63, "0");
+        USUAL.put(114, "N");
+        USUAL.put(121, "N");
+        USUAL.put(423, "2");
+        USUAL.put(854, "0");
+        GROUPS.put(386, new Group(336, setOf(new int[] {336, 625})));
+        GROUPS.put(453, new Group(448, setOf(new int[] {447, 448, 452, 523, 802, 803})));
+        GROUPS.put(454, new Group(455, setOf(new int[] {455, 456})));
+        GROUPS.put(627, new Group(628, setOf(new int[] {628, 629, 630})));
+        GROUPS.put(802, new Group(523, setOf(new int[] {523, 803})));
+    }
+
+    /** The members of the groups that are ignored. */
+    private static final IntHashSet REPEATED = setOf(new int[] {447, 448, 452, 455, 456, 523, 628, 629, 630, 802, 803});
 
     private static final int[] SCOPE = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL, Tag.SIDE};
     private static final int[] TERMS = {Tag.ORDER_QTY, Tag.ORD_TYPE, Tag.PRICE, Tag.TIME_IN_FORCE, Tag.EXEC_INST};
     private static final int[] NAMED = {Tag.ORIG_CL_ORD_ID, Tag.ORDER_ID};
 
-    private static final IntHashSet NEW_ORDER = setOf(HEADER, IGNORED, SCOPE, TERMS);
-    private static final IntHashSet REPLACE = setOf(HEADER, IGNORED, SCOPE, TERMS, NAMED);
-    private static final IntHashSet CANCEL =
-            setOf(HEADER, IGNORED, SCOPE, NAMED, new int[] {Tag.ORDER_QTY, Tag.REDUCE_QTY});
-    private static final IntHashSet STATUS =
-            setOf(HEADER, IGNORED, SCOPE, new int[] {Tag.ORDER_ID, Tag.ORD_STATUS_REQ_ID});
-
-    private static final IntHashSet MASS_CANCEL = setOf(HEADER, IGNORED, new int[] {
-        Tag.CL_ORD_ID, Tag.MASS_CANCEL_REQUEST_TYPE, Tag.SYMBOL, Tag.ACCOUNT, Tag.ORDER_SESSION
-    });
+    private static final IntHashSet NEW_ORDER = request(SCOPE, TERMS);
+    private static final IntHashSet REPLACE = request(SCOPE, TERMS, NAMED);
+    private static final IntHashSet CANCEL = request(SCOPE, TERMS, NAMED, new int[] {Tag.REDUCE_QTY});
+    private static final IntHashSet STATUS = request(SCOPE, TERMS, new int[] {Tag.ORDER_ID, Tag.ORD_STATUS_REQ_ID});
+    private static final IntHashSet MASS_CANCEL = request(
+            new int[] {Tag.CL_ORD_ID, Tag.MASS_CANCEL_REQUEST_TYPE, Tag.SYMBOL, Tag.ACCOUNT, Tag.ORDER_SESSION});
+    private static final IntHashSet TEST = setOf(new int[] {Tag.TEST_REQ_ID});
 
     private AllowedTags() {}
 
@@ -40,18 +68,43 @@ final class AllowedTags {
             case MsgType.REPLACE -> REPLACE;
             case MsgType.CANCEL -> CANCEL;
             case MsgType.MASS_CANCEL -> MASS_CANCEL;
-            default -> STATUS;
+            case MsgType.STATUS_REQUEST -> STATUS;
+            default -> TEST;
         };
         for (int i = 0; i < message.getFieldCount(); i++) {
             int tag = message.tagAt(i);
-            if (!allowed.contains(tag)) {
-                if (!PARTY.contains(tag)) {
-                    throw new Malformed(tag, Malformed.TAG_NOT_FOR_THIS_TYPE, "is not supported in this message");
+            if (GROUPS.containsKey(tag)) {
+                checkCount(message, i);
+            }
+            if (Header.isEnvelope(tag) || allowed.contains(tag)) {
+                if (message.indexOf(tag) != i) {
+                    throw new Malformed(tag, Malformed.TAG_TWICE, "comes twice");
                 }
-            } else if (message.indexOf(tag) != i) {
-                throw new Malformed(tag, Malformed.TAG_TWICE, "comes twice");
+            } else if (USUAL.containsKey(tag)) {
+                Fields.oneOf(message, tag, USUAL.get(tag));
+            } else if (!REPEATED.contains(tag)) {
+                int reason = tag > LAST_OF_FIX_4_4 ? Malformed.INVALID_TAG : Malformed.TAG_NOT_FOR_THIS_TYPE;
+                throw new Malformed(tag, reason, "is not supported in this message");
             }
         }
+    }
+
+    private static void checkCount(FIXMessage message, int index) {
+        int tag = message.tagAt(index);
+        Group group = GROUPS.get(tag);
+        int entries = 0;
+        for (int i = index + 1; i < message.getFieldCount() && group.members.contains(message.tagAt(i)); i++) {
+            entries += message.tagAt(i) == group.first ? 1 : 0;
+        }
+        if (Fields.numberOrNegative(message.valueAt(index)) != entries) {
+            throw new Malformed(tag, Malformed.WRONG_GROUP_COUNT, "must count its group's " + entries + " entries");
+        }
+    }
+
+    private static IntHashSet request(int[]... lists) {
+        IntHashSet set = setOf(lists);
+        List.of(NOTES, OF_THE_CLIENT, HANDLING, OF_THE_INSTRUMENT).forEach(ignored -> set.addAll(setOf(ignored)));
+        return set;
     }
 
     private static IntHashSet setOf(int[]... lists) {

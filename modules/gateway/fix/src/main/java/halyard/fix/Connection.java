@@ -34,6 +34,7 @@ final class Connection extends ByteToMessageDecoder {
     private final InputClock inputClock;
     private @Nullable Sender sender;
     private @Nullable FixSession session;
+    private @Nullable NameClaim claim;
     private int garbledBytes;
     /** Still to come, of a message that was too long. */
     private int excessBytes;
@@ -75,6 +76,14 @@ final class Connection extends ByteToMessageDecoder {
         }
     }
 
+    /** A reset of the numbers is a new logon, since unanswered requests and marks go by the old ones. */
+    void startAgain(FIXMessage message, Logon logon, GatewayCore core) {
+        Objects.requireNonNull(session).onClosed();
+        session = null;
+        sender = Logon.senderTo(message, server, outbox);
+        open(logon, core);
+    }
+
     void logOut(String reason) {
         if (!closed) {
             if (sender == null) {
@@ -90,6 +99,9 @@ final class Connection extends ByteToMessageDecoder {
         if (!closed) {
             closed = true;
             server.forget(this);
+            if (claim != null) {
+                claim.close();
+            }
             if (session != null) {
                 session.onClosed();
             }
@@ -142,6 +154,8 @@ final class Connection extends ByteToMessageDecoder {
         garbledBytes += server.reader.garbledBytes();
         if (session == null && garbledBytes > 0) {
             logOut("the first message must be a FIX.4.4 Logon, with the right BodyLength and CheckSum");
+        } else if (server.reader.sawAnotherVersion()) {
+            logOut("BeginString must be FIX.4.4");
         } else if (garbledBytes > MAX_GARBLED_BYTES) {
             logOut("over " + MAX_GARBLED_BYTES + " bytes were garbled");
         } else if (message != null && session != null) {
@@ -159,7 +173,7 @@ final class Connection extends ByteToMessageDecoder {
             if (flaw != null) {
                 throw flaw;
             }
-            Logon logon = Logon.read(message);
+            Logon logon = Logon.read(message, null);
             if (server.cores.authenticate(logon.key()) == null) {
                 logOut("no firm has this key");
             } else {
@@ -176,6 +190,9 @@ final class Connection extends ByteToMessageDecoder {
             logOut("no firm has this key");
         } else if (!server.admit(this, core)) {
             logOut("this gateway has all the FIX sessions it can take");
+        } else if (logon.session() == 0) {
+            claim = new NameClaim(
+                    server, this, core, login, logon.senderCompId(), found -> open(logon.withSession(found), core));
         } else {
             session = new FixSession(server, this, core, login, logon);
         }

@@ -46,7 +46,7 @@ final class Desk extends QuietClient {
         orders = new Orders(seat);
         marks = new Marks(seat, session, orders);
         requests = new Requests(seat, session, orders, marks, refusals);
-        invalidRequests = new InvalidRequests(seat, session, requests, refusals);
+        invalidRequests = new InvalidRequests(seat, session, orders, requests, refusals);
         reader = new RequestReader(seat, orders);
         writer = new ReportWriter(seat);
         reports = new Reports(seat, orders, writer);
@@ -167,10 +167,13 @@ final class Desk extends QuietClient {
             case CANCELLED -> order.end(Order.CANCELLED, state.filledQuantity);
             default -> order.end(Order.REJECTED, 0);
         }
-        if (request.flaw == null) {
-            writer.status(request, order, seen, position);
+        Order meant = order.id == 0 ? orders.elsewhere(request.action, request.firstId()) : null;
+        if (request.flaw != null) {
+            refusals.invalid(request, (meant == null ? order : meant).status, order.id);
+        } else if (meant != null) {
+            refusals.invalid(request, seat.whereIs(meant));
         } else {
-            refusals.invalid(request, order.status, order.id);
+            writer.status(request, order, seen, position);
         }
     }
 

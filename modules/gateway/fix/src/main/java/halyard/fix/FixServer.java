@@ -46,7 +46,7 @@ final class FixServer implements Duty {
     private final Set<Connection> strangers = new LinkedHashSet<>();
 
     private final Set<Connection> members = new LinkedHashSet<>();
-    private final ArrayDeque<FixSession> stirred = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> stirred = new ArrayDeque<>();
     private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
     private @Nullable Channel listener;
     private boolean withdrawn;
@@ -72,7 +72,7 @@ final class FixServer implements Duty {
             reachedNs = core.awakeNs();
         }
         strangers.remove(connection);
-        return members.size() < MAX_SESSIONS && members.add(connection);
+        return members.contains(connection) || (members.size() < MAX_SESSIONS && members.add(connection));
     }
 
     void forget(Connection connection) {
@@ -80,9 +80,9 @@ final class FixServer implements Duty {
         members.remove(connection);
     }
 
-    /** Has the session advanced at the end of this turn, when it may call the core. */
-    void stir(FixSession session) {
-        stirred.add(session);
+    /** Runs a step at the end of this turn, when it may call the core. */
+    void stir(Runnable step) {
+        stirred.add(step);
     }
 
     void flushSoon(Outbox outbox) {
@@ -97,7 +97,7 @@ final class FixServer implements Duty {
             tick(nowNs);
         }
         for (int due = stirred.size(); due > 0; due--) {
-            stirred.remove().advance();
+            stirred.remove().run();
         }
         while (!unflushed.isEmpty()) {
             unflushed.remove().flush();

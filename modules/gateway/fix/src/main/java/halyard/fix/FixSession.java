@@ -5,6 +5,7 @@ import com.paritytrading.philadelphia.FIXValue;
 import halyard.fix.HeldMessages.Held;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Header;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
@@ -20,7 +21,12 @@ final class FixSession {
     /** A shard that is slower than this doesn't hold up the others. */
     private static final long SHARDS_LIMIT_NS = 1_000_000_000;
 
-    private static final long LOGON_LIMIT_NS = 4_000_000_000L;
+    static final long LOGON_LIMIT_NS = 4_000_000_000L;
+
+    private static final long RESEND_WAIT_NS = 1_000_000_000;
+    /** Many engines count in 32 bits. */
+    private static final long MAX_FIRST_NUMBER = 2_000_000_000;
+
     private static final long LOGOUT_LIMIT_NS = 1_000_000_000;
 
     private enum State {
@@ -37,6 +43,7 @@ final class FixSession {
     private final Sender sender;
     private final Sequencing sequencing;
     private final Desk desk;
+    private final Runnable advance = this::advance;
     private final long heartbeatNs;
     private State state = State.LOGGING_ON;
     private long stateNs;
@@ -45,6 +52,9 @@ final class FixSession {
     private long numberAtTick;
     /** It has been silent for too long, and has been sent a TestRequest. */
     private boolean testing;
+
+    /** The replay waits for the client's ResendRequest, or it would all lie behind the gap, and be asked for again. */
+    private boolean awaitsResendRequest;
 
     private boolean stirred;
 
@@ -70,32 +80,40 @@ final class FixSession {
         testing = false;
         FIXValue numberText = message.valueOf(Tag.MSG_SEQ_NUM);
         long number = numberText == null ? -1 : Fields.numberOrNegative(numberText);
-        if (number < 1) {
+        if (number < (MsgType.of(message) == MsgType.SEQUENCE_RESET ? 0 : 1)) {
             connection.logOut("tag 34 (MsgSeqNum) must be a number from 1 up");
             return;
         }
         try {
             requireCompId(message, Tag.SENDER_COMP_ID, logon.senderCompId());
             requireCompId(message, Tag.TARGET_COMP_ID, logon.targetCompId());
-            if (sequencing.admits(message, number, heardNs)) {
+            if (MsgType.of(message) == MsgType.LOGON && Fields.flag(message, Tag.RESET_SEQ_NUM_FLAG)) {
+                Logon again = Logon.read(message, logon.key());
+                connection.startAgain(message, again.withSession(logon.session()), core);
+            } else if (sequencing.admits(message, number, heardNs)) {
                 dispatch(message, number, connection.expiryNs());
             }
         } catch (Malformed e) {
             desk.refusals.malformed(message, number, e);
-            if (e.reason == Malformed.WRONG_COMP_ID) {
+            if (e.endsSession()) {
                 connection.logOut(e.text);
             }
         }
         serveHeld();
+        if (awaitsResendRequest) {
+            awaitsResendRequest = false;
+            stir();
+        }
     }
 
     /** Does what had to wait for an answer from a replica, or until the core could be called. */
-    void advance() {
+    private void advance() {
         stirred = false;
         if (state == State.CLOSED) {
             return;
         }
-        desk.marks.advance(isLoggedOn());
+        awaitsResendRequest &= core.awakeNs() - stateNs < RESEND_WAIT_NS;
+        desk.marks.advance(isLoggedOn() && !awaitsResendRequest);
         boolean late = core.awakeNs() - stateNs > (state == State.LOGGING_ON ? SHARDS_LIMIT_NS : LOGOUT_LIMIT_NS);
         if (state == State.LOGGING_ON && desk.marks.areFound(late)) {
             acceptLogon();
@@ -117,7 +135,7 @@ final class FixSession {
     private void stir() {
         if (!stirred) {
             stirred = true;
-            server.stir(this);
+            server.stir(advance);
         }
     }
 
@@ -143,14 +161,18 @@ final class FixSession {
         if (flaw != null) {
             throw flaw;
         }
-        switch (MsgType.of(message)) {
+        char type = MsgType.of(message);
+        Header.check(message);
+        switch (type) {
             case MsgType.HEARTBEAT -> {
+                AllowedTags.check(message, type);
                 if (Fields.has(message, Tag.TEST_REQ_ID)) {
                     desk.marks.onTestAnswered(Fields.required(message, Tag.TEST_REQ_ID));
                     stir();
                 }
             }
             case MsgType.TEST_REQUEST -> {
+                AllowedTags.check(message, type);
                 FIXValue id = Fields.required(message, Tag.TEST_REQ_ID);
                 sender.begin(MsgType.HEARTBEAT).put(Tag.TEST_REQ_ID, id);
                 sender.send();
@@ -161,21 +183,26 @@ final class FixSession {
                     stir();
                 }
             }
-            case MsgType.LOGON -> connection.logOut("a connection takes only one Logon");
+            case MsgType.LOGON -> connection.logOut("a second Logon must have ResetSeqNumFlag");
             case MsgType.REJECT, MsgType.BUSINESS_REJECT -> {} // Nothing can be taken back, and an answer could loop.
             default -> desk.onRequest(message, number, expiresNs);
         }
     }
 
     private void acceptLogon() {
+        long firstNumber = desk.marks.startNumbers();
+        if (logon.hidesNextExpected() && firstNumber > MAX_FIRST_NUMBER) {
+            connection.logOut("the session's message numbers are used up; log on with ResetSeqNumFlag");
+            return;
+        }
         enter(State.LOGGED_ON);
         heardNs = stateNs;
-        sequencing.start(desk.marks.firstUnanswered(), logon.number(), stateNs);
+        sequencing.start(desk.marks.firstUnanswered(), logon.number(), firstNumber, stateNs);
         Draft answer = sender.begin(MsgType.LOGON)
                 .put(Tag.ENCRYPT_METHOD, 0)
                 .put(Tag.HEART_BT_INT, logon.heartbeatSeconds())
                 .putFlag(Tag.RESET_SEQ_NUM_FLAG, logon.resets());
-        if (logon.saysNextExpected()) {
+        if (logon.nextExpected() > 0) {
             answer.put(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, sequencing.expected());
         }
         answer.putFlag(Tag.HISTORY_CHANGED, desk.marks.areOfAnEarlierEra())
@@ -183,8 +210,15 @@ final class FixSession {
         if (logon.graceMs() > 0) {
             answer.put(Tag.CANCEL_ON_DISCONNECT_MS, logon.graceMs());
         }
+        if (logon.isNamed()) {
+            answer.put(Tag.ORDER_SESSION, logon.session());
+        }
         sender.send();
-        desk.marks.advance(true);
+        awaitsResendRequest = logon.hidesNextExpected();
+        if (awaitsResendRequest) {
+            sequencing.askForGapBeforeLogon();
+        }
+        desk.marks.advance(!awaitsResendRequest);
         connection.readOn();
     }
 
@@ -200,6 +234,9 @@ final class FixSession {
     private void tick() {
         long nowNs = core.awakeNs();
         desk.requests.answerOverdue();
+        if (isLoggedOn()) {
+            desk.marks.keepCeilingAhead();
+        }
         if (desk.marks.hasWork()) {
             stir();
         }
@@ -218,7 +255,7 @@ final class FixSession {
             sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, "silent");
             sender.send();
         }
-        if (sender.nextNumber() == numberAtTick && nowNs - spokeNs >= heartbeatNs - heartbeatNs / 10) {
+        if (!testing && sender.nextNumber() == numberAtTick && nowNs - spokeNs >= heartbeatNs - heartbeatNs / 10) {
             sender.begin(MsgType.HEARTBEAT);
             sender.send();
         }
@@ -233,9 +270,10 @@ final class FixSession {
         stateNs = core.awakeNs();
     }
 
+    /** One that is missing or empty gets a Reject in its turn, and the session goes on. */
     private static void requireCompId(FIXMessage message, int tag, String expected) {
         FIXValue value = message.valueOf(tag);
-        if (value == null || !value.contentEquals(expected)) {
+        if (value != null && value.length() > 0 && !value.contentEquals(expected)) {
             throw new Malformed(tag, Malformed.WRONG_COMP_ID, "must be " + expected + ", as in the Logon");
         }
     }

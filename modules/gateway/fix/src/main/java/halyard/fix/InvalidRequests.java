@@ -17,13 +17,15 @@ import java.util.function.Consumer;
 final class InvalidRequests {
     private final Seat seat;
     private final Session session;
+    private final Orders orders;
     private final Requests requests;
     private final Refusals refusals;
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     /** A lookup's listener may not call the core itself. */
     private final ArrayDeque<Runnable> nextSteps = new ArrayDeque<>();
 
-    InvalidRequests(Seat seat, Session session, Requests requests, Refusals refusals) {
+    InvalidRequests(Seat seat, Session session, Orders orders, Requests requests, Refusals refusals) {
+        this.orders = orders;
         this.seat = seat;
         this.session = session;
         this.requests = requests;
@@ -79,7 +81,8 @@ final class InvalidRequests {
 
     private void refuse(Request request) {
         requests.take(request.number);
-        refusals.invalid(request, Order.REJECTED, 0);
+        Order meant = request.namedId == null ? null : orders.elsewhere(request.action, request.namedId);
+        refusals.invalid(request, meant == null ? Order.REJECTED : meant.status, 0);
     }
 
     private void lookUp(Request request, ClientId id, Consumer<Action> ifUsed, Runnable ifFree) {

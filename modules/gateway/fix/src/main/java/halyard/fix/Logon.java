@@ -10,13 +10,15 @@ import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a client's Logon asks for.
  *
+ * @param session 0 while the SenderCompID is a name whose number is not known
  * @param number its MsgSeqNum
- * @param saysNextExpected whether it has NextExpectedMsgSeqNum, so that its answer must too
+ * @param nextExpected its NextExpectedMsgSeqNum, or 0. If it has one, its answer must too.
  * @param graceMs for cancel-on-disconnect, or 0
  */
 record Logon(
@@ -27,7 +29,7 @@ record Logon(
         int heartbeatSeconds,
         long number,
         boolean resets,
-        boolean saysNextExpected,
+        long nextExpected,
         boolean replaysAll,
         long graceMs) {
     static final String ORDERS = "HALYARD";
@@ -35,8 +37,10 @@ record Logon(
 
     private static final int MAX_HEARTBEAT_SECONDS = 300;
     private static final int MAX_COMP_ID_LENGTH = 64;
+    private static final Pattern NAME = Pattern.compile("[ -~]{1,32}");
 
-    static Logon read(FIXMessage message) {
+    /** {@code knownKey} is that of the session which this Logon resets, if any. */
+    static Logon read(FIXMessage message, @Nullable String knownKey) {
         require(MsgType.of(message) == MsgType.LOGON, Tag.MSG_TYPE, "must be A (Logon) in the first message");
         FIXValue target = Fields.required(message, Tag.TARGET_COMP_ID);
         require(
@@ -45,10 +49,11 @@ record Logon(
                 "(TargetCompID) must be " + ORDERS + ", or " + DROP_COPY + " for a drop copy");
         FIXValue sender = Fields.required(message, Tag.SENDER_COMP_ID);
         long session = Fields.numberOrNegative(sender);
+        boolean numbered = session >= 1 && session <= SessionKey.MAX_NUMBER;
         require(
-                session >= 1 && session <= SessionKey.MAX_NUMBER,
+                numbered || NAME.matcher(sender.toString()).matches(),
                 Tag.SENDER_COMP_ID,
-                "(SenderCompID) must be the session's number, from 1 to " + SessionKey.MAX_NUMBER);
+                "(SenderCompID) must be the session's number, or a name of up to 32 printable ASCII characters");
         Fields.oneOf(message, Tag.ENCRYPT_METHOD, "0");
         long heartbeat = Fields.number(message, Tag.HEART_BT_INT);
         require(
@@ -63,19 +68,24 @@ record Logon(
                 Tag.NEXT_EXPECTED_MSG_SEQ_NUM,
                 "(NextExpectedMsgSeqNum) must be at least 1");
         require(
-                number == 1 || (number > 1 && saysNextExpected && !resets),
+                number == 1 || (number > 1 && !resets),
                 Tag.MSG_SEQ_NUM,
-                "(MsgSeqNum) must be 1, unless the Logon has NextExpectedMsgSeqNum (789) and no ResetSeqNumFlag");
-        require(Fields.has(message, Tag.PASSWORD), Tag.PASSWORD, "(Password) must hold the firm's key");
+                "(MsgSeqNum) must be at least 1, and 1 with ResetSeqNumFlag");
+        require(
+                knownKey != null || Fields.has(message, Tag.PASSWORD),
+                Tag.PASSWORD,
+                "(Password) must hold the firm's key");
         return new Logon(
-                Fields.required(message, Tag.PASSWORD).toString(),
+                knownKey != null
+                        ? knownKey
+                        : Fields.required(message, Tag.PASSWORD).toString(),
                 sender.toString(),
-                (int) session,
+                numbered ? (int) session : 0,
                 target.contentEquals(DROP_COPY),
                 (int) heartbeat,
                 number,
                 resets,
-                saysNextExpected,
+                saysNextExpected ? Fields.number(message, Tag.NEXT_EXPECTED_MSG_SEQ_NUM) : 0,
                 Fields.flag(message, Tag.REPLAY_ALL),
                 graceMs(message, target.contentEquals(DROP_COPY)));
     }
@@ -90,6 +100,37 @@ record Logon(
                 compId(message, Tag.TARGET_COMP_ID, ORDERS),
                 compId(message, Tag.SENDER_COMP_ID, "UNKNOWN"),
                 expected == null ? 1 : Math.max(1, Fields.numberOrNegative(expected)));
+    }
+
+    boolean isNamed() {
+        return !senderCompId.matches("0*" + session);
+    }
+
+    Logon withSession(int found) {
+        return new Logon(
+                key,
+                senderCompId,
+                found,
+                dropCopy,
+                heartbeatSeconds,
+                number,
+                resets,
+                nextExpected,
+                replaysAll,
+                graceMs);
+    }
+
+    /** Whether the client goes on from an earlier connection, without saying which message it expects. */
+    boolean hidesNextExpected() {
+        return number > 1 && nextExpected == 0;
+    }
+
+    /**
+     * Such a client can expect no more than the ceiling, or than one refusal for each earlier Logon. It asks for what
+     * seems to be missing, and gets a gap fill.
+     */
+    long firstNumberOfAnswers(long ceiling) {
+        return hidesNextExpected() ? Math.max(ceiling, number) : Math.max(1, nextExpected);
     }
 
     String targetCompId() {

@@ -9,23 +9,36 @@ import org.jspecify.annotations.Nullable;
  * @param position the client has confirmed every report up to here
  * @param rebuildFrom reading on from here shows what the session's open orders had become at {@code position}
  * @param firstUnanswered the client has confirmed the answers to all its messages before this MsgSeqNum
+ * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  */
-record Mark(long position, long rebuildFrom, long firstUnanswered) {
+record Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling) {
     private static final String VERSION = "~1";
     private static final int RADIX = Character.MAX_RADIX;
     /** More would not fit, and a lower number only makes the client send more again. */
     private static final long MAX_NUMBER = 1L << 40;
 
+    private static final int CEILING_STEP = 1024;
+    private static final long MAX_CEILING = 1L << 35;
+
+    Mark {
+        ceiling = Math.min(MAX_CEILING, (ceiling + CEILING_STEP - 1) / CEILING_STEP * CEILING_STEP);
+    }
+
     /** Null for a text that this release can't read. */
     static @Nullable Mark parse(String text) {
-        if (!text.matches(VERSION + "(\\.[0-9a-z]{1,12}){3}")) {
+        if (!text.matches(VERSION + "(\\.[0-9a-z]{1,12}){3,4}")) {
             return null;
         }
         long[] numbers = Arrays.stream(text.split("\\.", -1))
                 .skip(1)
                 .mapToLong(digits -> Long.parseLong(digits, RADIX))
                 .toArray();
-        return new Mark(numbers[0], Math.max(0, numbers[0] - numbers[1]), numbers[2]);
+        long ceiling = numbers.length > 3 ? Math.min(numbers[3], MAX_CEILING) * CEILING_STEP : 0;
+        return new Mark(numbers[0], Math.max(0, numbers[0] - numbers[1]), numbers[2], ceiling);
+    }
+
+    Mark withCeiling(long number) {
+        return new Mark(position, rebuildFrom, firstUnanswered, number);
     }
 
     String text() {
@@ -34,6 +47,7 @@ record Mark(long position, long rebuildFrom, long firstUnanswered) {
                 VERSION,
                 Long.toString(position, RADIX),
                 Long.toString(position - rebuildFrom, RADIX),
-                Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX));
+                Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX),
+                Long.toString(ceiling / CEILING_STEP, RADIX));
     }
 }

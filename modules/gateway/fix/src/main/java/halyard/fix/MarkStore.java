@@ -8,6 +8,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.venue.Firm;
+import halyard.venue.Venue;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +20,11 @@ final class MarkStore {
     private static final int PROBES = 16;
     private static final long UNBOUNDED = Long.MAX_VALUE;
     private static final long RETRY_NS = 20_000_000;
-    private static final Mark FROM_THE_START = new Mark(0, 0, 1);
+    private static final Mark FROM_THE_START = new Mark(0, 0, 1, 0);
 
     private final Seat seat;
     private final Session session;
-    private final Action action = new Action();
+    private final Action action;
     private final String stem;
     private long latestNumber;
     private long firstMissing = UNBOUNDED;
@@ -39,11 +40,18 @@ final class MarkStore {
         Firm firm = seat.login().firm();
         stem = "~fix." + firm.id() + (seat.logon().dropCopy() ? ".c" : ".")
                 + seat.logon().session() + ".";
+        action = blankNote(seat.server().venue(), firm, instrument);
+    }
+
+    /** A cancel that lacks only its two IDs. */
+    static Action blankNote(Venue venue, Firm firm, int instrument) {
+        var action = new Action();
         action.kind = ActionKind.CANCEL;
         action.instrument = instrument;
         // An account that is nobody's keeps the marks out of every client's reach.
-        boolean taken = seat.server().venue().firms().stream().anyMatch(any -> any.owns(Integer.MAX_VALUE));
+        boolean taken = venue.firms().stream().anyMatch(any -> any.owns(Integer.MAX_VALUE));
         action.account = taken ? firm.firstAccount() : Integer.MAX_VALUE;
+        return action;
     }
 
     /** Searches on if it must. Returns whether {@link #latest} is known, so that {@link #write} may be called. */

@@ -12,12 +12,19 @@ import java.util.stream.IntStream;
  * receipt for all that was sent before, and earns a mark on each shard that had anything to say.
  */
 final class Marks {
+    /** How far a mark's ceiling is ahead of the messages' numbers. It grows with what a connection has sent. */
+    static final long MIN_HEADROOM = 1 << 16;
+
+    private static final long MAX_HEADROOM = 1 << 22;
     private static final long PERIOD_NS = 1_000_000_000;
     private static final long ASK_AGAIN_NS = 5_000_000_000L;
 
     private final Seat seat;
     private final Orders orders;
     private final List<Progress> shards;
+    private final long openedNs;
+    private long firstNumber;
+    private long ceiling;
     private long receipts;
     private boolean awaitsReceipt;
     private long askedNs;
@@ -29,6 +36,7 @@ final class Marks {
                 .mapToObj(shard -> new Progress(seat, session, shard))
                 .toList();
         askedNs = seat.core().awakeNs();
+        openedNs = seat.server().loop.nanoTime();
     }
 
     Progress of(int instrument) {
@@ -83,6 +91,28 @@ final class Marks {
                 .reduce(1, Math::max);
     }
 
+    /** Chooses the MsgSeqNum of the Logon's answer. */
+    long startNumbers() {
+        firstNumber = shards.stream()
+                .mapToLong(Progress::firstNumber)
+                .reduce(seat.logon().firstNumberOfAnswers(0), Math::max);
+        ceiling = firstNumber + MIN_HEADROOM;
+        return firstNumber;
+    }
+
+    /**
+     * Nothing waits for this. If a burst passes the ceiling just before a site is lost, the client refuses the next
+     * Logon's answer as too low, which loses nothing, and each attempt raises the ceiling.
+     */
+    void keepCeilingAhead() {
+        long next = seat.sender().nextNumber();
+        long headroom = Math.min(MAX_HEADROOM, MIN_HEADROOM + next - firstNumber);
+        if (ceiling - next < headroom / 2) {
+            ceiling = next + headroom;
+        }
+        shards.forEach(shard -> shard.raiseCeiling(ceiling));
+    }
+
     /** Asks if there is anything to confirm, and no more than once a second unless it is {@code urgent}. */
     void askForReceipt(long firstUnanswered, boolean urgent) {
         long waitedNs = seat.core().awakeNs() - askedNs;
@@ -109,8 +139,8 @@ final class Marks {
         }
     }
 
-    /** It names the connection too, so that an answer which was meant for an earlier one confirms nothing. */
+    /** It names the logon too, so that an answer which was meant for an earlier one confirms nothing. */
     private String receiptId() {
-        return "receipt-" + Long.toString(seat.connection().acceptedNs, Character.MAX_RADIX) + "-" + receipts;
+        return "receipt-" + Long.toString(openedNs, Character.MAX_RADIX) + "-" + receipts;
     }
 }

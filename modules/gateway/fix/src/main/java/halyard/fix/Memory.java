@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds what all of a gateway's FIX sessions remember of orders, and keeps the names that were used lately. */
 final class Memory {
-    // An order takes about 400 bytes, so the two hold an eighth of the heap at most.
+    // An order takes about 500 bytes, so the two hold a sixth of the heap at most.
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
+
+    final OpenIds openIds;
 
     private final long seed;
     /** The IDs of amendments and of finished orders. It only spares lookups: the history has them all. */
@@ -24,6 +26,7 @@ final class Memory {
 
     Memory(long seed) {
         this.seed = seed;
+        openIds = new OpenIds(seed);
     }
 
     Name name(int account, int instrument, ClientId id) {

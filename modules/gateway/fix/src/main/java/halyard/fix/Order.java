@@ -34,6 +34,9 @@ final class Order {
     @Nullable
     TimeInForce timeInForce;
 
+    OpenIds.@Nullable Entry byFirstId;
+    OpenIds.@Nullable Entry byLatestId;
+
     long price = UNKNOWN;
     long quantity = UNKNOWN;
     long filled;

@@ -1,5 +1,7 @@
 package halyard.fix;
 
+import halyard.orders.Action;
+import halyard.orders.ClientId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class Orders {
     private final Seat seat;
     private final Memory memory;
+    private final int firm;
     private final List<Map<Name, Order>> byShard = new ArrayList<>();
 
     Orders(Seat seat) {
         this.seat = seat;
         memory = seat.server().memory;
+        firm = seat.login().firm().id();
         for (int shard = 0; shard < seat.shardCount(); shard++) {
             byShard.add(new LinkedHashMap<>());
         }
@@ -39,12 +43,27 @@ final class Orders {
         if (memory.isOverfull() && !orders.isEmpty()) {
             finish(orders.values().iterator().next());
         }
-        memory.addOpenOrders(orders.put(order.name, order) == null ? 1 : 0);
+        unlist(orders.put(order.name, order));
+        memory.addOpenOrders(1);
+        order.byFirstId = memory.openIds.add(firm, order.name.id, order);
+    }
+
+    /** For an open order whose latest ID has changed. */
+    void rename(Order order) {
+        memory.remember(memory.name(order.name.account, order.name.instrument, order.latestId), order);
+        memory.openIds.remove(order.byLatestId);
+        order.byLatestId = memory.openIds.add(firm, order.latestId, order);
     }
 
     void finish(Order order) {
-        memory.addOpenOrders(shardOf(order.name).remove(order.name) == null ? 0 : -1);
+        unlist(shardOf(order.name).remove(order.name));
         memory.remember(order.name, order);
+    }
+
+    /** An open order of the firm that has this ID, though not under the account and instrument of the request. */
+    @Nullable
+    Order elsewhere(Action request, ClientId id) {
+        return memory.openIds.elsewhere(firm, request.account, request.instrument, id);
     }
 
     long oldestPosition(int shard) {
@@ -54,8 +73,18 @@ final class Orders {
 
     void clear() {
         for (Map<Name, Order> orders : byShard) {
-            memory.addOpenOrders(-orders.size());
+            orders.values().forEach(this::unlist);
             orders.clear();
+        }
+    }
+
+    private void unlist(@Nullable Order order) {
+        if (order != null) {
+            memory.addOpenOrders(-1);
+            memory.openIds.remove(order.byFirstId);
+            memory.openIds.remove(order.byLatestId);
+            order.byFirstId = null;
+            order.byLatestId = null;
         }
     }
 

@@ -32,7 +32,11 @@ final class Progress {
     private boolean answered;
     private long askedUpTo;
     private @Nullable Mark asked;
-    private @Nullable Mark confirmed;
+    /** The session's mark as it should be. It is {@link #unwritten} until the journal has it. */
+    private @Nullable Mark earned;
+
+    private boolean unwritten;
+    private long firstNumber;
 
     Progress(Seat seat, Session session, int shard) {
         this.seat = seat;
@@ -71,11 +75,11 @@ final class Progress {
     }
 
     boolean hasWork() {
-        return !started || confirmed != null;
+        return !started || unwritten;
     }
 
     boolean isSettled() {
-        return confirmed == null && !needsMark();
+        return !unwritten && !needsMark();
     }
 
     void advance(boolean loggedOn) {
@@ -88,10 +92,23 @@ final class Progress {
             writeAgain(marks);
         } else if (!started && loggedOn) {
             start(found, marks.writtenAt());
-        } else if (confirmed != null && confirmed.equals(marks.latest())) {
-            confirmed = null;
-        } else if (confirmed != null) {
-            marks.write(confirmed);
+        } else if (unwritten && earned != null) {
+            unwritten = !earned.equals(marks.latest());
+            if (unwritten) {
+                marks.write(earned);
+            }
+        }
+    }
+
+    /** The MsgSeqNum for the Logon's answer, as far as this shard's mark tells. */
+    long firstNumber() {
+        return firstNumber;
+    }
+
+    void raiseCeiling(long ceiling) {
+        if (earned != null && earned.withCeiling(ceiling).ceiling() > earned.ceiling()) {
+            earned = earned.withCeiling(ceiling);
+            unwritten = true;
         }
     }
 
@@ -122,14 +139,17 @@ final class Progress {
             return false;
         }
         long rebuildFrom = Math.max(position - REBUILD_POSITIONS, Math.min(position, oldestOpenOrder - 1));
-        asked = new Mark(position, rebuildFrom, firstUnanswered);
+        asked = new Mark(position, rebuildFrom, firstUnanswered, 0);
         askedUpTo = position;
         answered = false;
         return true;
     }
 
     void onReceipt() {
-        confirmed = asked == null ? confirmed : asked;
+        if (asked != null && earned != null) {
+            earned = asked.withCeiling(earned.ceiling());
+            unwritten = true;
+        }
         asked = null;
     }
 
@@ -151,14 +171,16 @@ final class Progress {
     private void writeAgain(MarkStore marks) {
         Mark last = marks.latest();
         long now = session.reportPosition(shard);
+        firstNumber = seat.logon().firstNumberOfAnswers(last == null ? 0 : last.ceiling());
+        long ceiling = firstNumber + Marks.MIN_HEADROOM;
         if (last != null) {
             // A client whose numbers have started again must not be asked for messages by the old ones.
             long first = last.firstUnanswered() <= seat.logon().number() ? last.firstUnanswered() : 1;
-            atLogon = new Mark(last.position(), last.rebuildFrom(), first);
+            atLogon = new Mark(last.position(), last.rebuildFrom(), first, ceiling);
             eraAtLogon = marks.latestEra();
             marks.write(atLogon);
         } else if (now != Session.NO_POSITION) {
-            atLogon = new Mark(now, now, 1);
+            atLogon = new Mark(now, now, 1, ceiling);
             marks.write(atLogon);
         }
     }
@@ -168,6 +190,7 @@ final class Progress {
         boolean all = seat.logon().replaysAll();
         long from = all ? 0 : mark.rebuildFrom();
         started = true;
+        earned = mark;
         startedNs = seat.core().awakeNs();
         confirmedAtLogon = all ? 0 : mark.position();
         askedUpTo = mark.position();

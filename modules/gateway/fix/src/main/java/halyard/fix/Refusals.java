@@ -3,6 +3,7 @@ package halyard.fix;
 import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Header;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
@@ -56,8 +57,8 @@ final class Refusals {
     }
 
     void malformed(FIXMessage message, long number, Malformed problem) {
-        Draft out = sender.begin(MsgType.REJECT).put(Tag.REF_SEQ_NUM, number);
-        if (problem.tag > 0) {
+        Draft out = Header.routeBack(message, sender.begin(MsgType.REJECT)).put(Tag.REF_SEQ_NUM, number);
+        if (problem.tag != Malformed.NO_TAG) {
             out.put(Tag.REF_TAG_ID, problem.tag);
         }
         if (message.valueAt(0).length() > 0) {
@@ -69,7 +70,10 @@ final class Refusals {
 
     void unsupported(FIXMessage message, long number, String reason) {
         CharSequence type = Fields.required(message, Tag.MSG_TYPE);
-        sender.begin(MsgType.BUSINESS_REJECT)
+        if (!MsgType.isDefined(message)) {
+            throw new Malformed(Tag.MSG_TYPE, Malformed.INVALID_TYPE, "is no MsgType of FIX 4.4");
+        }
+        Header.routeBack(message, sender.begin(MsgType.BUSINESS_REJECT))
                 .put(Tag.REF_SEQ_NUM, number)
                 .put(Tag.REF_MSG_TYPE, type)
                 .put(Tag.BUSINESS_REJECT_REASON, UNSUPPORTED_TYPE)

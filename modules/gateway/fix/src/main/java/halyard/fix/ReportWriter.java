@@ -107,7 +107,8 @@ final class ReportWriter {
         }
     }
 
-    void refusedAmendment(EventReader event, ClientId previousId, @Nullable Order known) {
+    /** {@code meant} is an open order that has the ID under another account or symbol. */
+    void refusedAmendment(EventReader event, ClientId previousId, @Nullable Order known, @Nullable Order meant) {
         if (delivery == Delivery.NONE || seat.logon().dropCopy()) {
             return;
         }
@@ -118,6 +119,8 @@ final class ReportWriter {
         char status = finished != null ? finished.status : Order.REJECTED;
         if (stays) {
             status = event.result.filledQuantity == 0 ? Order.NEW : Order.PARTLY_FILLED;
+        } else if (meant != null) {
+            status = meant.status;
         }
         boolean noOrder =
                 event.result.outcome == Outcome.RESERVED || event.result.outcome == Outcome.REFUSED_NO_OPEN_ORDER;
@@ -131,7 +134,7 @@ final class ReportWriter {
                 .put(Tag.ORDER_SYMBOL, instrument.symbol())
                 .put(Tag.CXL_REJ_RESPONSE_TO, action.kind == ActionKind.REPLACE ? 2 : 1)
                 .put(Tag.CXL_REJ_REASON, noOrder ? (finished != null ? TOO_LATE_TO_CANCEL : UNKNOWN_ORDER) : OTHER)
-                .put(Tag.TEXT, explain(event.result.outcome))
+                .put(Tag.TEXT, meant == null ? explain(event.result.outcome) : seat.whereIs(meant))
                 .put(Tag.FIRST_CL_ORD_ID, action.refId);
         if (stays) {
             out.put(Tag.ORDER_LEAVES_QTY, instrument.lot(), event.result.openQuantity)
@@ -146,7 +149,8 @@ final class ReportWriter {
         delivery = Delivery.FIRST;
         Draft out = execution(order, seen == null ? order : seen, STATUS, "0").put(Tag.POSITION, position);
         if (order.id == 0) {
-            out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER).put(Tag.TEXT, "no order has this ID");
+            out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER)
+                    .put(Tag.TEXT, "this account and symbol have no order with this ID");
         }
         if (request.statusRequestId != null) {
             out.put(Tag.ORD_STATUS_REQ_ID, request.statusRequestId);
@@ -259,7 +263,8 @@ final class ReportWriter {
             case CANCELLED_UNFILLED -> "the rest could not fill at once";
             case CANCELLED_SELF_TRADE -> "it reached an order of its own account";
             case CANCELLED_ON_ARRIVAL -> "a cancel had named its ClOrdID";
-            case RESERVED -> "no order has this ID, and one that comes with it will never trade";
+            case RESERVED ->
+                "this account and symbol have no order with this ID, and one that comes with it will never trade";
             case REFUSED_WOULD_CROSS -> "a post-only order would have crossed";
             case REFUSED_NO_OPEN_ORDER -> "the order is finished, or was never made";
             case REFUSED_HALTED -> "the instrument is halted";

@@ -42,7 +42,12 @@ final class Reports {
                 ? known.latestId
                 : Objects.requireNonNullElse(namedId, name.id);
         if (result.outcome.isRefusal() || result.outcome == Outcome.RESERVED) {
-            writer.refusedAmendment(event, previousId, orders.anyNamed(name));
+            Order named = orders.anyNamed(name);
+            // A cancel's outcome tells an order that has finished from one that was never made. A replace's doesn't.
+            boolean mayBeAstray = named == null
+                    && (result.outcome == Outcome.RESERVED
+                            || (result.outcome == Outcome.REFUSED_NO_OPEN_ORDER && action.kind != ActionKind.CANCEL));
+            writer.refusedAmendment(event, previousId, named, mayBeAstray ? orders.elsewhere(action, name.id) : null);
             return;
         }
         Order order = known != null ? known : adopt(name, result.orderId, result.side, event, repeat);
@@ -59,7 +64,7 @@ final class Reports {
             order.setQuantities(filled, replace ? action.quantity - filled : result.openQuantity);
             writer.ack(event, order, ReportWriter.REPLACED, previousId);
             if (!repeat) {
-                memory.remember(memory.name(name.account, name.instrument, order.latestId), order);
+                orders.rename(order);
             }
         }
         afterStep(event, order, result.fillCount == 0, repeat);

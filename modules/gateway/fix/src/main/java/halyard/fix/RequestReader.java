@@ -16,6 +16,7 @@ import halyard.orders.TimeInForce;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,10 @@ final class RequestReader {
     static final char ALL_INSTRUMENTS = '7';
 
     private static final int[] REQUIRED = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL};
+    // What FIX doesn't allow gets a Reject. What only the venue doesn't allow is refused as an order.
+    private static final String ORD_TYPES_OF_FIX = "123456789ABCDEFGHIJKLMP";
+    private static final Pattern DECIMAL_OF_FIX = Pattern.compile("-?(\\d+(\\.\\d*)?|\\.\\d+)");
+
     private static final String ID_RULE = " must be 1 to 36 printable ASCII characters";
 
     private final Seat seat;
@@ -145,11 +150,12 @@ final class RequestReader {
     }
 
     private static void readOrder(FIXMessage message, Action action, Instrument instrument) {
+        Fields.oneOf(message, Tag.ORD_TYPE, ORD_TYPES_OF_FIX);
         boolean market = choice(message, Tag.ORD_TYPE, "12", "OrdType must be 1 (market) or 2 (limit)") == MARKET;
         action.timeInForce = timeInForce(message);
         action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
-        if (market && Fields.has(message, Tag.PRICE)) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a market order takes no Price");
+        if (market && Fields.has(message, Tag.PRICE) && !isZero(Fields.required(message, Tag.PRICE))) {
+            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a market order takes no Price but 0");
         }
         action.price = market ? Action.MARKET_PRICE : steps(message, Tag.PRICE, "Price", instrument.tick());
         requireWellFormed(action);
@@ -192,6 +198,10 @@ final class RequestReader {
         action.price = steps(message, Tag.PRICE, "Price", instrument.tick());
     }
 
+    private static boolean isZero(CharSequence decimal) {
+        return decimal.toString().matches("0+(\\.0*)?");
+    }
+
     private static TimeInForce timeInForce(FIXMessage message) {
         char code = Fields.has(message, Tag.TIME_IN_FORCE)
                 ? choice(message, Tag.TIME_IN_FORCE, "0134", "TimeInForce must be 0 (day), 1 (GTC), 3 (IOC) or 4 (FOK)")
@@ -229,6 +239,11 @@ final class RequestReader {
             }
             return count;
         } catch (IllegalArgumentException e) {
+            if (!DECIMAL_OF_FIX
+                    .matcher(Fields.required(message, tag).toString())
+                    .matches()) {
+                throw new Malformed(tag, Malformed.WRONG_FORMAT, "(" + name + "): " + e.getMessage());
+            }
             throw new Invalid(reason, name + ": " + e.getMessage());
         }
     }

@@ -24,6 +24,13 @@ record Seat(FixServer server, Connection connection, GatewayCore core, Login log
         return Sharding.shardOf(instrument, shardCount());
     }
 
+    /** For the answer to a request that names an order's ID with the wrong account or symbol. */
+    String whereIs(Order order) {
+        return "this account and symbol have no such order; one with this ID is still open in account "
+                + order.name.account + " and "
+                + instrument(order.name.instrument).symbol();
+    }
+
     /** One that left the venue file before the journal was seeded is named by its ID, in whole steps. */
     Instrument instrument(int id) {
         Instrument listed = core.instruments().byId(id);

@@ -3,12 +3,14 @@ package halyard.fix;
 import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.HeldMessages.Held;
 import halyard.fix.wire.Fields;
+import halyard.fix.wire.Header;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MessageReader;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.SentLog;
 import halyard.fix.wire.Tag;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** FIX's rules for message numbers: gaps, duplicates, resets and resends. */
@@ -19,10 +21,14 @@ final class Sequencing {
 
     private final Connection connection;
     private final Sender sender;
-    private final SentLog sent;
     private final MessageReader reader;
     private final HeldMessages held = new HeldMessages();
+    private final MessageReader sentReader;
+    private @Nullable SentLog sent;
     private long expected = 1;
+    private long logonNumber;
+    /** Of the last message that came in its turn. Any between this and {@link #expected} came early, or not at all. */
+    private long lastInTurn;
     /** The client has been asked for all up to here. */
     private long askedUpTo;
 
@@ -33,18 +39,29 @@ final class Sequencing {
         this.connection = connection;
         sender = connection.sender();
         reader = server.reader;
-        sent = new SentLog(sender, server.sentReader);
+        sentReader = server.sentReader;
     }
 
     long expected() {
         return expected;
     }
 
-    /** The answer to the Logon asks for the messages from {@code first} on, if they come before it. */
-    void start(long first, long logonNumber, long nowNs) {
+    /** The client's messages from {@code first} on are still wanted, if they come before its Logon. */
+    void start(long first, long logonNumber, long firstOfAnswers, long nowNs) {
+        sender.setNextNumber(firstOfAnswers);
+        sent = new SentLog(sender, sentReader);
+        this.logonNumber = logonNumber;
         expected = first < logonNumber ? first : logonNumber + 1;
+        lastInTurn = expected - 1;
         askedUpTo = logonNumber;
         progressNs = nowNs;
+    }
+
+    /** For a client whose Logon's answer can't say what is wanted. */
+    void askForGapBeforeLogon() {
+        if (expected < logonNumber) {
+            askForResend();
+        }
     }
 
     /** Returns whether the message is the next in turn, and is not one that only concerns the numbers. */
@@ -55,16 +72,12 @@ final class Sequencing {
             return false;
         }
         if (number < expected) {
-            if (!Fields.flag(message, Tag.POSS_DUP_FLAG)) {
-                connection.logOut("MsgSeqNum too low, expecting " + expected + " but received " + number);
-            } else if (type == MsgType.SEQUENCE_RESET) {
-                fillAgain(message);
-            }
+            onTooLow(message, number, nowNs);
             return false;
         }
         boolean inTurn = number == expected;
         if (inTurn) {
-            expected++;
+            lastInTurn = expected++;
             progressNs = nowNs;
         } else if (held.add(new Held(number, reader.frame(), connection.expiryNs()))) {
             askForGap(number, nowNs);
@@ -87,6 +100,7 @@ final class Sequencing {
     /** The next message that came behind a gap which has since been filled, or skipped together with it. */
     @Nullable
     Held takeHeld(long nowNs) {
+        expected += expected == logonNumber ? 1 : 0;
         Held next = held.takeUpTo(expected);
         if (next != null) {
             expected = Math.max(expected, next.number() + 1);
@@ -104,6 +118,21 @@ final class Sequencing {
         return type != MsgType.SEQUENCE_RESET && type != MsgType.RESEND_REQUEST && type != MsgType.LOGOUT;
     }
 
+    private void onTooLow(FIXMessage message, long number, long nowNs) {
+        char type = MsgType.of(message);
+        if (Fields.flag(message, Tag.POSS_DUP_FLAG)) {
+            if (type != MsgType.SEQUENCE_RESET) {
+                Header.checkOriginalTime(message);
+            } else if (number > lastInTurn) {
+                fillAgain(message);
+            }
+        } else if (type == MsgType.RESEND_REQUEST) {
+            resend(message, nowNs);
+        } else {
+            connection.logOut("MsgSeqNum too low, expecting " + expected + " but received " + number);
+        }
+    }
+
     /** A gap fill may start among messages that were held, and reach beyond them. */
     private void fillAgain(FIXMessage gapFill) {
         expected = Math.max(expected, Fields.number(gapFill, Tag.NEW_SEQ_NO));
@@ -113,9 +142,13 @@ final class Sequencing {
         if (expected > askedUpTo || nowNs - progressNs > ASK_AGAIN_NS) {
             askedUpTo = number;
             progressNs = nowNs;
-            sender.begin(MsgType.RESEND_REQUEST).put(Tag.BEGIN_SEQ_NO, expected).put(Tag.END_SEQ_NO, 0);
-            sender.send();
+            askForResend();
         }
+    }
+
+    private void askForResend() {
+        sender.begin(MsgType.RESEND_REQUEST).put(Tag.BEGIN_SEQ_NO, expected).put(Tag.END_SEQ_NO, 0);
+        sender.send();
     }
 
     private void skipTo(FIXMessage message) {
@@ -137,7 +170,7 @@ final class Sequencing {
         resendsPaidNs = Math.max(resendsPaidNs, nowNs) + RESEND_COST_NS;
         if (resendsPaidNs - nowNs > RESEND_BURST_NS) {
             connection.logOut("over 10 ResendRequests a second; log on again, and the reports are replayed");
-        } else if (!sent.resend(first, last)) {
+        } else if (!Objects.requireNonNull(sent).resend(first, last)) {
             connection.logOut("message " + first + " is no longer kept; log on again, and the reports are replayed");
         }
     }

@@ -35,7 +35,7 @@ class DataFieldTest extends SharedVenue {
             for (int tag : tags) {
                 int lengthTag = tag == 89 ? 93 : tag - 1;
                 client.ask("35=1|%d=%d|%d=%s|112=t%d".formatted(lengthTag, DATA.length(), tag, DATA, tag))
-                        .has("35=0|112=t" + tag);
+                        .has(tag == 89 || tag == 213 ? "35=0|112=t" + tag : "35=3|373=2|371=" + lengthTag);
             }
         }
     }
@@ -55,7 +55,7 @@ class DataFieldTest extends SharedVenue {
         "355=a|b, 371=|373=6",
         "58=a|b, 371=|373=6",
         "|58=a, 371=|373=6",
-        "348=3|349=a|b, 371=348|373=2"
+        "362=3|363=a|b, 371=362|373=2"
     })
     void aMessageThatCannotBeReadIsRejectedAndBlocksNothing(String fields, String reject) {
         String order = order("a", 1, venue().newSymbol(), "buy", "1", "5");

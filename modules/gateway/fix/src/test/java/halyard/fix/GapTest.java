@@ -50,6 +50,15 @@ class GapTest extends SharedVenue {
     }
 
     @Test
+    void aDuplicateGapFillSkipsNothing() {
+        try (var client = venue().trader(NORTH)) {
+            client.number = 1;
+            client.send("35=4|43=Y|123=Y|36=20");
+            client.expectNothingMore();
+        }
+    }
+
+    @Test
     void anOrderThatWasHeldForLongIsRejectedRatherThanEnteredLate() {
         String symbol = venue().newSymbol();
         try (var client = venue().trader(NORTH)) {

@@ -49,6 +49,37 @@ class InvalidRequestTest extends SharedVenue {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "35=F|11=x%d",
+                "35=F|11=x%d|20012=1",
+                "35=G|11=x%d|38=9|44=5|40=2",
+                "35=G|11=x%d|38=9|44=5.03|40=2"
+            })
+    void anAmendmentUnderAnotherOfTheFirmsAccountsOrSymbolsDoesNotEndALiveOrder(String amendment) {
+        String symbol = venue().newSymbol();
+        String other = venue().newSymbol();
+        try (var owner = venue().trader(NORTH);
+                var colleague = venue().trader(NORTH);
+                var rival = venue().rival(NORTH)) {
+            owner.ask(order("live", 1, symbol, "buy", "10", "5"));
+            owner.ask(amendment.formatted(1) + "|41=live|1=1|55=" + other).has("35=9|39=0|37=NONE");
+            owner.ask("35=G|11=moved|41=live|38=8|44=5|40=2|1=1|55=" + symbol).has("150=5");
+            rival.ask(order("s", 200, symbol, "sell", "1", "5"));
+            rival.next().has("150=F");
+            owner.next().has("150=F");
+
+            colleague.ask(amendment.formatted(2) + "|41=moved|1=2|55=" + symbol).has("35=9|39=1");
+            owner.ask("35=H|11=live|54=1|1=1|55=" + other).has("35=j|380=0|39=").says("account 1 and " + symbol);
+            rival.ask(amendment.formatted(3) + "|41=live|1=200|55=" + symbol).has("35=9|39=8");
+
+            owner.ask("35=F|11=c|41=moved|1=1|55=" + symbol).has("150=4");
+            owner.ask(amendment.formatted(4) + "|41=live|1=3|55=" + symbol).has("35=9|39=8");
+            owner.ask(amendment.formatted(5) + "|41=moved|1=3|55=" + symbol).has("35=9|39=8");
+        }
+    }
+
     @Test
     void anInvalidAmendmentOfNoOrderIsToldSo() {
         try (var client = venue().trader(NORTH)) {

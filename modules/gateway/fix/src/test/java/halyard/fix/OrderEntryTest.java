@@ -123,7 +123,7 @@ class OrderEntryTest extends SharedVenue {
         "44=5, 44=5.03, 35=8|39=8, not a multiple of 0.05",
         "44=5, 44=0, 35=8|39=8, above 0",
         "44=5, 44=-5, 35=8|39=8, plain decimal",
-        "44=5, 44=1e2, 35=8|39=8, plain decimal",
+        "44=5, 44=1e2, 35=3|371=44|373=6, plain decimal",
         "44=5, 44=99999999999999999, 35=8|39=8, 10^15",
         "38=1, 38=1.25, 35=8|103=13, not a multiple of 0.5",
         "40=2, 40=3, 35=8|103=11, OrdType",

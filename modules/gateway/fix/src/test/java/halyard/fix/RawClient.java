@@ -26,12 +26,15 @@ import quickfix.Message;
 final class RawClient implements AutoCloseable {
     static final Path PUBLISHED = Path.of(System.getProperty("halyard.root"), "docs", "fix");
 
+    static final String TIME = "20270105-06:00:00.000";
+
     private static final List<DataDictionary> DICTIONARIES = dictionaries();
 
     /** The next MsgSeqNum. */
     long number = 1;
 
     final int session;
+    String sender;
     String target = "HALYARD";
     boolean confirms = true;
 
@@ -44,6 +47,7 @@ final class RawClient implements AutoCloseable {
 
     RawClient(SocketFactory sockets, Address address, int session) {
         this.session = session;
+        sender = Integer.toString(session);
         try {
             socket = sockets.createSocket(address.host(), address.port());
             socket.setSoTimeout(20_000);
@@ -92,8 +96,14 @@ final class RawClient implements AutoCloseable {
 
     /** The fields start with the MsgType, and leave the rest of the header out. */
     String frame(String fields) {
-        String header = "|49=" + session + "|56=" + target + "|34=" + number++ + "|52=20270105-06:00:00.000";
-        String body = fields.replaceFirst("^[^|]*", "$0" + header) + "|";
+        String header = "|49=" + sender + "|56=" + target + "|34=" + number++ + "|52=" + TIME
+                + (fields.contains("|43=Y") ? "|122=" + TIME : "");
+        return wrap(fields.replaceFirst("^[^|]*", "$0" + header));
+    }
+
+    /** The fields have the whole header, but for BeginString and BodyLength. */
+    static String wrap(String fields) {
+        String body = fields + "|";
         String text = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\u0001');
         return text + String.format(Locale.ROOT, "10=%03d\u0001", text.chars().sum() % 256);
     }
@@ -137,6 +147,18 @@ final class RawClient implements AutoCloseable {
     }
 
     Received nextOfAnyType() {
+        String wire = readFrame();
+        validate(wire);
+        return Received.of(wire);
+    }
+
+    void skip(int messages) {
+        for (int i = 0; i < messages; i++) {
+            readFrame();
+        }
+    }
+
+    private String readFrame() {
         var wire = new StringBuilder();
         try {
             while (wire.length() < 8 || wire.indexOf("\u000110=", wire.length() - 8) != wire.length() - 8) {
@@ -149,8 +171,7 @@ final class RawClient implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        validate(wire.toString());
-        return Received.of(wire.toString());
+        return wire.toString();
     }
 
     void expectNothingMore() {

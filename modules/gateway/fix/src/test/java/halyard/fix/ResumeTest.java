@@ -129,11 +129,11 @@ class ResumeTest extends SharedVenue {
 
     @Test
     void theLargestMarkFitsAClientIdAndReadsBack() {
-        var mark = new Mark(Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40);
+        var mark = new Mark(Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40, 1L << 40);
 
         assertThat(mark.text()).hasSizeLessThanOrEqualTo(36);
         assertThat(Mark.parse(mark.text())).isEqualTo(mark);
-        assertThat(Mark.parse("~1.2s.a.5")).as("as stored by this release").isEqualTo(new Mark(100, 90, 5));
+        assertThat(Mark.parse("~1.2s.a.5")).as("as 0.1.0 stored it").isEqualTo(new Mark(100, 90, 5, 0));
     }
 
     private RawClient logOnAgain(RawClient earlier, Site site) {

@@ -20,13 +20,14 @@ class SessionLevelTest extends SharedVenue {
         "35=A|98=0|108=30|554=wrong, 1, 1, no firm has this key",
         "35=A|98=0|108=30, 1, 1, Password",
         "35=A|98=0|108=0|554=acme-key, 1, 1, HeartBtInt",
-        "35=A|98=0|108=30|554=acme-key, 70000, 1, session's number",
-        "35=A|98=0|108=30|554=acme-key, 1, 9, NextExpectedMsgSeqNum",
+        "35=A|98=0|108=30|554=acme-key, 123456789012345678901234567890123, 1, up to 32",
+        "35=A|98=0|108=30|554=acme-key|141=Y, 1, 9, 1 with ResetSeqNumFlag",
         "35=A|98=0|108=30|554=acme-key|20032=5, 1, 1, grace period",
         "35=0, 1, 1, Logon"
     })
-    void aBadLogonIsToldWhy(String fields, int session, int number, String words) throws IOException {
-        try (var client = new RawClient(venue().address(NORTH), session)) {
+    void aBadLogonIsToldWhy(String fields, String sender, int number, String words) throws IOException {
+        try (var client = new RawClient(venue().address(NORTH), 1)) {
+            client.sender = sender;
             client.number = number;
             client.ask(fields).has("35=5").says(words);
             client.expectClosed();

@@ -14,15 +14,20 @@ import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SiteLossTest {
-    @Test
-    void aStockInitiatorLosesNoReportAndMakesNoSecondOrder(@TempDir Path folder) throws Exception {
+    @ParameterizedTest(name = "published settings: {0}")
+    @ValueSource(booleans = {true, false})
+    void aStockInitiatorLosesNoReportAndMakesNoSecondOrder(boolean published, @TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var seller = venue.rival(SOUTH);
                 var cable = new Cable(venue.address(NORTH));
                 var client = new StockInitiator(
-                        folder.resolve("store"), List.of(cable.address, venue.address(SOUTH), venue.address(WEST)))) {
+                        folder.resolve("store"),
+                        List.of(cable.address, venue.address(SOUTH), venue.address(WEST)),
+                        published ? StockInitiator.published() : StockInitiator.defaults())) {
             String symbol = venue.newSymbol();
             String other = venue.newSymbol();
             seller.ask(order("offer", 200, other, "sell", "10", "5"));

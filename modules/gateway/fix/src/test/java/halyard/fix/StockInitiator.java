@@ -3,6 +3,8 @@ package halyard.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.runtime.Address;
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,7 +20,7 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 
-/** QuickFIX/J with the published settings file. Only addresses, paths and the key differ, and it has no logic. */
+/** QuickFIX/J with no logic. Addresses, paths and the key are put into the settings that it is given. */
 final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
     final List<Received> received = new CopyOnWriteArrayList<>();
     /** The session-level rejects that it sent. */
@@ -27,12 +29,7 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
     private final SocketInitiator initiator;
     private final Session session;
 
-    StockInitiator(Path store, List<Address> hosts) throws ConfigError {
-        var settings =
-                new SessionSettings(RawClient.PUBLISHED.resolve("initiator.cfg").toString());
-        settings.setString(
-                "DataDictionary",
-                RawClient.PUBLISHED.resolve("halyard-fix44.xml").toString());
+    StockInitiator(Path store, List<Address> hosts, SessionSettings settings) throws ConfigError {
         settings.setString("FileStorePath", store.toString());
         settings.setString("LogonTag", "554=" + TestVenue.ACME_KEY);
         for (int i = 0; i < hosts.size(); i++) {
@@ -48,6 +45,35 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
         initiator.start();
         session = initiator.getManagedSessions().get(0);
         await(session::isLoggedOn);
+    }
+
+    static SessionSettings published() throws ConfigError {
+        var settings =
+                new SessionSettings(RawClient.PUBLISHED.resolve("initiator.cfg").toString());
+        settings.setString(
+                "DataDictionary",
+                RawClient.PUBLISHED.resolve("halyard-fix44.xml").toString());
+        return settings;
+    }
+
+    /** QuickFIX/J's own handling of numbers and its own dictionary, under a name. */
+    static SessionSettings defaults() throws ConfigError {
+        String text = """
+                [default]
+                ConnectionType=initiator
+                BeginString=FIX.4.4
+                NonStopSession=Y
+                HeartBtInt=1
+                ReconnectInterval=1
+                ValidateUserDefinedFields=N
+                SocketConnectHost=127.0.0.1
+                SocketConnectHost1=127.0.0.1
+                SocketConnectHost2=127.0.0.1
+                [session]
+                SenderCompID=ACME
+                TargetCompID=HALYARD
+                """;
+        return new SessionSettings(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
     }
 
     /** The fields are as for {@link RawClient#send}. */

@@ -34,12 +34,18 @@ final class FieldParser {
         message.reset();
         overLimit = null;
         for (int at = from; at < end; ) {
+            int sign = bytes.getByte(at) == '-' ? -1 : 1;
+            at += sign < 0 ? 1 : 0;
             int tag = 0;
-            for (int digits = 0; digits < MAX_TAG_DIGITS && isDigit(bytes.getByte(at)); digits++) {
-                tag = 10 * tag + bytes.getByte(at++) - '0';
+            int digits = 0;
+            for (; digits < MAX_TAG_DIGITS && isDigit(bytes.getByte(at)); digits++) {
+                tag = 10 * tag + sign * (bytes.getByte(at++) - '0');
             }
-            if (tag == 0 || bytes.getByte(at++) != '=') {
+            if (digits == 0 || bytes.getByte(at++) != '=') {
                 return new Malformed(Malformed.WRONG_FORMAT, "field " + (message.getFieldCount() + 3) + " has no tag");
+            }
+            if (tag <= 0) {
+                return new Malformed(tag, Malformed.INVALID_TAG, "is no tag's number");
             }
             int last = message.getFieldCount() - 1;
             int valueEnd = at;

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class MessageReader {
 
     private static final ByteBuf START =
             Unpooled.wrappedBuffer("8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII));
+    private static final Pattern OTHER_START = Pattern.compile("8=FIXT?\\.(?!4\\.4)\\d\\.\\d\\x01");
     private static final int MAX_LENGTH_DIGITS = 9;
     private static final int TRAILER_LENGTH = 7;
     private static final byte SOH = FieldParser.SOH;
@@ -29,6 +31,7 @@ public final class MessageReader {
     private @Nullable Malformed flaw;
     private int garbledBytes;
     private int excessBytes;
+    private boolean otherVersion;
 
     /**
      * The next sound message, which starts with its MsgType and is valid until the next call, or null if more bytes must
@@ -36,6 +39,7 @@ public final class MessageReader {
      */
     public @Nullable FIXMessage next(ByteBuf input) {
         garbledBytes = 0;
+        otherVersion = false;
         while (input.readableBytes() >= START.capacity()) {
             int length = frameLength(input);
             if (length > input.readableBytes()) {
@@ -45,6 +49,7 @@ public final class MessageReader {
                 input.skipBytes(length);
                 return parser.message;
             }
+            otherVersion |= startsAnotherVersion(input);
             // The length may be what is garbled, so the next message may start inside this one.
             int start = ByteBufUtil.indexOf(START, input.skipBytes(1));
             int skipped = start < 0 ? input.readableBytes() - (START.capacity() - 1) : start - input.readerIndex();
@@ -72,9 +77,20 @@ public final class MessageReader {
         return garbledBytes;
     }
 
+    /** Whether those held the start of a message in another version of FIX. */
+    public boolean sawAnotherVersion() {
+        return otherVersion;
+    }
+
     /** The rest of the last message, if that was too long. The caller must pass over them as they come. */
     public int excessBytes() {
         return excessBytes;
+    }
+
+    private static boolean startsAnotherVersion(ByteBuf input) {
+        return OTHER_START
+                .matcher(input.toString(input.readerIndex(), START.capacity(), StandardCharsets.US_ASCII))
+                .lookingAt();
     }
 
     /** Of the part to read: 0 if no message starts here, and more than is readable if its length is not all here. */

@@ -2,6 +2,7 @@ package halyard.fix.wire;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
+import java.util.regex.Pattern;
 
 /** The messages of the published dictionary. */
 public final class MsgType {
@@ -24,7 +25,14 @@ public final class MsgType {
     /** Any type of more than one character. */
     public static final char OTHER = '?';
 
+    /** Those of FIX 4.4, and the ones that start with U, which it leaves to its users. */
+    private static final Pattern DEFINED = Pattern.compile("[0-9A-HJ-NP-TV-Za-z]|A[A-Z]|B[A-H]|U.*");
+
     private MsgType() {}
+
+    public static boolean isDefined(FIXMessage message) {
+        return DEFINED.matcher(message.valueAt(0).toString()).matches();
+    }
 
     public static char of(FIXMessage message) {
         FIXValue type = message.valueAt(0);

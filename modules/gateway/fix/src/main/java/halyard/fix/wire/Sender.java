@@ -60,7 +60,7 @@ public final class Sender {
         return engine.getOutMsgSeqNum();
     }
 
-    void setNextNumber(long number) {
+    public void setNextNumber(long number) {
         engine.setOutMsgSeqNum(number);
     }
 

@@ -50,7 +50,7 @@ public final class SentLog {
                 sendAgain(message);
             }
         }
-        fillGapUpTo(last + 1);
+        fillGapUpTo(Math.max(last + 1, firstNumber));
         sender.setNextNumber(nextNumber);
         sender.logTo(this);
         return true;
