@@ -1,6 +1,8 @@
 package halyard.runtime;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -15,6 +17,14 @@ public interface Disk {
 
     /** Opens a file, creating it if need be. Writes survive a power cut only after {@link DiskFile#sync}. */
     DiskFile open(String name);
+
+    /** Opens a file that must be there already, and that need not be writable. */
+    default DiskFile openToRead(String name) {
+        if (!list().contains(name)) {
+            throw new UncheckedIOException(new NoSuchFileException(name));
+        }
+        return open(name);
+    }
 
     /** Opens a file for aligned writes that pass the page cache by and are durable when they return. */
     DiskFile openWriteThrough(String name);

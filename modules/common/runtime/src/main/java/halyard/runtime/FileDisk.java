@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
@@ -58,9 +59,18 @@ public final class FileDisk implements Disk {
 
     @Override
     public DiskFile open(String name) {
+        return open(name, CREATE, READ, WRITE);
+    }
+
+    @Override
+    public DiskFile openToRead(String name) {
+        return open(name, READ);
+    }
+
+    private DiskFile open(String name, OpenOption... options) {
         Path path = resolve(name);
         try {
-            return new ChannelFile(path, FileChannel.open(path, CREATE, READ, WRITE), null, durable);
+            return new ChannelFile(path, FileChannel.open(path, options), null, durable);
         } catch (IOException e) {
             throw failure("open", path, e);
         }

@@ -2,12 +2,27 @@ package halyard.venue;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A process that holds one replica of each of its shards. They listen on consecutive ports from {@code address}. */
+/**
+ * A process that holds one replica of each of its shards. They listen on consecutive ports from {@code address}.
+ *
+ * @param archive where older history goes, if not in the data folder
+ */
 public record EngineNode(
-        String name, Site site, Address address, List<Integer> shards, Map<Service, Address> services) {
+        String name,
+        Site site,
+        Address address,
+        List<Integer> shards,
+        Map<Service, Address> services,
+        @Nullable Path archive) {
+    public EngineNode(String name, Site site, Address address, List<Integer> shards, Map<Service, Address> services) {
+        this(name, site, address, shards, services, null);
+    }
+
     public EngineNode(String name, Site site, Address address, List<Integer> shards) {
         this(name, site, address, shards, Map.of());
     }

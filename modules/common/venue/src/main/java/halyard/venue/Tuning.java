@@ -11,6 +11,7 @@ import halyard.orders.Site;
  * @param journalSegmentMb the size of a journal file
  * @param warmUpSeconds the longest that a starting node rehearses, to have its code compiled before the first order
  * @param beatMicros the least time between a busy thread's turns, so that it sends fewer and fuller packets
+ * @param recentHistoryMb the cap on the events that each replica keeps outside its archive
  */
 public record Tuning(
         int takeoverTimeoutMs,
@@ -18,11 +19,12 @@ public record Tuning(
         int idMemoryMb,
         int journalSegmentMb,
         int warmUpSeconds,
-        int beatMicros) {
+        int beatMicros,
+        int recentHistoryMb) {
     public static final Tuning DEFAULT = new Tuning(120, 0, 1024, 32, 12);
 
     public Tuning(int takeoverTimeoutMs, int spinMicros, int idMemoryMb, int journalSegmentMb, int warmUpSeconds) {
-        this(takeoverTimeoutMs, spinMicros, idMemoryMb, journalSegmentMb, warmUpSeconds, 0);
+        this(takeoverTimeoutMs, spinMicros, idMemoryMb, journalSegmentMb, warmUpSeconds, 0, 8192);
     }
 
     /** The least time between a busy loop's turns. West is 70 ms from any ack, so it can afford to save its cores. */

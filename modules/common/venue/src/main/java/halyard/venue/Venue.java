@@ -65,6 +65,21 @@ public record Venue(
                 source);
     }
 
+    public Venue withEngines(List<EngineNode> others) {
+        return new Venue(
+                id,
+                shardCount,
+                others,
+                gateways,
+                instruments,
+                firms,
+                routes,
+                tuning,
+                operatorKeyDigests,
+                credentials,
+                source);
+    }
+
     /** The engines' names, then the gateways'. */
     public List<String> nodeNames() {
         return Stream.concat(

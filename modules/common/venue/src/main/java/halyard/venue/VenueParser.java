@@ -5,6 +5,7 @@ import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -93,14 +94,15 @@ final class VenueParser {
         List<EngineNode> engines = new ArrayList<>();
         String[][] holders = new String[Site.COUNT][shardCount];
         for (Table table : root.tables("engine")) {
-            table.allowing("name", "site", "address", "shards", "monitor");
+            table.allowing("name", "site", "address", "shards", "monitor", "archive");
             String name = nodeName(table);
             EngineNode engine = new EngineNode(
                     name,
                     table.text("site", Site::named),
                     table.text("address", VenueParser::address),
                     table.integers("shards", 0, shardCount - 1),
-                    services(table, name));
+                    services(table, name),
+                    table.keys().contains("archive") ? table.text("archive", VenueParser::absolutePath) : null);
             if (engine.shards().isEmpty()) {
                 throw table.problem("shards", "is empty");
             }
@@ -284,7 +286,8 @@ final class VenueParser {
                         "id_memory_mb",
                         "journal_segment_mb",
                         "warm_up_seconds",
-                        "beat_micros");
+                        "beat_micros",
+                        "recent_history_mb");
         Tuning defaults = Tuning.DEFAULT;
         return new Tuning(
                 table.integerOr(defaults.takeoverTimeoutMs(), "takeover_timeout_ms", 10, 60_000),
@@ -292,7 +295,8 @@ final class VenueParser {
                 table.integerOr(defaults.idMemoryMb(), "id_memory_mb", 16, 1 << 20),
                 table.integerOr(defaults.journalSegmentMb(), "journal_segment_mb", 1, 1024),
                 table.integerOr(defaults.warmUpSeconds(), "warm_up_seconds", 0, 600),
-                table.integerOr(defaults.beatMicros(), "beat_micros", 0, 2000));
+                table.integerOr(defaults.beatMicros(), "beat_micros", 0, 2000),
+                table.integerOr(defaults.recentHistoryMb(), "recent_history_mb", 16, 1 << 30));
     }
 
     /** Host names have no letter case, and the keys of a routes table lose theirs. */
@@ -305,6 +309,14 @@ final class VenueParser {
             throw new IllegalArgumentException("others dial this address too, so it can't be " + address.host());
         }
         return address;
+    }
+
+    private static Path absolutePath(String text) {
+        Path path = Path.of(text);
+        if (!path.isAbsolute()) {
+            throw new IllegalArgumentException("'" + text + "' must start with /");
+        }
+        return path.normalize();
     }
 
     private static String name(Table table) {

@@ -34,10 +34,14 @@ final class VenueText {
                 .put("id_memory_mb", venue.tuning().idMemoryMb())
                 .put("journal_segment_mb", venue.tuning().journalSegmentMb())
                 .put("warm_up_seconds", venue.tuning().warmUpSeconds())
-                .put("beat_micros", venue.tuning().beatMicros());
+                .put("beat_micros", venue.tuning().beatMicros())
+                .put("recent_history_mb", venue.tuning().recentHistoryMb());
         for (EngineNode engine : venue.engines()) {
             out.node("[[engine]]", engine.name(), engine.site(), engine.address(), engine.services())
                     .put("shards", engine.shards());
+            if (engine.archive() != null) {
+                out.put("archive", engine.archive());
+            }
         }
         for (GatewayNode gateway : venue.gateways()) {
             out.node("[[gateway]]", gateway.name(), gateway.site(), gateway.address(), gateway.services());

@@ -124,6 +124,7 @@ class VenueFileTest {
             shards = 2          | shards = 3            | no [[engine]] in north has shard 2
             shards = 2          | ``                    | 'shards' is missing
             f00000000000002a    | 2a                    | 'id' is wrong: it must be 16 hexadecimal digits
+            takeover_timeout_ms = 250 | recent_history_mb = 15 | 'recent_history_mb' must be a whole number from 16
             takeover_timeout_ms | takeover_timeout      | [tuning]: 'takeover_timeout' is not a known key
             250                 | "250"                 | 'takeover_timeout_ms' must be a whole number
             site = "south"      | site = "east"         | [[engine]] number 2: 'site' is wrong: the site must be
@@ -163,6 +164,19 @@ class VenueFileTest {
 
         assertThatThrownBy(() -> read(TEXT.replace(right, wrong).replace("\n", "\r")))
                 .hasMessageContainingAll("venue.toml, line " + line + ": ", cause);
+    }
+
+    @Test
+    void anEnginesArchiveIsAWholePathAndSurvivesRewriting() throws IOException {
+        String text = TEXT.replace("name = \"s\"", "name = \"s\"\narchive = \"/mnt/slow\"");
+
+        Venue venue = read(VenueText.of(read(text)));
+
+        assertThat(venue.engines())
+                .extracting(EngineNode::archive)
+                .containsExactly(null, Path.of("/mnt/slow"), null, null);
+        assertThatThrownBy(() -> read(text.replace("/mnt/slow", "slow")))
+                .hasMessageContaining("'slow' must start with /");
     }
 
     @Test

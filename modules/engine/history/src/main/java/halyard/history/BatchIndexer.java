@@ -23,7 +23,7 @@ final class BatchIndexer {
         this.runs = runs;
         this.filter = filter;
         this.marks = marks;
-        reader = new LogReader(storage, segments, storage.settings.chunkBytes());
+        reader = LogReader.withArchive(storage, segments, storage.settings.chunkBytes());
         scanner = new EntryScanner(hasher, marks::raise);
         batch = new Batch(storage.settings.batchEntries() + EntryScanner.MAX_ENTRIES);
     }
@@ -100,6 +100,7 @@ final class BatchIndexer {
             batch.add(scanner);
             offset += EventBlock.length(reader.buffer(), block);
         }
+        reader.close();
         marks.flush();
         return offset;
     }

@@ -34,8 +34,10 @@ final class BlockFinder {
     long find(long position, long limit) {
         int low = 0;
         int high = segments.indexOf(limit - 1);
+        // A recent position must be found without the archive.
+        int firstRecent = segments.indexOf(segments.stubs.end());
         while (low < high) {
-            int middle = (low + high + 1) >>> 1;
+            int middle = low < firstRecent && firstRecent <= high ? firstRecent : (low + high + 1) >>> 1;
             if (EventBlock.position(reader.buffer(), reader.load(segments.start(middle))) <= position) {
                 low = middle;
             } else {

@@ -9,6 +9,10 @@ final class EventLog {
     final LogWriter writer;
     final LogRepair repair;
     final PageReads pages;
+    final Recalls recalls;
+    final Archiver archiver;
+
+    private final ArchiveScrub archiveScrub;
 
     EventLog(Storage storage, long syncedOffset) {
         segments = new Segments(storage);
@@ -16,6 +20,9 @@ final class EventLog {
         writer = new LogWriter(storage, segments, tail);
         repair = new LogRepair(storage, segments, tail, writer);
         pages = new PageReads(storage, segments, tail, repair);
+        recalls = new Recalls(storage, segments, repair);
+        archiver = new Archiver(storage, segments, repair);
+        archiveScrub = new ArchiveScrub(storage, segments, repair);
     }
 
     void append(DirectBuffer buffer, int offset, int length) {
@@ -23,9 +30,16 @@ final class EventLog {
         writer.startIfDue();
     }
 
-    void work(long nowNs) {
+    boolean isArchiveFailing() {
+        return archiver.isFailing() || archiveScrub.isFailing();
+    }
+
+    /** Returns the next deadline. */
+    long work(long nowNs, long indexedEnd) {
         writer.work(nowNs);
         pages.work();
         repair.work(nowNs);
+        recalls.work(nowNs);
+        return Math.min(archiver.work(nowNs, tail.end(), indexedEnd), archiveScrub.work(nowNs));
     }
 }

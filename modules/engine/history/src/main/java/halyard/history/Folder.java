@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.agrona.BitUtil;
+import org.jspecify.annotations.Nullable;
 
 /** History's folder, with the files that are open in it. */
 class Folder {
@@ -13,6 +14,7 @@ class Folder {
     final HistorySettings settings;
 
     private final List<DiskFile> openFiles = Collections.synchronizedList(new ArrayList<>());
+    private volatile @Nullable Disk archive;
 
     Folder(Disk disk, HistorySettings settings) {
         this.disk = disk;
@@ -23,6 +25,16 @@ class Folder {
         DiskFile file = disk.open(name);
         openFiles.add(file);
         return file;
+    }
+
+    /** Blocks, perhaps for long. */
+    Disk archive() {
+        Disk known = archive;
+        if (known == null) {
+            known = Archive.of(disk);
+            archive = known;
+        }
+        return known;
     }
 
     void close(DiskFile file) {

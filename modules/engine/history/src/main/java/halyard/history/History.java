@@ -93,9 +93,14 @@ public final class History implements AutoCloseable {
 
     /** Call it every turn. Returns the time by which it wants another. */
     public long work(long nowNs) {
-        log.work(nowNs);
+        long deadlineNs = Math.min(log.work(nowNs, index.savedEnd()), nowNs + IDLE_TURN_NS);
         log.tail.dropBefore(Math.min(index.indexedEnd(), end() - storage.settings.keptTailBytes()));
-        return Math.min(index.work(nowNs), nowNs + IDLE_TURN_NS);
+        return Math.min(index.work(nowNs), deadlineNs);
+    }
+
+    /** Call it in place of {@link #work} while the disk is full. It only archives, which gives space back. */
+    public long makeRoom(long nowNs) {
+        return Math.min(log.archiver.work(nowNs, end(), index.savedEnd()), nowNs + IDLE_TURN_NS);
     }
 
     /** A merge needs as much disk again as its runs have. Without merges, lookups get slower and stay right. */
@@ -189,6 +194,11 @@ public final class History implements AutoCloseable {
      */
     public void repair(long offset, DirectBuffer blocks, int at, int length) {
         log.repair.repair(offset, blocks, at, length);
+    }
+
+    /** Whether the archive can't be written, or lacks a file that is yet to be mended. Safe from any thread. */
+    public boolean isArchiveFailing() {
+        return log.isArchiveFailing();
     }
 
     /** How often a question about an ID has gone to disk since opening. */

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  * @param maxProbes how many IDs may have the disk's answer in memory; a quarter as many may be waiting for it
  * @param hashBits how much of an ID's hash is used; under 44 only to provoke collisions
  * @param scrubRestNs the rest between two passes of the scrub
+ * @param recentBytes the cap on the log that stays on the fast disk
  */
 public record HistorySettings(
         int segmentBytes,
@@ -29,7 +30,8 @@ public record HistorySettings(
         int mergeWidth,
         int maxProbes,
         int hashBits,
-        long scrubRestNs) {
+        long scrubRestNs,
+        long recentBytes) {
     public static final long MIN_MEMORY_BYTES = 16 << 20;
 
     private static final int KB = 1 << 10;
@@ -57,13 +59,54 @@ public record HistorySettings(
         long filter = capBytes - marks - 8L * batch - 4 * MB;
         long scrubRestNs = TimeUnit.MINUTES.toNanos(10);
         return new HistorySettings(
-                64 * MB, chunk, batch, 4 * KB, slab, filter, marks, 8, 4096, IdHasher.BITS, scrubRestNs);
+                64 * MB,
+                chunk,
+                batch,
+                4 * KB,
+                slab,
+                filter,
+                marks,
+                8,
+                4096,
+                IdHasher.BITS,
+                scrubRestNs,
+                Long.MAX_VALUE);
     }
 
     /** Sizes at which runs are made and merged within a few hundred actions. */
     public static HistorySettings tiny() {
         long scrubRestNs = TimeUnit.SECONDS.toNanos(1);
-        return new HistorySettings(16 * KB, 8 * KB, 2 * KB, 256, 256, 2 * KB, KB, 3, 256, IdHasher.BITS, scrubRestNs);
+        return new HistorySettings(
+                16 * KB, 8 * KB, 2 * KB, 256, 256, 2 * KB, KB, 3, 256, IdHasher.BITS, scrubRestNs, Long.MAX_VALUE);
+    }
+
+    /** Archives what is past a cap, in files and batches small enough that the cap holds eight. */
+    public HistorySettings keepingRecent(long capBytes) {
+        int segment = (int) Math.min(segmentBytes, capBytes / 8);
+        int batch = (int) Math.min(batchBytes, Math.max(KB, Long.highestOneBit(capBytes / 8)));
+        return new HistorySettings(
+                segment,
+                chunkBytes,
+                batch,
+                pageBytes,
+                slabBytes,
+                filterBytes,
+                marksBytes,
+                mergeWidth,
+                maxProbes,
+                hashBits,
+                scrubRestNs,
+                capBytes);
+    }
+
+    /** How much of the log is compressed as one piece. */
+    int frameBytes() {
+        return Math.min(PackedFile.MAX_FRAME_BYTES, chunkBytes / 2);
+    }
+
+    /** How much of the archive may be back on the fast disk. */
+    long maxPatchedBytes() {
+        return Math.max(recentBytes / 8, 32L * chunkBytes);
     }
 
     /** A cancel of an order that ended further back than this waits for a disk read, and its session with it. */

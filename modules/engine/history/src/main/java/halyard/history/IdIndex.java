@@ -181,6 +181,10 @@ final class IdIndex {
         return runs.end();
     }
 
+    long savedEnd() {
+        return indexer.savedEnd();
+    }
+
     boolean isBackedUp() {
         return recent.isBackedUp();
     }

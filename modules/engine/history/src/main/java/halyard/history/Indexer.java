@@ -48,6 +48,11 @@ final class Indexer {
         return jobsEnded;
     }
 
+    /** A restart needs none of the log before this. */
+    long savedEnd() {
+        return Math.min(runs.end(), marksFile.savedEnd());
+    }
+
     /** Whether the runs reach to where the tail's tables begin. Until then, no miss counts. */
     boolean hasCaughtUp() {
         return runs.end() >= recent.start();

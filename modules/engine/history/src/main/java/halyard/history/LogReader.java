@@ -2,19 +2,25 @@ package halyard.history;
 
 import halyard.events.EventBlock;
 import halyard.runtime.DiskFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads verified blocks from the log's files, for one helper thread. It throws {@link DamageException} on a bad one. */
+/**
+ * Reads verified blocks from the log's files, for one helper thread. It throws {@link DamageException} on a bad one.
+ * Close it after each task, or an archived file's space is not given back.
+ */
 final class LogReader implements BlockSource {
     private static final int OPEN_FILES = 16;
 
     private final Folder folder;
     private final Segments segments;
     private final int readAhead;
+    private final boolean readsArchive;
+    private @Nullable PackedFile format;
     private final @Nullable DiskFile[] files = new DiskFile[OPEN_FILES];
     private final int[] segmentOfFile = new int[OPEN_FILES];
     private @Nullable IoBuffer window;
@@ -22,7 +28,18 @@ final class LogReader implements BlockSource {
     private long windowStart;
     private int windowLength;
 
+    /** One that keeps to the fast disk. */
     LogReader(Folder folder, Segments segments, int readAhead) {
+        this(folder, segments, readAhead, false);
+    }
+
+    /** One for a thread that may wait for the archive. */
+    static LogReader withArchive(Folder folder, Segments segments, int readAhead) {
+        return new LogReader(folder, segments, readAhead, true);
+    }
+
+    private LogReader(Folder folder, Segments segments, int readAhead, boolean readsArchive) {
+        this.readsArchive = readsArchive;
         this.folder = folder;
         this.segments = segments;
         this.readAhead = readAhead;
@@ -37,10 +54,38 @@ final class LogReader implements BlockSource {
         int segment = segments.indexOf(offset);
         windowStart = offset;
         windowLength = file(segment).read(segments.positionInFile(segment, offset), window().range(0, readAhead));
+        if (isIntact(0)) {
+            return 0;
+        }
+        Stub stub = segments.stubOf(segment, file(segment));
+        if (stub == null || offset >= stub.end() || !readsArchive) {
+            throw new DamageException(offset, stub != null && offset < stub.end());
+        }
+        windowLength = readArchive(stub, offset);
         if (!isIntact(0)) {
             throw new DamageException(offset);
         }
         return 0;
+    }
+
+    /** Puts an archived block back on the fast disk for a while. */
+    void recall(long offset) {
+        int block = load(offset);
+        Stub stub = segments.stubs.at(offset);
+        if (stub != null) {
+            segments.stubs.patch(stub, offset, window().range(block, EventBlock.length(buffer(), block)));
+        }
+    }
+
+    private int readArchive(Stub stub, long offset) {
+        if (format == null) {
+            format = new PackedFile();
+        }
+        try (DiskFile file = folder.archive().openToRead(stub.nameInArchive())) {
+            return format.read(file, stub, offset, window().range(0, readAhead));
+        } catch (UncheckedIOException e) {
+            return 0; // The archive's scrub logs the cause.
+        }
     }
 
     @Override
@@ -48,12 +93,13 @@ final class LogReader implements BlockSource {
         return window().view;
     }
 
-    /** Checks the blocks that start before {@code limit}, and returns the offset after them. */
+    /** Checks the blocks that start before {@code limit} and are not archived, and returns the offset after them. */
     long verify(long from, long limit) {
         windowLength = 0;
         long offset = from;
         while (offset < limit) {
-            offset += EventBlock.length(buffer(), load(offset));
+            Stub stub = segments.stubs.at(offset);
+            offset = stub != null ? stub.end() : offset + EventBlock.length(buffer(), load(offset));
         }
         return offset;
     }
@@ -63,13 +109,19 @@ final class LogReader implements BlockSource {
         var blocks = new UnsafeBuffer(copies);
         var written = new IntHashSet();
         for (int at = 0; at < copies.length; at += EventBlock.length(blocks, at)) {
+            var block = ByteBuffer.wrap(copies, at, EventBlock.length(blocks, at));
             try {
-                verify(offset + at, offset + at + 1);
+                windowLength = 0;
+                load(offset + at);
             } catch (DamageException e) {
                 int segment = segments.indexOf(offset + at);
-                var block = ByteBuffer.wrap(copies, at, EventBlock.length(blocks, at));
-                file(segment).write(segments.positionInFile(segment, offset + at), block);
-                written.add(segment);
+                Stub stub = segments.stubs.at(offset + at);
+                if (stub != null) {
+                    segments.stubs.patch(stub, offset + at, block);
+                } else {
+                    file(segment).write(segments.positionInFile(segment, offset + at), block);
+                    written.add(segment);
+                }
             }
         }
         written.forEachInt(segment -> file(segment).sync());

@@ -49,6 +49,22 @@ final class LogRepair {
         return repairs;
     }
 
+    void letReadersRetry() {
+        repairs++;
+    }
+
+    boolean hasGaps() {
+        return !gaps.isEmpty();
+    }
+
+    /** Forgets damage in an archived file that has since been read whole. */
+    void dismissIn(Stub stub) {
+        if (goodBlocks == null && damagedOffset >= stub.start() && damagedOffset < stub.end()) {
+            damagedOffset = -1;
+            repairs++;
+        }
+    }
+
     /** One block is named at a time. Others are found again after its repair. */
     void report(long offset) {
         if (damagedOffset < 0) {
@@ -106,11 +122,15 @@ final class LogRepair {
     }
 
     private void mendOrScrub() {
-        if (mending != null) {
-            reader.mend(damagedOffset, mending);
-            return;
+        try {
+            if (mending != null) {
+                reader.mend(damagedOffset, mending);
+                return;
+            }
+            scrubbed = reader.verify(scrubbed, scrubLimit);
+        } finally {
+            reader.close();
         }
-        scrubbed = reader.verify(scrubbed, scrubLimit);
         if (hasPassedGap()) {
             segments.markWhole(gaps.element());
         }
@@ -122,7 +142,9 @@ final class LogRepair {
 
     private void onDone(@Nullable DamageException damage) {
         if (damage != null) {
-            report(damage.offset);
+            if (!damage.archived) {
+                report(damage.offset);
+            }
         } else if (mending != null) {
             storage.loop.log("history: repaired the block at offset " + damagedOffset);
             mending = null;

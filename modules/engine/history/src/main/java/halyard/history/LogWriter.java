@@ -99,7 +99,9 @@ final class LogWriter {
 
     private DiskFile fileWithRoom() {
         int last = segments.count() - 1;
-        if (last < 0 || durableEnd - segments.start(last) >= storage.settings.segmentBytes()) {
+        if (last < 0
+                || segments.stubs.end() == durableEnd
+                || durableEnd - segments.start(last) >= storage.settings.segmentBytes()) {
             if (file != null) {
                 storage.close(file);
             }

@@ -62,7 +62,13 @@ final class MarksFile {
         for (int i = 0; i < marks.pages.length(); i++) {
             bytes += marks.pages.get(i) == null ? 0 : pageBytes;
         }
-        return marks.end() - savedEnd > bytes * LOG_BYTES_PER_BYTE ? new Save() : null;
+        long interval = Math.min(bytes * LOG_BYTES_PER_BYTE, storage.settings.recentBytes() / 4);
+        return marks.end() - savedEnd > interval ? new Save() : null;
+    }
+
+    /** A restart reads the log from here. */
+    long savedEnd() {
+        return savedEnd;
     }
 
     /** Whether every page that an intact header announces is intact too. */

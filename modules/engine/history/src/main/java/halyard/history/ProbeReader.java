@@ -14,6 +14,7 @@ final class ProbeReader {
     private final Storage storage;
     private final Runs runs;
     private final Consumer<Probe> onRead;
+    private final LogReader files;
     private final PlaceReader reader;
     private final Lane lane;
     private final List<Probe> batch = new ArrayList<>();
@@ -25,7 +26,8 @@ final class ProbeReader {
         this.storage = storage;
         this.runs = runs;
         this.onRead = onRead;
-        reader = new PlaceReader(new LogReader(storage, segments, EventBlock.MAX_LENGTH));
+        files = new LogReader(storage, segments, EventBlock.MAX_LENGTH);
+        reader = new PlaceReader(files);
         lane = new Lane(storage, "probe", this::readAll, damage -> finish()).prompt();
     }
 
@@ -57,6 +59,7 @@ final class ProbeReader {
                 probe.damage = e;
             }
         }
+        files.close();
     }
 
     /** An order's ending comes after its action, so the search goes back in time and stops at the action. */

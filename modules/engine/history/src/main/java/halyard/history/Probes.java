@@ -218,6 +218,9 @@ final class Probes {
         if (damage != null && damage.run != null) {
             runs.dropDamaged(damage.run);
             progress++;
+        } else if (damage != null && damage.archived) {
+            probe.stalledAtRepairs = log.repair.repairs();
+            log.recalls.request(damage.offset);
         } else if (damage != null) {
             probe.stalledAtRepairs = log.repair.repairs();
             log.repair.report(damage.offset);

@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The log's files. Each holds whole blocks and is named for the offset of its first. Any thread may look them up. */
 final class Segments {
@@ -22,12 +23,15 @@ final class Segments {
     private static final String PREFIX = "events-";
     private static final Pattern NAME = Pattern.compile(PREFIX + "[0-7][0-9a-f]{15}");
 
+    final Stubs stubs;
+
     private final Folder folder;
     private final List<Gap> gaps = new ArrayList<>();
     private volatile long[] starts = {};
 
     Segments(Folder folder) {
         this.folder = folder;
+        stubs = new Stubs(folder);
     }
 
     int count() {
@@ -74,10 +78,13 @@ final class Segments {
                 found.add(file);
                 add(file.start);
                 size = file.end;
+            } else {
+                stubs.dropFrom(file.start);
             }
         }
         long end = intactEnd(syncedOffset <= size ? syncedOffset : count() == 0 ? 0 : start(count() - 1), size);
         starts = Arrays.copyOf(starts, indexOf(end - 1) + 1);
+        stubs.dropFrom(end);
         for (int i = names.size() - 1; i >= 0; i--) {
             long start = startOf(names.get(i));
             if (Arrays.binarySearch(starts, start) < 0) {
@@ -108,6 +115,13 @@ final class Segments {
         writeHeader(gap.start, WHOLE);
     }
 
+    /** Looks at the file too, for a reader outside the replica, which is not told when one is archived. */
+    @Nullable
+    Stub stubOf(int index, DiskFile file) {
+        Stub known = stubs.at(start(index));
+        return known != null ? known : Stubs.describedBy(FileHeader.read(file, name(start(index))), start(index));
+    }
+
     /** Takes up the files that have appeared, as they are, for a reader that must change nothing. */
     void survey() {
         starts = names().stream().mapToLong(Segments::startOf).toArray();
@@ -127,7 +141,15 @@ final class Segments {
         DiskFile file = folder.open(name);
         long length = Math.max(0, file.size() - FileHeader.LENGTH);
         long[] header = FileHeader.read(file, name);
+        Stub stub = Stubs.describedBy(header, start);
+        if (stub != null && length > 0) {
+            file.truncate(FileHeader.LENGTH);
+        }
         folder.close(file);
+        if (stub != null) {
+            stubs.add(stub);
+            return new Found(start, stub.end(), false);
+        }
         if (header == null) {
             writeHeader(start, WHOLE);
             return new Found(start, start + length, false);

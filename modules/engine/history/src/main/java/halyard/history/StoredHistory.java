@@ -27,7 +27,7 @@ public final class StoredHistory implements AutoCloseable {
     public StoredHistory(Disk disk) {
         folder = new Folder(disk, SETTINGS);
         segments = new Segments(folder);
-        reader = new LogReader(folder, segments, SETTINGS.chunkBytes());
+        reader = LogReader.withArchive(folder, segments, SETTINGS.chunkBytes());
         refresh();
     }
 
@@ -38,8 +38,8 @@ public final class StoredHistory implements AutoCloseable {
         if (segments.count() > 0) {
             int last = segments.count() - 1;
             DiskFile file = segments.open(last);
-            FileHeader.read(file, Segments.name(segments.start(last)));
-            end = segments.start(last) + Math.max(0, file.size() - FileHeader.LENGTH);
+            Stub stub = segments.stubOf(last, file);
+            end = stub != null ? stub.end() : segments.start(last) + Math.max(0, file.size() - FileHeader.LENGTH);
             folder.close(file);
         }
     }
@@ -88,7 +88,7 @@ public final class StoredHistory implements AutoCloseable {
         }
     }
 
-    /** The file that should hold an offset. A file that ends just there has lost its successor, or its own end. */
+    /** The path in the folder of the file that should hold an offset. A file that ends just there has lost its successor, or its own end. */
     public String fileNameOf(long offset) {
         int index = segments.indexOf(offset);
         if (index < 0) {
@@ -96,7 +96,11 @@ public final class StoredHistory implements AutoCloseable {
         }
         DiskFile file = segments.open(index);
         boolean past = segments.positionInFile(index, offset) >= file.size();
+        Stub stub = segments.stubOf(index, file);
         folder.close(file);
+        if (stub != null) {
+            return offset < stub.end() ? Archive.PATH + stub.nameInArchive() : Segments.name(offset);
+        }
         return Segments.name(past ? offset : segments.start(index));
     }
 
@@ -112,6 +116,54 @@ public final class StoredHistory implements AutoCloseable {
                         Segments.name(segments.start(index)),
                         segments.positionInFile(index, Math.min(offset, nextFileAfter(segments.start(index))))))
                 .toList();
+    }
+
+    /**
+     * Completes a copy of {@link #partsBefore}. Returns the files that it needs in its own archive. One that is archived
+     * but reaches past the offset is unpacked instead, since a copy must end there.
+     */
+    public List<String> completeCopy(Disk copy, long offset) {
+        List<String> needed = new ArrayList<>();
+        for (int index = 0; index <= segments.indexOf(offset - 1); index++) {
+            try (DiskFile file = copy.open(Segments.name(segments.start(index)))) {
+                Stub stub = segments.stubOf(index, file);
+                if (stub == null) {
+                    continue;
+                }
+                file.truncate(FileHeader.LENGTH);
+                if (stub.end() <= offset) {
+                    needed.add(stub.nameInArchive());
+                } else {
+                    unpack(index, offset, file);
+                }
+                file.sync();
+            }
+        }
+        return needed;
+    }
+
+    /** It stops at damage, which verifying the copy then finds. */
+    private void unpack(int index, long limit, DiskFile file) {
+        FileHeader.write(file, segments.start(index));
+        long offset = segments.start(index);
+        for (int block = find(offset); offset < limit && block >= 0; block = find(offset)) {
+            byte[] bytes = new byte[EventBlock.length(buffer(), block)];
+            buffer().getBytes(block, bytes);
+            file.write(segments.positionInFile(index, offset), ByteBuffer.wrap(bytes));
+            offset += bytes.length;
+        }
+    }
+
+    /** How much of the log has moved to the archive. */
+    public long archivedBytes() {
+        long bytes = 0;
+        for (int index = 0; index < segments.count(); index++) {
+            DiskFile file = segments.open(index);
+            Stub stub = segments.stubOf(index, file);
+            bytes += stub == null ? 0 : stub.end() - stub.start();
+            folder.close(file);
+        }
+        return bytes;
     }
 
     /** Where each file of the log starts. */

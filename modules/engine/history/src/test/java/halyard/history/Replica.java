@@ -29,7 +29,7 @@ final class Replica {
     long syncedOffset;
     boolean repairs = true;
 
-    private final HistorySettings settings;
+    HistorySettings settings;
 
     Replica(long seed) {
         this(seed, HistorySettings.tiny());
@@ -57,7 +57,8 @@ final class Replica {
                 tiny.mergeWidth(),
                 tiny.maxProbes(),
                 hashBits,
-                tiny.scrubRestNs());
+                tiny.scrubRestNs(),
+                tiny.recentBytes());
     }
 
     void restart() {

@@ -35,6 +35,7 @@ public final class EngineProcess {
         var ordersOnDisk = new AtomicLong();
         var disk = new FileDisk(dataDir);
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
+            ArchiveFolders.place(venue, node, dataDir);
             var log = new CommitLog(disk, settings.journal(), node.shards().size());
             List<Running> running = node.shards().parallelStream()
                     .map(shard -> start(venue, node, shard, disk.folder("shard-" + shard), log, ordersOnDisk, settings))

@@ -113,6 +113,8 @@ final class MatchingStage implements Duty {
             deadline = Math.min(deadline, Math.min(checkpoints.work(nowNs), catchup.work(nowNs)));
             deadline = Math.min(deadline, parts.history().work(nowNs));
             more |= matcher.hasWork();
+        } else {
+            deadline = Math.min(deadline, parts.history().makeRoom(nowNs));
         }
         report();
         return more ? nowNs : deadline;

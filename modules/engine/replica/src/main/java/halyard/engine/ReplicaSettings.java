@@ -45,7 +45,8 @@ public record ReplicaSettings(
         long historyBytes = idBytes - (long) latestIds * SequencedIds.BYTES_A_PLACE;
         return new ReplicaSettings(
                 JournalSettings.withSegmentMb(tuning.journalSegmentMb()),
-                HistorySettings.forMemory(Math.max(HistorySettings.MIN_MEMORY_BYTES, historyBytes)),
+                HistorySettings.forMemory(Math.max(HistorySettings.MIN_MEMORY_BYTES, historyBytes))
+                        .keepingRecent((long) tuning.recentHistoryMb() << 20),
                 4 << 20,
                 1 << 17,
                 latestIds,
@@ -70,6 +71,21 @@ public record ReplicaSettings(
                 markEvery,
                 reservedDiskBytes,
                 orders);
+    }
+
+    public ReplicaSettings keepingRecent(long historyBytes) {
+        return new ReplicaSettings(
+                journal,
+                history.keepingRecent(historyBytes),
+                maxInFlightBytes,
+                maxWaiting,
+                latestIds,
+                checkpointBytes,
+                maxKeptBytes,
+                chunkBytes,
+                markEvery,
+                reservedDiskBytes,
+                maxOpenOrders);
     }
 
     /** How many attempts are released to a gateway at a time. */

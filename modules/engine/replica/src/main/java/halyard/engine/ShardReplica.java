@@ -236,6 +236,9 @@ public final class ShardReplica implements Duty {
         if (space.isLow()) {
             return "its disk is nearly full";
         }
+        if (matcherParts.history().isArchiveFailing()) {
+            return "its archive is missing, full or damaged";
+        }
         if (replication.furthestEnd() - matcher.offset() > settings.riskyLagBytes()) {
             return "so far behind that a takeover might need over 2 seconds";
         }

@@ -59,7 +59,10 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--orders", paramLabel = "N", description = "rebuild: resting orders. Default: ${DEFAULT-VALUE}")
     long orders = 10_000_000;
 
-    @Option(names = "--actions", paramLabel = "N", description = "long-memory: its length. Default: ${DEFAULT-VALUE}")
+    @Option(
+            names = "--actions",
+            paramLabel = "N",
+            description = "long-memory, archive: its length. Default: ${DEFAULT-VALUE}")
     long actions = 200_000_000;
 
     @Option(

@@ -108,6 +108,11 @@ public final class FakeDisk implements Disk {
         device.failsNextWrite = false;
     }
 
+    /** While a folder inside a fake disk is away, none of its files can be opened, listed, renamed or deleted. */
+    public static void setAway(Disk folder, boolean away) {
+        ((FakeFolder) folder).setAway(away);
+    }
+
     /** Writes that grow files by more than this fail. Deleting and truncating give space back. */
     public void setFreeBytes(long bytes) {
         device.capacityBytes = device.root.usedBytes() + bytes;

@@ -20,12 +20,15 @@ final class FakeFolder implements Disk {
     private final List<Consumer<Map<String, Inode>>> unsynced = new ArrayList<>();
     private byte[] memory = new byte[MACHINE_MEMORY_SIZE];
 
+    private boolean away;
+
     FakeFolder(Device device) {
         this.device = device;
     }
 
     @Override
     public DiskFile open(String name) {
+        requireHere();
         return new FakeFile(device, name, findOrCreate(name), false);
     }
 
@@ -36,11 +39,13 @@ final class FakeFolder implements Disk {
 
     @Override
     public List<String> list() {
+        requireHere();
         return List.copyOf(files.keySet());
     }
 
     @Override
     public void delete(String name) {
+        requireHere();
         if (files.containsKey(name)) {
             change(names -> names.remove(name));
         }
@@ -48,6 +53,7 @@ final class FakeFolder implements Disk {
 
     @Override
     public void rename(String from, String to) {
+        requireHere();
         if (!files.containsKey(from)) {
             throw new UncheckedIOException(new NoSuchFileException(from));
         }
@@ -56,6 +62,7 @@ final class FakeFolder implements Disk {
 
     @Override
     public void syncFolder() {
+        requireHere();
         device.beforeSync();
         keepChanges(unsynced.size());
     }
@@ -78,6 +85,16 @@ final class FakeFolder implements Disk {
     @Override
     public ByteBuffer allocateAligned(int capacity) {
         return FakeFile.allocateAligned(capacity);
+    }
+
+    void setAway(boolean away) {
+        this.away = away;
+    }
+
+    private void requireHere() {
+        if (away) {
+            throw Device.failure("the folder's storage is not mounted");
+        }
     }
 
     long usedBytes() {

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
+import halyard.orders.Site;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -71,6 +72,15 @@ final class DiskTampering {
         }
     }
 
+    /** Deletes its archived files. Only one site's are ever lost, since their mending is not tracked. */
+    void emptyArchive(SimulatedReplica replica) {
+        if (replica.site.ordinal() == Math.floorMod(venue.world.seed(), Site.COUNT) && isAllowedAt(replica)) {
+            replica.setArchiveAway(false);
+            replica.disk.disarmPowerCut();
+            replica.archive().list().forEach(replica.archive()::delete);
+        }
+    }
+
     void flipBitWhileDown(SimulatedReplica replica) {
         String folder = venue.world.random().nextBoolean() ? "journal/" : "";
         // Most of a journal's bytes are unused or lie before its checkpoint, so one flip is seldom noticed.
@@ -81,7 +91,7 @@ final class DiskTampering {
     void flipBitIn(SimulatedReplica replica, String folder) {
         String path = replica.disk.flipRandomBit(each -> each.startsWith(folder));
         narrator.log("in " + path);
-        if (path != null && path.startsWith("history/events")) {
+        if (path != null && path.startsWith("history/") && path.contains("/events-")) {
             hiddenFlips.merge(replica, 1, Integer::sum);
         }
     }

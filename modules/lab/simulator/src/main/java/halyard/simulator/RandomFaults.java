@@ -11,6 +11,7 @@ import halyard.fakeruntime.LogLine;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -45,7 +46,11 @@ final class RandomFaults {
         FULL_DISK,
         HANDOVER,
         GATEWAY_LOSS,
-        GATEWAY_PAUSE
+        GATEWAY_PAUSE,
+        ARCHIVE_AWAY,
+        ARCHIVE_HUNG,
+        ARCHIVE_LOST,
+        CRASH_MID_MOVE
     }
 
     /** What replicas log at the steps where a fault does the most harm. */
@@ -82,7 +87,8 @@ final class RandomFaults {
         world = venue.world;
         narrator = world.newLoop("fault", 0);
         random = world.random();
-        for (Fault fault : Fault.values()) {
+        boolean archives = venue.settings.history().recentBytes() < Long.MAX_VALUE;
+        for (Fault fault : EnumSet.range(Fault.KILL, archives ? Fault.CRASH_MID_MOVE : Fault.GATEWAY_PAUSE)) {
             deck.addAll(Collections.nCopies(random.nextBoolean() ? 0 : random.nextInt(1, 5), fault));
         }
         deck.add(Fault.HEAL);
@@ -226,6 +232,26 @@ final class RandomFaults {
                         random.nextBoolean() ? gateway.loop()::kill : gateway.loop()::killSilently,
                         gateway::startIfDown);
             case GATEWAY_PAUSE -> lasting(gateway.loop()::pause, gateway.loop()::resume);
+            case ARCHIVE_AWAY -> lasting(() -> replica.setArchiveAway(true), () -> replica.setArchiveAway(false));
+            case ARCHIVE_HUNG ->
+                lasting(
+                        () -> loop.setWorkerLatency("archive", 500 * MS, 3000 * MS),
+                        () -> loop.setWorkerLatency(50_000, 500_000));
+            case ARCHIVE_LOST -> disks.emptyArchive(replica);
+            case CRASH_MID_MOVE -> crashMidMove(replica);
+        }
+    }
+
+    /** Waits for a copy to be under way. */
+    private void crashMidMove(SimulatedReplica replica) {
+        if (stopped) {
+            return;
+        }
+        if (replica.isUp() && replica.disk.paths().stream().anyMatch(path -> path.matches("history/archive/.*part"))) {
+            venue.tally.add(Milestone.CRASH_MID_MOVE, 1);
+            strike(random.nextBoolean() ? Fault.KILL : Fault.POWER_LOSS_IN_A_WRITE, replica);
+        } else {
+            world.after(8 * MS, () -> crashMidMove(replica));
         }
     }
 

@@ -1,11 +1,12 @@
 package halyard.simulator;
 
-import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.LogLine;
+import halyard.history.Archive;
 import halyard.orders.Site;
+import halyard.runtime.Disk;
 import halyard.runtime.Duty;
 import halyard.shardprotocol.sbe.Phase;
 import java.io.UncheckedIOException;
@@ -119,6 +120,14 @@ final class SimulatedReplica {
         diskIsBad = true;
     }
 
+    Disk archive() {
+        return Archive.of(disk.folder("history"));
+    }
+
+    void setArchiveAway(boolean away) {
+        FakeDisk.setAway(archive(), away);
+    }
+
     /** Makes a coming sync or write fail, which must stop the process. */
     void failDisk(boolean onSync) {
         mayFail = true;
@@ -151,7 +160,7 @@ final class SimulatedReplica {
         mayRaiseAlarm = false;
         mayDiverge = false;
         fresh.start(self -> {
-            running = new ShardReplica(venue.venue, site, shard, self, disk, ReplicaSettings.tiny());
+            running = new ShardReplica(venue.venue, site, shard, self, disk, venue.settings);
             Duty watched = ledger.watch(site, running);
             ShardReplica unwatched = running;
             return nowNs -> (mayDiverge ? unwatched : watched).work(nowNs);

@@ -10,6 +10,7 @@ import halyard.client.ClientSettings;
 import halyard.client.Cursors;
 import halyard.client.GatewayAddress;
 import halyard.client.Retries;
+import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fakeruntime.LogLine;
@@ -48,6 +49,7 @@ final class SimulatedVenue {
 
     final FakeWorld world;
     final Venue venue;
+    final ReplicaSettings settings;
     final Tally tally = new Tally();
     final List<SimulatedReplica> replicas = new ArrayList<>();
     final List<SimulatedGateway> gateways = new ArrayList<>();
@@ -67,7 +69,13 @@ final class SimulatedVenue {
     }
 
     SimulatedVenue(FakeWorld world, int shardCount, int gatewaysInASite, Consumer<LogLine> log) {
+        this(world, shardCount, gatewaysInASite, ReplicaSettings.tiny(), log);
+    }
+
+    SimulatedVenue(
+            FakeWorld world, int shardCount, int gatewaysInASite, ReplicaSettings settings, Consumer<LogLine> log) {
         this.world = world;
+        this.settings = settings;
         onLog(log);
         onLog(line -> tally.onLog(line.text()));
         onLog(this::requireNoAlarm);
@@ -197,6 +205,7 @@ final class SimulatedVenue {
             replica.disk.disarmPowerCut();
             replica.disk.disarmFailures();
             replica.disk.setFreeBytes(Long.MAX_VALUE / 2);
+            replica.setArchiveAway(false);
             replica.startIfDown();
             restore(replica.loop());
         }

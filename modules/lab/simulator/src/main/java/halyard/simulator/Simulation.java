@@ -6,6 +6,7 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import halyard.client.Cursors;
 import halyard.client.Retries;
 import halyard.client.Subscription;
+import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fakeruntime.LogLine;
@@ -40,7 +41,7 @@ public final class Simulation {
     private Simulation(long seed, Consumer<LogLine> log) {
         world = new FakeWorld(seed);
         random = world.random();
-        venue = new SimulatedVenue(world, random.nextInt(4) == 0 ? 2 : 1, filters() ? 3 : 1, log);
+        venue = new SimulatedVenue(world, random.nextInt(4) == 0 ? 2 : 1, filters() ? 3 : 1, settings(), log);
         queries = new QueryAudit(venue);
         trading = new RandomTrading(venue, queries);
     }
@@ -48,6 +49,12 @@ public final class Simulation {
     /** Throws if anything went wrong. */
     public static Tally run(long seed, Consumer<LogLine> log) {
         return new Simulation(seed, log).run();
+    }
+
+    /** One run in five keeps so little history that most of it is soon in the archive. */
+    private ReplicaSettings settings() {
+        ReplicaSettings tiny = ReplicaSettings.tiny();
+        return world.seed() % 5 == 0 ? tiny.keepingRecent(1 << random.nextInt(11, 15)) : tiny;
     }
 
     /** With three gateways in a site, each gets only the events that it asks for. */

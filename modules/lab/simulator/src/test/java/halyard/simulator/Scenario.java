@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Retries;
 import halyard.client.Subscription;
+import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
@@ -38,7 +39,7 @@ abstract class Scenario {
     final FakeWorld world = new FakeWorld(7);
     final FakeNetwork network = world.network();
     final List<LogLine> log = new ArrayList<>();
-    final SimulatedVenue venue = new SimulatedVenue(world, 1, log::add);
+    final SimulatedVenue venue = new SimulatedVenue(world, 1, 1, settings(), log::add);
     final SimulatedReplica north = venue.replica(Site.NORTH, 0);
     final SimulatedReplica south = venue.replica(Site.SOUTH, 0);
     final SimulatedReplica west = venue.replica(Site.WEST, 0);
@@ -53,6 +54,10 @@ abstract class Scenario {
     };
 
     private final List<Action> orders = new ArrayList<>();
+
+    ReplicaSettings settings() {
+        return ReplicaSettings.tiny();
+    }
 
     @BeforeEach
     final void open() {

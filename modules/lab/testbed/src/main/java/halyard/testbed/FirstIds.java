@@ -10,6 +10,7 @@ import halyard.client.Retries;
 import halyard.flow.FlowRow;
 import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
+import halyard.flow.Phase;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.venue.Firm;
@@ -50,8 +51,34 @@ final class FirstIds {
         firstReceipts = send(Site.NORTH, HalyardClient::submit);
     }
 
+    /** At once, after a takeover and after a rebuild. A short recorded load follows. */
+    void resubmitThroughFaults(Trial trial, ScenarioSize size) {
+        requireRemembered(trial, "at the end", Site.NORTH);
+
+        trial.say("Killing North...");
+        trial.cluster.kill(Site.NORTH.toString());
+        requireRemembered(trial, "after a takeover", Site.SOUTH);
+
+        trial.say("Rebuilding North from an empty disk...");
+        Folders.delete(trial.dataOf(Site.NORTH));
+        trial.card.show("rebuild from an empty disk, s", trial.restore());
+        trial.placePrimaries(shard -> Site.NORTH);
+        requireRemembered(trial, "after the rebuild", Site.NORTH);
+
+        trial.say("Trading on with the rebuilt replicas as primaries, with a record...");
+        trial.load(trial.traffic(trial.wholeVenue(), Phase.of(size.rate(), size.seconds())), load -> {});
+    }
+
+    private void requireRemembered(Trial trial, String when, Site site) {
+        int remembered = countRemembered(site);
+        trial.card.atLeast("first outcomes " + when, remembered, COUNT);
+        if (remembered < COUNT) {
+            trial.fail("resubmitted IDs did not get their first outcomes " + when);
+        }
+    }
+
     /** Resubmits them all in one site, and counts those that get their first outcome, marked as a repeat. */
-    int countRemembered(Site site) {
+    private int countRemembered(Site site) {
         List<Receipt> again = send(site, HalyardClient::resubmit);
         int remembered = 0;
         for (int i = 0; i < again.size(); i++) {

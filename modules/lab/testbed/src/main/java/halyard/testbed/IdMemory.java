@@ -16,7 +16,13 @@ final class IdMemory {
         Tuning usual = venue.tuning();
         int capMb = Objects.requireNonNullElse(askedMb, usual.idMemoryMb());
         Tuning capped = new Tuning(
-                usual.takeoverTimeoutMs(), usual.spinMicros(), capMb, usual.journalSegmentMb(), usual.warmUpSeconds());
+                usual.takeoverTimeoutMs(),
+                usual.spinMicros(),
+                capMb,
+                usual.journalSegmentMb(),
+                usual.warmUpSeconds(),
+                usual.beatMicros(),
+                usual.recentHistoryMb());
         VenueFile.write(venue.withTuning(capped), cluster.folder().paths().venueFile());
         return capMb;
     }

@@ -57,32 +57,7 @@ final class LongMemory implements Scenario.Script {
                 "An engine's resident MB after each tenth",
                 residentMb.stream().mapToDouble(Double::doubleValue).toArray());
         card.show("bytes on a site's disk for each action", Folders.size(trial.dataOf(Site.NORTH)) / (double) actions);
-        trial.attempt(() -> resubmitThroughFaults(first));
-    }
-
-    private void resubmitThroughFaults(FirstIds first) {
-        requireRemembered(first, "at the end", Site.NORTH);
-
-        trial.say("Killing North...");
-        trial.cluster.kill(Site.NORTH.toString());
-        requireRemembered(first, "after a takeover", Site.SOUTH);
-
-        trial.say("Rebuilding North from an empty disk...");
-        Folders.delete(trial.dataOf(Site.NORTH));
-        trial.card.show("rebuild from an empty disk, s", trial.restore());
-        trial.placePrimaries(shard -> Site.NORTH);
-        requireRemembered(first, "after the rebuild", Site.NORTH);
-
-        trial.say("Trading on with the rebuilt replicas as primaries, with a record...");
-        trial.load(trial.traffic(trial.wholeVenue(), Phase.of(size.rate(), size.seconds())), load -> {});
-    }
-
-    private void requireRemembered(FirstIds first, String when, Site site) {
-        int remembered = first.countRemembered(site);
-        trial.card.atLeast("first outcomes " + when, remembered, FirstIds.COUNT);
-        if (remembered < FirstIds.COUNT) {
-            trial.fail("resubmitted IDs did not get their first outcomes " + when);
-        }
+        trial.attempt(() -> first.resubmitThroughFaults(trial, size));
     }
 
     private void sampleMemory(CheckedLoad load) {

@@ -18,6 +18,7 @@ public enum Scenario {
     HANDOVER(2, 20, Handovers::new),
     REBUILD(90, 1, Rebuild::new),
     LONG_MEMORY(5, 1, LongMemory::new),
+    ARCHIVE(5, 1, Archiving::new),
     SURGE(90, 1, Surge::new),
     PARTITIONED_PRIMARY(3, 5, PartitionedPrimary::new),
     LAGGING_STANDBY(3, 20, LaggingStandby::new),
@@ -50,7 +51,8 @@ public enum Scenario {
         if (this == SITE_LOSS || this == PARTITIONED_PRIMARY || this == LAGGING_STANDBY) {
             ScenarioSize.requireWithin("--seconds", size.seconds(), Outages.TAKEOVER_NS / Trial.SECOND_NS + 1, 3_600);
         }
-        if ((this == SURGE || this == LONG_MEMORY || this == FAIRNESS || this == STEADY) && size.runs() > 1) {
+        if ((this == SURGE || this == LONG_MEMORY || this == ARCHIVE || this == FAIRNESS || this == STEADY)
+                && size.runs() > 1) {
             throw new ClusterException(this + " needs a new venue, so it can't be repeated with --runs");
         }
     }

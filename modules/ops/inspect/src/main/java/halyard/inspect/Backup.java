@@ -1,6 +1,7 @@
 package halyard.inspect;
 
 import halyard.engine.StoredState;
+import halyard.history.Archive;
 import halyard.history.StoredHistory;
 import halyard.journal.StoredJournal;
 import halyard.runtime.Disk;
@@ -123,6 +124,9 @@ public final class Backup {
         try (var stored = new StoredHistory(from.history())) {
             for (StoredHistory.Part part : stored.partsBefore(end)) {
                 copyFile(from.history(), history, part.name(), part.bytes());
+            }
+            for (String name : stored.completeCopy(history, end)) {
+                copyIfThere(Archive.of(from.history()), Archive.of(history), name);
             }
             // A start rebuilds what is missing from the index, and drops what lies past the log.
             stored.index().files().forEach(name -> copyIfThere(from.history(), history, name));

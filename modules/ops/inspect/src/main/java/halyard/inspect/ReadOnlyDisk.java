@@ -56,6 +56,11 @@ final class ReadOnlyDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public DiskFile openToRead(String name) {
+        return open(name);
+    }
+
+    @Override
     public DiskFile openWriteThrough(String name) {
         return open(name);
     }

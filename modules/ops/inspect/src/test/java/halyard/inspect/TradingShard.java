@@ -57,11 +57,14 @@ final class TradingShard implements LinkHandler {
 
     /** Starts on whatever the sites' folders under {@code root} hold. */
     TradingShard(Path root) {
+        this(root, ReplicaSettings.tiny());
+    }
+
+    TradingShard(Path root, ReplicaSettings settings) {
         this.root = root;
         caller.start(unused -> nowNs -> Long.MAX_VALUE);
         for (Site site : Site.values()) {
             world.newLoop(site.toString(), site.ordinal()).start(loop -> {
-                var settings = ReplicaSettings.tiny();
                 var log = new CommitLog(FileDisk.scratch(root.resolve(site.toString())), settings.journal(), 1);
                 replicas.add(new ShardReplica(
                         VENUE, site, 0, loop, FileDisk.scratch(folder(site)), log, new AtomicLong(), settings));

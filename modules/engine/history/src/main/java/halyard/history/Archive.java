@@ -1,0 +1,63 @@
+package halyard.history;
+
+import halyard.runtime.Disk;
+import halyard.runtime.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+
+/** Where a history's older files are. It may be slow, full or away, so only threads that can wait for it use it. */
+public final class Archive {
+    // It may be a link, and is two levels down so that listing the history's own files never follows that.
+    private static final String OUTER = "archive";
+    private static final String INNER = "files";
+
+    static final String PATH = OUTER + "/" + INNER + "/";
+
+    private Archive() {}
+
+    /** Blocks. */
+    public static Disk of(Disk history) {
+        return history.folder(OUTER).folder(INNER);
+    }
+
+    /**
+     * Makes a folder the archive of a history that is not open, by a link that tools follow too. The folder is made only
+     * along with the first link, so storage that is later unmounted is not mistaken for an empty archive.
+     *
+     * @throws IllegalArgumentException if that would leave archived files behind
+     */
+    public static void place(Path history, Path folder) throws IOException {
+        Path link = history.resolve(OUTER).resolve(INNER);
+        boolean linked = Files.isSymbolicLink(link);
+        if (linked && Files.readSymbolicLink(link).equals(folder)) {
+            return;
+        }
+        boolean leavesFiles = holdsFiles(link) && !(linked && holdsFiles(folder));
+        if (leavesFiles || (linked && !Files.isDirectory(folder))) {
+            throw new IllegalArgumentException("the archive is in " + (linked ? Files.readSymbolicLink(link) : link)
+                    + "; move its files to " + folder + ", or set 'archive' back in the venue file");
+        }
+        new FileDisk(folder).syncFolder();
+        var outer = new FileDisk(history.resolve(OUTER));
+        if (Files.isDirectory(link, LinkOption.NOFOLLOW_LINKS)) {
+            Files.delete(link);
+        }
+        Path draft = link.resolveSibling(INNER + ".part");
+        Files.deleteIfExists(draft);
+        Files.move(Files.createSymbolicLink(draft, folder), link, StandardCopyOption.ATOMIC_MOVE);
+        outer.syncFolder();
+    }
+
+    private static boolean holdsFiles(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return false;
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.findAny().isPresent();
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package halyard.history;
+
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the log's oldest files to the archive, on a thread that nothing waits for. From half of the cap it works while
+ * the log is quiet, so a spike finds room. From three quarters it works anyway, faster than the log grows.
+ */
+final class Archiver {
+    static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long PRESSED_REST_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** A step is a chunk. The log counts as quiet if it grew by less than this part of one during a rest. */
+    private static final int QUIET_PART = 8;
+
+    private final Storage storage;
+    private final Segments segments;
+    private final LogRepair repair;
+    private final LogReader reader;
+    private final Lane lane;
+    private @Nullable ArchiveCopy copy;
+    private @Nullable Stub made;
+    private @Nullable UncheckedIOException failure;
+    private volatile boolean failing;
+    private int oldest;
+    private long lastStepNs;
+    private long logEndAtLastStep;
+    private long retryNs;
+
+    Archiver(Storage storage, Segments segments, LogRepair repair) {
+        this.storage = storage;
+        this.segments = segments;
+        this.repair = repair;
+        reader = LogReader.withArchive(storage, segments, storage.settings.chunkBytes());
+        lane = new Lane(storage, "archive", this::step, this::onStep);
+    }
+
+    boolean isFailing() {
+        return failing;
+    }
+
+    /** Files that reach past {@code indexedEnd} stay. Returns the next deadline. */
+    long work(long nowNs, long logEnd, long indexedEnd) {
+        long recentBytes = logEnd - segments.stubs.archivedBytes();
+        long cap = storage.settings.recentBytes();
+        if (lane.isBusy() || nowNs < retryNs || (copy == null && (recentBytes <= cap / 2 || !begin(indexedEnd)))) {
+            return Long.MAX_VALUE;
+        }
+        boolean pressed = recentBytes > cap / 4 * 3;
+        boolean quiet = logEnd - logEndAtLastStep < storage.settings.chunkBytes() / QUIET_PART;
+        long dueNs = lastStepNs + (pressed ? PRESSED_REST_NS : REST_NS);
+        if (nowNs < dueNs && (quiet || !pressed)) {
+            return dueNs;
+        }
+        lastStepNs = nowNs;
+        logEndAtLastStep = logEnd;
+        if (quiet || pressed) {
+            lane.start();
+        }
+        return nowNs + REST_NS;
+    }
+
+    private boolean begin(long indexedEnd) {
+        while (oldest + 1 < segments.count() && segments.stubs.at(segments.start(oldest)) != null) {
+            oldest++;
+        }
+        if (repair.hasGaps() || oldest + 1 >= segments.count() || segments.start(oldest + 1) > indexedEnd) {
+            return false;
+        }
+        copy = new ArchiveCopy(storage, reader, segments.start(oldest), segments.start(oldest + 1));
+        return true;
+    }
+
+    private void step() {
+        made = null;
+        failure = null;
+        try {
+            made = Objects.requireNonNull(copy).step();
+        } catch (UncheckedIOException e) {
+            failure = e;
+        }
+        if (made != null) {
+            segments.stubs.replaceFile(made);
+        }
+    }
+
+    private void onStep(@Nullable DamageException damage) {
+        if (damage != null) {
+            repair.report(damage.offset);
+            retryNs = storage.loop.nanoTime() + RETRY_NS;
+        } else if (failure != null) {
+            if (!failing) {
+                storage.loop.log("history: can't archive, so its files stay on the fast disk: " + failure.getMessage());
+            }
+            failing = true;
+            copy = null;
+            retryNs = storage.loop.nanoTime() + RETRY_NS;
+        } else if (made != null) {
+            storage.loop.log("history: archived " + Segments.name(made.start()));
+            failing = false;
+            copy = null;
+        }
+    }
+}

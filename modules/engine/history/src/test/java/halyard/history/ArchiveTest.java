@@ -1,0 +1,252 @@
+package halyard.history;
+
+import static halyard.history.Replica.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ArchiveTest {
+    private static final int CAP = 16 << 10;
+    private static final HistorySettings CAPPED = HistorySettings.tiny().keepingRecent(CAP);
+
+    @Test
+    void tenTimesTheCapLeavesLessThanTheCapAndEveryAnswerStays() {
+        Replica replica = archived(1);
+
+        assertThat(replica.market.length).isGreaterThan(10 * CAP);
+        assertThat(recentBytes(replica)).isLessThan(CAP);
+        replica.repairs = false;
+        checkEverything(replica);
+        replica.restart();
+        assertThat(recentBytes(replica)).isLessThan(CAP);
+        checkEverything(replica);
+    }
+
+    @Test
+    void aFolderFromBeforeTheArchiveIsMovedAndItsIndexCanBeRebuiltFromThere() {
+        var replica = new Replica(2);
+        replica.repairs = false;
+        replica.trade(5000);
+        replica.sync();
+        replica.settings = CAPPED;
+        replica.restart();
+        replica.await(() -> recentBytes(replica) < 2 * CAP);
+
+        replica.loop.kill();
+        replica.files("ids-").forEach(replica.disk::delete);
+        replica.disk.delete(MarksFile.NAME);
+        replica.syncedOffset = 0;
+        replica.restart();
+
+        assertThat(replica.history.end()).isEqualTo(replica.market.length);
+        checkEverything(replica);
+    }
+
+    @Test
+    void aPowerCutAtAnyStepOfAMoveLosesNothing() {
+        for (int changes = 0; changes < 80; changes++) {
+            var replica = new Replica(changes);
+            replica.repairs = false;
+            replica.trade(1500);
+            replica.sync();
+            replica.world.runFor(20 * SECOND);
+            replica.settings = CAPPED;
+            replica.restart();
+            replica.disk.armPowerCut(changes, () -> {});
+            replica.world.runFor(5 * SECOND);
+            replica.loop.kill();
+            replica.disk.losePower();
+            replica.restart();
+
+            checkPages(replica);
+            replica.await(() -> replica.files(Archive.PATH).size() > 1);
+            replica.checkSome(30);
+        }
+    }
+
+    @Test
+    void filesStayWhileTheArchiveIsAwayAndMoveWhenItIsBack() {
+        var replica = new Replica(3, CAPPED);
+        replica.repairs = false;
+        FakeDisk.setAway(archive(replica), true);
+        replica.trade(5000);
+        replica.sync();
+        checkEverything(replica);
+        assertThat(recentBytes(replica)).isGreaterThanOrEqualTo(replica.market.length);
+        assertThat(replica.history.isArchiveFailing()).isTrue();
+
+        FakeDisk.setAway(archive(replica), false);
+        replica.await(() -> recentBytes(replica) < CAP);
+        assertThat(replica.history.isArchiveFailing()).isFalse();
+        checkEverything(replica);
+    }
+
+    @Test
+    void aCopyThatReadsBackWrongDoesNotReplaceItsFile() {
+        var replica = new Replica(4);
+        replica.repairs = false;
+        replica.trade(1500);
+        replica.sync();
+        replica.settings = CAPPED;
+        replica.restart();
+        String draft = Archive.PATH + Segments.name(0) + RunWriter.UNFINISHED;
+        replica.await(() -> replica.disk.paths().contains(draft));
+        replica.disk.flipBit(draft, 400, 1);
+
+        replica.await(() -> logged(replica, "can't archive"));
+        assertThat(replica.files(Archive.PATH)).containsExactly(draft);
+        replica.await(() -> logged(replica, "archived " + Segments.name(0)));
+        checkEverything(replica);
+    }
+
+    @Test
+    void withNoArchiveAndNoPeerOldIdsWaitAndTheRestGoesOn() {
+        Replica replica = archived(5);
+        replica.repairs = false;
+        FakeDisk.setAway(archive(replica), true);
+        replica.restart();
+        ScopedId first = replica.market.keys.get(0);
+
+        replica.trade(500);
+        for (int i = 0; i < 100; i++) {
+            assertThat(replica.tryLookUp(first)).isEqualTo(IdState.PENDING);
+            replica.check(replica.market.freshKey());
+            replica.world.runFor(SECOND / 20);
+        }
+
+        FakeDisk.setAway(archive(replica), false);
+        checkEverything(replica);
+    }
+
+    @Test
+    void aHungArchiveHoldsUpNeitherNewIdsNorRecentPagesAndPeersAnswerForIt() {
+        Replica replica = archived(6);
+        replica.restart();
+        replica.loop.setWorkerLatency("archive", 3600 * SECOND, 3600 * SECOND);
+        replica.history.read(0, 1000, (offset, blocks, length) -> {});
+        replica.world.runFor(SECOND);
+
+        long last = replica.market
+                .group(replica.market.keys.get(replica.market.keys.size() - 1))
+                .position();
+        assertThat(replica.page(then -> replica.history.readFrom(last, 1000, then))
+                        .length())
+                .isPositive();
+        replica.trade(1000);
+        replica.checkSome(200);
+    }
+
+    @Test
+    void aDamagedOrLostArchiveIsWrittenAgainFromPeersUnasked() {
+        Replica replica = archived(7);
+        List<String> files = replica.files(Archive.PATH);
+        replica.disk.flipBit(files.get(0), 10, 1);
+        replica.disk.flipBit(files.get(1), FileHeader.LENGTH + 2, 7);
+        replica.disk.flipBit(files.get(2), 300, 1);
+        archive(replica).list().stream().skip(5).forEach(archive(replica)::delete);
+
+        replica.world.runFor(120 * SECOND);
+
+        assertThat(replica.files(Archive.PATH)).containsAll(files);
+        replica.repairs = false;
+        replica.restart();
+        checkEverything(replica);
+    }
+
+    @Test
+    void blocksThatCameBackDoNotFillTheFastDisk() {
+        var replica = new Replica(8, CAPPED);
+        replica.trade(30_000);
+        replica.await(() -> recentBytes(replica) < 4 * CAP);
+
+        replica.checkSome(2000);
+
+        assertThat(replica.market.length).isGreaterThan(2 * (int) CAPPED.maxPatchedBytes());
+        assertThat(recentBytes(replica)).isLessThan(replica.market.length * 2L / 3);
+    }
+
+    @Test
+    void aBusyLogIsLeftAloneUntilTheCapNears() {
+        int cap = 512 << 10;
+        var replica = new Replica(9, HistorySettings.tiny().keepingRecent(cap));
+        replica.market.trade(30_000);
+
+        replica.appendThrough(cap * 7L / 10);
+        assertThat(replica.files(Archive.PATH)).isEmpty();
+        replica.catchUp();
+        assertThat(replica.market.length).isGreaterThan(cap);
+        assertThat(recentBytes(replica)).isLessThan(cap);
+    }
+
+    @Test
+    void anArchiveIsNotPlacedWhereItsFilesAreNot(@TempDir Path root) throws IOException {
+        Path history = root.resolve("history");
+        Path link = history.resolve(Archive.PATH);
+        Files.writeString(Files.createDirectories(link).resolve("old"), "x");
+        Path slow = root.resolve("slow");
+        assertThatThrownBy(() -> Archive.place(history, slow)).hasMessageContaining("move its files to " + slow);
+
+        Files.move(link, slow);
+        Archive.place(history, slow);
+        assertThat(link.resolve("old")).hasContent("x");
+
+        Path other = Files.createDirectory(root.resolve("other"));
+        assertThatThrownBy(() -> Archive.place(history, other)).hasMessageContaining("the archive is in " + slow);
+
+        Files.move(slow, root.resolve("unmounted"));
+        Archive.place(history, slow);
+        assertThat(slow).doesNotExist();
+    }
+
+    private static Replica archived(long seed) {
+        var replica = new Replica(seed, CAPPED);
+        replica.trade(6000);
+        replica.sync();
+        replica.world.runFor(10 * SECOND);
+        return replica;
+    }
+
+    private static Disk archive(Replica replica) {
+        return Archive.of(replica.disk);
+    }
+
+    private static boolean logged(Replica replica, String text) {
+        return replica.world.logs().stream().anyMatch(line -> line.text().contains(text));
+    }
+
+    private static long recentBytes(Replica replica) {
+        long bytes = 0;
+        for (String name : replica.files("events-")) {
+            try (DiskFile file = replica.disk.open(name)) {
+                bytes += file.size() - FileHeader.LENGTH;
+            }
+        }
+        return bytes;
+    }
+
+    private static void checkEverything(Replica replica) {
+        replica.checkAll();
+        checkPages(replica);
+        Replica.Page first = replica.page(then -> replica.history.readFrom(1, 100, then));
+        assertThat(first.offset()).isZero();
+    }
+
+    private static void checkPages(Replica replica) {
+        for (long offset = 0; offset < replica.market.length; ) {
+            long from = offset;
+            Replica.Page page = replica.page(then -> replica.history.read(from, 5000, then));
+            assertThat(page.length()).isPositive();
+            assertThat(page.blocks()).isEqualTo(replica.expected(offset, page.length()));
+            offset += page.length();
+        }
+    }
+}
