@@ -195,6 +195,44 @@
       <field name="TrySite" required="N"/>
       <field name="Text" required="Y"/>
     </message>
+    <message name="SecurityListRequest" msgtype="x" msgcat="app">
+      <field name="SecurityReqID" required="Y"/>
+      <field name="SecurityListRequestType" required="Y"/>
+      <field name="Symbol" required="N"/>
+      <field name="SubscriptionRequestType" required="N"/>
+    </message>
+    <message name="SecurityList" msgtype="y" msgcat="app">
+      <field name="SecurityReqID" required="Y"/>
+      <field name="SecurityResponseID" required="Y"/>
+      <field name="SecurityRequestResult" required="Y"/>
+      <field name="TotNoRelatedSym" required="Y"/>
+      <field name="LastFragment" required="Y"/>
+      <field name="TickSize" required="N"/>
+      <group name="NoRelatedSym" required="N">
+        <field name="Symbol" required="Y"/>
+        <field name="SecurityID" required="Y"/>
+        <field name="SecurityIDSource" required="Y"/>
+        <field name="RoundLot" required="Y"/>
+      </group>
+    </message>
+    <message name="SecurityStatusRequest" msgtype="e" msgcat="app">
+      <field name="SecurityStatusReqID" required="Y"/>
+      <field name="Symbol" required="Y"/>
+      <field name="SubscriptionRequestType" required="N"/>
+    </message>
+    <message name="SecurityStatus" msgtype="f" msgcat="app">
+      <field name="SecurityStatusReqID" required="Y"/>
+      <field name="Symbol" required="Y"/>
+      <field name="SecurityTradingStatus" required="Y"/>
+      <field name="TradingState" required="N"/>
+      <field name="HighPx" required="N"/>
+      <field name="LowPx" required="N"/>
+      <field name="MaxOrderQty" required="N"/>
+      <field name="UnsolicitedIndicator" required="N"/>
+      <field name="TransactTime" required="N"/>
+      <field name="Position" required="N"/>
+      <field name="Text" required="N"/>
+    </message>
   </messages>
   <components/>
   <fields>
@@ -211,6 +249,7 @@
     <field number="18" name="ExecInst" type="MULTIPLEVALUESTRING">
       <value enum="6" description="POST_ONLY"/>
     </field>
+    <field number="22" name="SecurityIDSource" type="STRING"/>
     <field number="31" name="LastPx" type="PRICE"/>
     <field number="32" name="LastQty" type="QTY"/>
     <field number="34" name="MsgSeqNum" type="SEQNUM"/>
@@ -228,9 +267,13 @@
       <value enum="F" description="ORDER_CANCEL_REQUEST"/>
       <value enum="G" description="ORDER_CANCEL_REPLACE_REQUEST"/>
       <value enum="H" description="ORDER_STATUS_REQUEST"/>
+      <value enum="e" description="SECURITY_STATUS_REQUEST"/>
+      <value enum="f" description="SECURITY_STATUS"/>
       <value enum="j" description="BUSINESS_MESSAGE_REJECT"/>
       <value enum="q" description="ORDER_MASS_CANCEL_REQUEST"/>
       <value enum="r" description="ORDER_MASS_CANCEL_REPORT"/>
+      <value enum="x" description="SECURITY_LIST_REQUEST"/>
+      <value enum="y" description="SECURITY_LIST"/>
     </field>
     <field number="36" name="NewSeqNo" type="SEQNUM"/>
     <field number="37" name="OrderID" type="STRING"/>
@@ -250,6 +293,7 @@
     <field number="43" name="PossDupFlag" type="BOOLEAN"/>
     <field number="44" name="Price" type="PRICE"/>
     <field number="45" name="RefSeqNum" type="SEQNUM"/>
+    <field number="48" name="SecurityID" type="STRING"/>
     <field number="49" name="SenderCompID" type="STRING"/>
     <field number="52" name="SendingTime" type="UTCTIMESTAMP"/>
     <field number="54" name="Side" type="CHAR">
@@ -296,6 +340,7 @@
     <field number="141" name="ResetSeqNumFlag" type="BOOLEAN"/>
     <field number="144" name="OnBehalfOfLocationID" type="STRING"/>
     <field number="145" name="DeliverToLocationID" type="STRING"/>
+    <field number="146" name="NoRelatedSym" type="NUMINGROUP"/>
     <field number="150" name="ExecType" type="CHAR">
       <value enum="0" description="NEW"/>
       <value enum="4" description="CANCELED"/>
@@ -305,6 +350,14 @@
       <value enum="I" description="ORDER_STATUS"/>
     </field>
     <field number="151" name="LeavesQty" type="QTY"/>
+    <field number="263" name="SubscriptionRequestType" type="CHAR"/>
+    <field number="320" name="SecurityReqID" type="STRING"/>
+    <field number="322" name="SecurityResponseID" type="STRING"/>
+    <field number="324" name="SecurityStatusReqID" type="STRING"/>
+    <field number="325" name="UnsolicitedIndicator" type="BOOLEAN"/>
+    <field number="326" name="SecurityTradingStatus" type="INT"/>
+    <field number="332" name="HighPx" type="PRICE"/>
+    <field number="333" name="LowPx" type="PRICE"/>
     <field number="371" name="RefTagID" type="INT"/>
     <field number="372" name="RefMsgType" type="STRING"/>
     <field number="373" name="SessionRejectReason" type="INT">
@@ -327,6 +380,7 @@
       <value enum="3" description="UNSUPPORTED_MESSAGE_TYPE"/>
       <value enum="4" description="APPLICATION_NOT_AVAILABLE"/>
     </field>
+    <field number="393" name="TotNoRelatedSym" type="INT"/>
     <field number="434" name="CxlRejResponseTo" type="CHAR">
       <value enum="1" description="ORDER_CANCEL_REQUEST"/>
       <value enum="2" description="ORDER_CANCEL_REPLACE_REQUEST"/>
@@ -347,12 +401,16 @@
     <field number="533" name="TotalAffectedOrders" type="INT"/>
     <field number="553" name="Username" type="STRING"/>
     <field number="554" name="Password" type="STRING"/>
+    <field number="559" name="SecurityListRequestType" type="INT"/>
+    <field number="560" name="SecurityRequestResult" type="INT"/>
+    <field number="561" name="RoundLot" type="QTY"/>
     <field number="789" name="NextExpectedMsgSeqNum" type="SEQNUM"/>
     <field number="790" name="OrdStatusReqID" type="STRING"/>
     <field number="851" name="LastLiquidityInd" type="INT">
       <value enum="1" description="ADDED_LIQUIDITY"/>
       <value enum="2" description="REMOVED_LIQUIDITY"/>
     </field>
+    <field number="893" name="LastFragment" type="BOOLEAN"/>
     <field number="20001" name="Epoch" type="INT"/>
     <field number="20002" name="Sequence" type="STRING"/>
     <field number="20003" name="Position" type="STRING"/>
@@ -377,5 +435,8 @@
     <field number="20031" name="HistoryChanged" type="BOOLEAN"/>
     <field number="20032" name="CancelOnDisconnectMs" type="INT"/>
     <field number="20033" name="FirstLogon" type="BOOLEAN"/>
+    <field number="20040" name="TickSize" type="PRICE"/>
+    <field number="20041" name="TradingState" type="STRING"/>
+    <field number="20042" name="MaxOrderQty" type="QTY"/>
   </fields>
 </fix>

@@ -58,6 +58,10 @@ final class AllowedTags {
     private static final IntHashSet STATUS = request(SCOPE, TERMS, new int[] {Tag.ORDER_ID, Tag.ORD_STATUS_REQ_ID});
     private static final IntHashSet MASS_CANCEL = request(
             new int[] {Tag.CL_ORD_ID, Tag.MASS_CANCEL_REQUEST_TYPE, Tag.SYMBOL, Tag.ACCOUNT, Tag.ORDER_SESSION});
+    private static final IntHashSet SECURITY_LIST = request(
+            new int[] {Tag.SECURITY_REQ_ID, Tag.SECURITY_LIST_REQUEST_TYPE, Tag.SYMBOL, Tag.SUBSCRIPTION_REQUEST_TYPE});
+    private static final IntHashSet SECURITY_STATUS =
+            request(new int[] {Tag.SECURITY_STATUS_REQ_ID, Tag.SYMBOL, Tag.SUBSCRIPTION_REQUEST_TYPE});
     private static final IntHashSet TEST = setOf(new int[] {Tag.TEST_REQ_ID});
 
     private AllowedTags() {}
@@ -69,6 +73,8 @@ final class AllowedTags {
             case MsgType.CANCEL -> CANCEL;
             case MsgType.MASS_CANCEL -> MASS_CANCEL;
             case MsgType.STATUS_REQUEST -> STATUS;
+            case MsgType.SECURITY_LIST_REQUEST -> SECURITY_LIST;
+            case MsgType.SECURITY_STATUS_REQUEST -> SECURITY_STATUS;
             default -> TEST;
         };
         for (int i = 0; i < message.getFieldCount(); i++) {

@@ -22,6 +22,7 @@ final class Desk extends QuietClient {
     final Refusals refusals;
     final Marks marks;
     final Requests requests;
+    final SecurityLists lists;
 
     private final Seat seat;
     private final Runnable onTick;
@@ -32,6 +33,7 @@ final class Desk extends QuietClient {
     private final InvalidRequests invalidRequests;
     private final ReportWriter writer;
     private final Reports reports;
+    private final SecurityStatuses statuses;
 
     Desk(Seat seat, Runnable onTick, BooleanSupplier responsive) {
         this.responsive = responsive;
@@ -50,11 +52,21 @@ final class Desk extends QuietClient {
         reader = new RequestReader(seat, orders);
         writer = new ReportWriter(seat);
         reports = new Reports(seat, orders, writer);
+        lists = new SecurityLists(seat, refusals);
+        statuses = new SecurityStatuses(seat, session, refusals);
     }
 
     void onRequest(FIXMessage message, long number, long expiresNs) {
+        switch (MsgType.of(message)) {
+            case MsgType.SECURITY_LIST_REQUEST -> lists.onRequest(message, number);
+            case MsgType.SECURITY_STATUS_REQUEST -> statuses.onRequest(message, number);
+            default -> onOrderRequest(message, number, expiresNs);
+        }
+    }
+
+    private void onOrderRequest(FIXMessage message, long number, long expiresNs) {
         if (seat.logon().dropCopy()) {
-            refusals.unsupported(message, number, "a drop copy takes no requests");
+            refusals.unsupported(message, number, "a drop copy takes no requests about orders");
             return;
         }
         // The core would reject it too, but a socket that is behind must be read out quickly.
@@ -76,7 +88,8 @@ final class Desk extends QuietClient {
     /** Sends on what need not wait any longer. Returns whether any requests still do. */
     boolean release() {
         boolean invalidWait = invalidRequests.advance();
-        return requests.release() || invalidWait;
+        lists.advance();
+        return requests.release() || invalidWait || lists.hasWork();
     }
 
     void close() {

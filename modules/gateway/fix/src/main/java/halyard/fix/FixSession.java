@@ -237,7 +237,7 @@ final class FixSession {
         if (isLoggedOn()) {
             desk.marks.keepCeilingAhead();
         }
-        if (desk.marks.hasWork()) {
+        if (desk.marks.hasWork() || desk.lists.hasWork()) {
             stir();
         }
         if (state != State.LOGGED_ON) {

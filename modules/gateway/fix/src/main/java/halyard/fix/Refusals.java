@@ -91,10 +91,7 @@ final class Refusals {
         boolean namesAnOrder = Echo.amends(type) || type == MsgType.STATUS_REQUEST;
         if (namesAnOrder && (problem.reason == UNKNOWN_SYMBOL || problem.reason == UNKNOWN_ACCOUNT)) {
             // The order that was meant can't be found and may be live, and only this answer needs no OrdStatus.
-            business(number, type, BUSINESS_OTHER)
-                    .put(Tag.BUSINESS_REJECT_REF_ID, Fields.required(message, Tag.CL_ORD_ID))
-                    .put(Tag.TEXT, problem.text);
-            sender.send();
+            invalidWithNoStatus(number, type, Fields.required(message, Tag.CL_ORD_ID), problem.text);
             return;
         }
         Draft out = type == MsgType.MASS_CANCEL
@@ -130,6 +127,26 @@ final class Refusals {
         if (trySite != null) {
             out.put(Tag.TRY_SITE, trySite.name());
         }
+        sender.send();
+    }
+
+    /** For a request for reference data or trading status, which has an ID of its own in place of a ClOrdID. */
+    void retryQuery(long number, char type, String id, RejectCause cause, @Nullable Site trySite) {
+        Draft out = business(number, type, NOT_AVAILABLE)
+                .put(Tag.BUSINESS_REJECT_REF_ID, id)
+                .put(Tag.TEXT, "it can't be answered just now; send it again")
+                .put(Tag.RETRY_CAUSE, cause.name())
+                .put(Tag.RETRY_AFTER_MS, RETRY_AFTER_MS);
+        if (trySite != null) {
+            out.put(Tag.TRY_SITE, trySite.name());
+        }
+        sender.send();
+    }
+
+    void invalidWithNoStatus(long number, char type, CharSequence id, String problem) {
+        business(number, type, BUSINESS_OTHER)
+                .put(Tag.BUSINESS_REJECT_REF_ID, id)
+                .put(Tag.TEXT, problem);
         sender.send();
     }
 

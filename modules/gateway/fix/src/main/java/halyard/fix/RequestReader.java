@@ -15,7 +15,6 @@ import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -188,9 +187,12 @@ final class RequestReader {
         choice(message, Tag.ORD_TYPE, "2", "a replace's OrdType must be 2 (limit)");
         TimeInForce asked = timeInForce(message);
         TimeInForce had = known == null ? null : known.timeInForce;
-        boolean rests = asked == TimeInForce.GTC || asked == TimeInForce.POST;
-        if (!rests
-                || (asked == TimeInForce.POST && Objects.requireNonNullElse(had, asked) != asked)
+        // Day is let through for a GTC order, since that is what a Day order from 0.1.0 is.
+        boolean changesTerms = had != null
+                && ((asked.isPostOnly() && !had.isPostOnly())
+                        || (had.isForTheDay() && !asked.isForTheDay() && Fields.has(message, Tag.TIME_IN_FORCE)));
+        if (!asked.mayRest()
+                || changesTerms
                 || (known != null && Fields.has(message, Tag.SIDE) && known.side != action.side)) {
             throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a replace can change only Price and OrderQty");
         }
@@ -207,6 +209,7 @@ final class RequestReader {
                 ? choice(message, Tag.TIME_IN_FORCE, "0134", "TimeInForce must be 0 (day), 1 (GTC), 3 (IOC) or 4 (FOK)")
                 : '1';
         TimeInForce asked = switch (code) {
+            case '0' -> TimeInForce.DAY;
             case '3' -> TimeInForce.IOC;
             case '4' -> TimeInForce.FOK;
             default -> TimeInForce.GTC;
@@ -215,10 +218,10 @@ final class RequestReader {
             return asked;
         }
         choice(message, Tag.EXEC_INST, "6", "ExecInst can only be 6 (post-only)");
-        if (asked != TimeInForce.GTC) {
+        if (!asked.mayRest()) {
             throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a post-only order can't be IOC or FOK");
         }
-        return TimeInForce.POST;
+        return asked.isForTheDay() ? TimeInForce.DAY_POST : TimeInForce.POST;
     }
 
     private static char choice(FIXMessage message, int tag, String allowed, String rule) {

@@ -3,6 +3,8 @@ package halyard.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.adapter.Host;
+import halyard.admin.EndOfDayCommand;
+import halyard.admin.VenueOperator;
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.orders.Site;
@@ -39,6 +41,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import picocli.CommandLine;
 
 /** Three sites and two shards in this process, on real sockets, with FIX served in each site. */
 final class TestVenue implements AutoCloseable {
@@ -110,6 +113,16 @@ final class TestVenue implements AutoCloseable {
     Address address(Site site) {
         return Objects.requireNonNull(
                 venue.gateways().get(site.ordinal()).services().get(Service.FIX));
+    }
+
+    VenueOperator operator() {
+        return new VenueOperator(venue);
+    }
+
+    void endDay() {
+        String file = folder.resolve("venue.toml").toString();
+        assertThat(new CommandLine(new EndOfDayCommand()).execute("--venue", file))
+                .isZero();
     }
 
     int newSession() {

@@ -19,9 +19,13 @@ public final class MsgType {
     public static final char CANCEL = 'F';
     public static final char REPLACE = 'G';
     public static final char STATUS_REQUEST = 'H';
+    public static final char SECURITY_STATUS_REQUEST = 'e';
+    public static final char SECURITY_STATUS = 'f';
     public static final char BUSINESS_REJECT = 'j';
     public static final char MASS_CANCEL = 'q';
     public static final char MASS_CANCEL_REPORT = 'r';
+    public static final char SECURITY_LIST_REQUEST = 'x';
+    public static final char SECURITY_LIST = 'y';
     /** Any type of more than one character. */
     public static final char OTHER = '?';
 

@@ -10,6 +10,7 @@ public final class Tag {
     public static final int END_SEQ_NO = 16;
     public static final int EXEC_ID = 17;
     public static final int EXEC_INST = 18;
+    public static final int SECURITY_ID_SOURCE = 22;
     public static final int LAST_PX = 31;
     public static final int LAST_QTY = 32;
     public static final int MSG_SEQ_NUM = 34;
@@ -23,6 +24,7 @@ public final class Tag {
     public static final int POSS_DUP_FLAG = 43;
     public static final int PRICE = 44;
     public static final int REF_SEQ_NUM = 45;
+    public static final int SECURITY_ID = 48;
     public static final int SENDER_COMP_ID = 49;
     public static final int SENDING_TIME = 52;
     public static final int SIDE = 54;
@@ -40,22 +42,36 @@ public final class Tag {
     public static final int ORIG_SENDING_TIME = 122;
     public static final int GAP_FILL_FLAG = 123;
     public static final int RESET_SEQ_NUM_FLAG = 141;
+    public static final int NO_RELATED_SYM = 146;
     public static final int EXEC_TYPE = 150;
     public static final int LEAVES_QTY = 151;
+    public static final int SUBSCRIPTION_REQUEST_TYPE = 263;
+    public static final int SECURITY_REQ_ID = 320;
+    public static final int SECURITY_RESPONSE_ID = 322;
+    public static final int SECURITY_STATUS_REQ_ID = 324;
+    public static final int UNSOLICITED_INDICATOR = 325;
+    public static final int SECURITY_TRADING_STATUS = 326;
+    public static final int HIGH_PX = 332;
+    public static final int LOW_PX = 333;
     public static final int REF_TAG_ID = 371;
     public static final int REF_MSG_TYPE = 372;
     public static final int SESSION_REJECT_REASON = 373;
     public static final int BUSINESS_REJECT_REF_ID = 379;
     public static final int BUSINESS_REJECT_REASON = 380;
+    public static final int TOT_NO_RELATED_SYM = 393;
     public static final int CXL_REJ_RESPONSE_TO = 434;
     public static final int MASS_CANCEL_REQUEST_TYPE = 530;
     public static final int MASS_CANCEL_RESPONSE = 531;
     public static final int MASS_CANCEL_REJECT_REASON = 532;
     public static final int TOTAL_AFFECTED_ORDERS = 533;
     public static final int PASSWORD = 554;
+    public static final int SECURITY_LIST_REQUEST_TYPE = 559;
+    public static final int SECURITY_REQUEST_RESULT = 560;
+    public static final int ROUND_LOT = 561;
     public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
     public static final int ORD_STATUS_REQ_ID = 790;
     public static final int LAST_LIQUIDITY_IND = 851;
+    public static final int LAST_FRAGMENT = 893;
 
     // The venue's own.
     public static final int EPOCH = 20001;
@@ -82,6 +98,9 @@ public final class Tag {
     public static final int HISTORY_CHANGED = 20031;
     public static final int CANCEL_ON_DISCONNECT_MS = 20032;
     public static final int FIRST_LOGON = 20033;
+    public static final int TICK_SIZE = 20040;
+    public static final int TRADING_STATE = 20041;
+    public static final int MAX_ORDER_QTY = 20042;
 
     private Tag() {}
 }
