@@ -59,10 +59,32 @@ At 40,000 a second the WebSocket's typical p99 is 0.6 to 0.9 ms above the binary
 Over half of its thread's time at 30,000 a second is in the kernel, with a read and a write for each request, and the profile of the rest
 is flat. The next step would be several threads for the sockets in front of one core.
 
-The node's warm-up leaves this code out. Rehearsing it would lengthen every start, and would show the compiler more kinds of
+The node's warm-up doesn't compile this code. That would lengthen every start, and would show the compiler more kinds of
 client at the core's call sites, which the binary path would pay for on gateways that never serve HTTP.
+
+## The first client
+
+A gateway's first WebSocket answers took 2.2 s on crowded cores. With twelve nodes on two cores, 0.4 s went to loading classes before the
+handshake's answer, and about 0.5 s to a new core's links. A small machine has no warm-up at all, so adding to that would have missed the case. One
+client played against a server whose replicas never answer cut the handshake to 0.03 s, for about 0.5 s of processor time at the start.
+Cores that are always connected would save the rest, but give each gateway four times the links, whose packets bound a venue's size. FIX got no rehearsal:
+its Logon waits for the links anyway, and its first order then took under 0.1 s.
+
+The 503 for a first depth request looked like the same delay, and was not. A new core checked every session's key again, and
+ended the public view, which has none.
+
+## Any ID of a chain
+
+The venue names an order by its first ID. Following the chain in the primary would cost no round trip, but would add work to each cancel on every
+interface. The gateway looks the ID up instead, as it does for FIX, unless it has just sent a new with that ID. It remembers its other actions only for
+IDs that the primary doesn't have yet: a rejected replace's ID may since have been used for another order.
+
+## Pages of fills
+
+A page is a short-lived drop copy, so the gateway keeps nothing between pages and the replicas need no index by firm. The cursor counts fills within a
+position, because one sweep may have more than a page holds. The price is that a first page reads from the venue's beginning.
 
 ## The Python client
 
-The standard library has no WebSocket, and the client's side of one is 100 lines, so the package has no dependency. It uses the
-WebSocket for everything, because makers' fills come only there.
+It uses the WebSocket for everything, because makers' fills come at once only there. `wsproto` speaks the protocol. `websockets` and `aiohttp` make
+sending a coroutine that waits for room, whereas the client must refuse an order at once when its socket is backed up.

@@ -93,7 +93,7 @@ class Session:
             for tried, gateway in enumerate(itertools.cycle(self._gateways), 1):
                 try:
                     await self._visit(gateway)
-                except (OSError, EOFError) as problem:
+                except OSError as problem:
                     self.last_problem = f"{gateway}: {str(problem) or 'it went silent'}"
                     _log.info("left %s", self.last_problem)
                 if tried % len(self._gateways) == 0:

@@ -1,19 +1,20 @@
-"""As much of a WebSocket client (RFC 6455) as a gateway needs, since the standard library has none."""
+"""A WebSocket client. wsproto leaves the I/O to us, so sending never waits and unsent bytes can be counted."""
 
 import asyncio
-import base64
-import hashlib
 import ipaddress
-import os
 import ssl
-import struct
+from collections import deque
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
-_ACCEPT_SALT = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
-_TEXT, _CLOSE, _PING, _PONG = 1, 8, 9, 10
-_FINAL = _MASKED = 0x80
-_MAX_MESSAGE_BYTES = 1 << 27
+from wsproto import ConnectionType, WSConnection
+from wsproto.connection import ConnectionState
+from wsproto.events import AcceptConnection, CloseConnection, Event, Ping, Request, TextMessage
+from wsproto.utilities import RemoteProtocolError
+
+_MAX_REQUEST_BYTES = 0xFFFF
+_MAX_MESSAGE_LENGTH = 1 << 27
+_READ_BYTES = 1 << 16
 
 
 @dataclass(frozen=True)
@@ -36,11 +37,13 @@ class Endpoint:
 
 
 class WebSocket:
-    """Every failure is an OSError or an EOFError."""
+    """Every failure is an OSError."""
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader = reader
         self._writer = writer
+        self._protocol = WSConnection(ConnectionType.CLIENT)
+        self._events: deque[Event] = deque()
 
     @staticmethod
     async def connect(endpoint: Endpoint, path: str, tls: ssl.SSLContext) -> "WebSocket":
@@ -54,59 +57,53 @@ class WebSocket:
         return socket
 
     def send(self, text: str) -> None:
-        self._write(_TEXT, text.encode())
+        if len(text.encode()) > _MAX_REQUEST_BYTES:
+            raise ValueError("a request may have at most 65,535 bytes")
+        self._write(TextMessage(text))
 
     def unsent_bytes(self) -> int:
         return self._writer.transport.get_write_buffer_size()
 
-    async def receive(self) -> bytes:
-        message = b""
+    async def receive(self) -> str:
+        message = ""
         while True:
-            flags, length = await self._reader.readexactly(2)
-            if length >= 126:
-                length = int.from_bytes(await self._reader.readexactly(2 if length == 126 else 8))
-            if len(message) + length > _MAX_MESSAGE_BYTES:
-                raise ConnectionError("a message is too long")
-            payload = await self._reader.readexactly(length)
-            opcode = flags & 0x0F
-            if opcode == _CLOSE:
-                raise ConnectionError("the gateway closed the connection")
-            if opcode == _PING:
-                self._write(_PONG, payload)
-            elif opcode != _PONG:
-                message += payload
-                if flags & _FINAL:
-                    return message
+            event = await self._next_event()
+            match event:
+                case CloseConnection():
+                    raise ConnectionError(f"the connection closed with code {event.code}")
+                case Ping():
+                    self._write(event.response())
+                case TextMessage():
+                    message += event.data
+                    if len(message) > _MAX_MESSAGE_LENGTH:
+                        raise ConnectionError("a message is too long")
+                    if event.message_finished:
+                        return message
 
     def close(self) -> None:
         self._writer.transport.abort()
 
     async def _shake_hands(self, endpoint: Endpoint, path: str) -> None:
-        nonce = base64.b64encode(os.urandom(16)).decode()
-        self._writer.write(
-            f"GET {path} HTTP/1.1\r\nHost: {endpoint}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
-            f"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {nonce}\r\n\r\n".encode()
-        )
+        self._writer.write(self._protocol.send(Request(host=str(endpoint), target=path)))
         try:
-            head = await self._reader.readuntil(b"\r\n\r\n")
-        except asyncio.LimitOverrunError:
-            head = b""
-        proof = base64.b64encode(hashlib.sha1((nonce + _ACCEPT_SALT).encode(), usedforsecurity=False).digest())
-        if not head.startswith(b"HTTP/1.1 101") or proof not in head:
+            accepted = isinstance(await self._next_event(), AcceptConnection)
+        except RemoteProtocolError:
+            accepted = False
+        if not accepted:
             raise ConnectionError("this is not a gateway's http address")
 
-    def _write(self, opcode: int, payload: bytes) -> None:
-        size = len(payload)
-        if size < 126:
-            head = struct.pack("!BB", _FINAL | opcode, _MASKED | size)
-        elif size <= 0xFFFF:
-            head = struct.pack("!BBH", _FINAL | opcode, _MASKED | 126, size)
-        else:
-            raise ValueError("a request may have at most 65,535 bytes")
-        mask = os.urandom(4)
-        masked = int.from_bytes(payload) ^ int.from_bytes((mask * (size // 4 + 1))[:size])
-        if not self._writer.is_closing():
-            self._writer.write(head + mask + masked.to_bytes(size))
+    async def _next_event(self) -> Event:
+        while not self._events:
+            data = await self._reader.read(_READ_BYTES)
+            if not data:
+                raise ConnectionError("the gateway closed the connection")
+            self._protocol.receive_data(data)
+            self._events.extend(self._protocol.events())
+        return self._events.popleft()
+
+    def _write(self, event: Event) -> None:
+        if self._protocol.state is ConnectionState.OPEN and not self._writer.is_closing():
+            self._writer.write(self._protocol.send(event))
 
 
 def _is_loopback(host: str) -> bool:

@@ -20,14 +20,43 @@
       <outputDirectory>systemd</outputDirectory>
       <fileMode>0644</fileMode>
     </file>
+    <file>
+      <source>src/release/README.md</source>
+      <filtered>true</filtered>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
+      <source>src/release/install-client.xml</source>
+      <outputDirectory>clients/java</outputDirectory>
+      <destName>pom.xml</destName>
+      <filtered>true</filtered>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
+      <source>../../pom.xml</source>
+      <outputDirectory>clients/java</outputDirectory>
+      <destName>parent.xml</destName>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
+      <source>../common/client-protocol/src/main/sbe/messages.xml</source>
+      <outputDirectory>clients/sbe</outputDirectory>
+      <fileMode>0644</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>
       <directory>../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>journal/**</include>
+        <include>clients/java/example/pom.xml</include>
+        <include>clients/java/example/src/**</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/python/examples/*.py</include>
+        <include>clients/python/halyard/*.py</include>
+        <include>clients/python/halyard/py.typed</include>
       </includes>
       <fileMode>0644</fileMode>
     </fileSet>

@@ -1,0 +1,1 @@
+../../modules/common/client-protocol/src/main/sbe/messages.xml

@@ -1,0 +1,57 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- "mvn install" copies the Java client from this release into the local Maven repository. Each jar holds its own POM. -->
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>halyard</groupId>
+  <artifactId>halyard-client-installer</artifactId>
+  <version>${project.version}</version>
+  <packaging>pom</packaging>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-install-plugin</artifactId>
+        <version>3.1.4</version>
+        <executions>
+          <execution>
+            <id>default-install</id>
+            <phase>none</phase>
+          </execution>
+          <execution>
+            <id>parent</id>
+            <phase>install</phase>
+            <goals><goal>install-file</goal></goals>
+            <configuration>
+              <file>parent.xml</file>
+              <pomFile>parent.xml</pomFile>
+            </configuration>
+          </execution>
+          <execution>
+            <id>orders</id>
+            <phase>install</phase>
+            <goals><goal>install-file</goal></goals>
+            <configuration><file>../../lib/halyard-orders-${project.version}.jar</file></configuration>
+          </execution>
+          <execution>
+            <id>runtime</id>
+            <phase>install</phase>
+            <goals><goal>install-file</goal></goals>
+            <configuration><file>../../lib/halyard-runtime-${project.version}.jar</file></configuration>
+          </execution>
+          <execution>
+            <id>client-protocol</id>
+            <phase>install</phase>
+            <goals><goal>install-file</goal></goals>
+            <configuration><file>../../lib/halyard-client-protocol-${project.version}.jar</file></configuration>
+          </execution>
+          <execution>
+            <id>client</id>
+            <phase>install</phase>
+            <goals><goal>install-file</goal></goals>
+            <configuration><file>../../lib/halyard-client-${project.version}.jar</file></configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>
