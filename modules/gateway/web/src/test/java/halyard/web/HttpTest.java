@@ -84,7 +84,7 @@ class HttpTest extends VenueTest {
             'price':1,'price':2,'quantity':1               | price is given twice
             'price':[1],'quantity':1                       | price takes strings or numbers
             'price':1,'quantity':1,'ref_id':'x'            | takes no ref_id
-            'price':1,'quantity':1,'time_in_force':'day'   | must be one of gtc, ioc, fok, post
+            'price':1,'quantity':1,'time_in_force':'week'  | must be one of gtc, ioc, fok, post, day
             'price':1,'quantity':1,'session':0             | session must be a whole number from 1
             'price':1,'quantity':1,'cursors':[{'cursors':[]}] | takes no cursors
             'price':'market','quantity':1,'time_in_force':'post' | can't be post-only
