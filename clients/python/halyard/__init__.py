@@ -14,8 +14,11 @@ from .messages import (
     OrderStatus,
     Side,
     Snapshot,
+    StatusChange,
     TimeInForce,
     Trade,
+    TradingState,
+    TradingStatus,
     Update,
 )
 
@@ -36,8 +39,11 @@ __all__ = [
     "Rejected",
     "Side",
     "Snapshot",
+    "StatusChange",
     "TimeInForce",
     "Trade",
+    "TradingState",
+    "TradingStatus",
     "Unanswered",
     "Update",
 ]

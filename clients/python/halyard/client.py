@@ -22,8 +22,10 @@ from .messages import (
     OrderStatus,
     Side,
     Snapshot,
+    StatusChange,
     TimeInForce,
     Trade,
+    TradingStatus,
     Update,
     decode,
 )
@@ -158,11 +160,21 @@ class Client:
             raise Invalid(f"there is no instrument {symbol!r}")
         return self._listing[symbol.upper()]
 
-    async def subscribe(self, instruments: Sequence[str], listener: Callable[[Snapshot | Update], object]) -> None:
+    async def trading_status(self, instrument: str | None = None) -> list[TradingStatus]:
+        """The state and limits of one instrument, or of all."""
+        parts = await self._ask("trading_status", instrument=instrument)
+        return [decode(TradingStatus, status) for status in parts[0]["statuses"]]
+
+    async def subscribe(
+        self,
+        instruments: Sequence[str],
+        listener: Callable[[Snapshot | Update], object],
+        on_status: Callable[[StatusChange], object] | None = None,
+    ) -> None:
         """Follows the public feed, in place of any earlier subscription. No instruments means all."""
         for symbol in instruments:
             await self.instrument(symbol)
-        self._session.follow(Feed(instruments, _guarded(listener)))
+        self._session.follow(Feed(instruments, _guarded(listener), _guarded(on_status) if on_status else None))
 
     def cursors(self) -> str:
         """How far the reports have been delivered, for a later client's resume_from."""

@@ -9,6 +9,7 @@ from typing import Any, Literal, TypeVar
 Json = dict[str, Any]
 Side = Literal["buy", "sell"]
 TimeInForce = Literal["gtc", "ioc", "fok", "post", "day", "day_post"]
+TradingState = Literal["open", "cancel_only", "halted"]
 
 _T = TypeVar("_T")
 
@@ -19,6 +20,34 @@ class Instrument:
     shard: int
     tick: Decimal
     lot: Decimal
+
+
+@dataclass(frozen=True)
+class TradingStatus:
+    """What an instrument takes. None means no limit."""
+
+    instrument: str
+    state: TradingState
+    max_quantity: Decimal | None
+    min_price: Decimal | None
+    max_price: Decimal | None
+
+
+@dataclass(frozen=True)
+class StatusChange:
+    """By its kind, it has a tick and a lot, a state, or all three limits."""
+
+    instrument: str
+    kind: Literal["listed", "state", "limits"]
+    position: int
+    epoch: int
+    time_micros: int
+    tick: Decimal | None
+    lot: Decimal | None
+    state: TradingState | None
+    max_quantity: Decimal | None
+    min_price: Decimal | None
+    max_price: Decimal | None
 
 
 @dataclass(frozen=True)
@@ -122,11 +151,12 @@ class BookOrder:
 
 @dataclass(frozen=True)
 class Snapshot:
-    """The subscribed books of one shard."""
+    """The subscribed books of one shard. An instrument that statuses lacks is open, without limits."""
 
     shard: int
     position: int
     orders: tuple[BookOrder, ...]
+    statuses: tuple[TradingStatus, ...] = ()
 
 
 @dataclass(frozen=True)

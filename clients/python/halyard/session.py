@@ -210,6 +210,10 @@ class Session:
                 self._on_heartbeat(message["shards"], feed)
             case "snapshot" if feed:
                 feed.on_snapshot(message)
+            case "snapshot_statuses" if feed:
+                feed.on_snapshot_statuses(message)
+            case "status_change" if feed:
+                feed.on_status_change(message)
             case "update" if feed:
                 feed.on_update(message)
             case "close":

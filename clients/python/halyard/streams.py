@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass
 
-from .messages import Ack, Fill, Json, Snapshot, Update, decode
+from .messages import Ack, Fill, Json, Snapshot, StatusChange, Update, decode
 
 
 @dataclass
@@ -63,18 +63,26 @@ class Reports:
 
 
 class Feed:
-    def __init__(self, instruments: Sequence[str], listener: Callable[[Snapshot | Update], object]) -> None:
+    def __init__(
+        self,
+        instruments: Sequence[str],
+        listener: Callable[[Snapshot | Update], object],
+        on_status: Callable[[StatusChange], object] | None = None,
+    ) -> None:
         self._instruments = list(instruments)
         self._listener = listener
+        self._on_status = on_status
         self._cursors = Cursors()
         self._sequences: dict[str, int] = {}
         self._orders: dict[int, list[Json]] = {}
+        self._statuses: dict[int, list[Json]] = {}
         self._events: dict[int, list[Json]] = {}
 
     def restart(self) -> Json:
         """The request that goes on from what has been delivered."""
         self._events.clear()
-        return {"type": "subscribe", "instruments": self._instruments, "cursors": self._cursors.to_json()}
+        cursors = self._cursors.to_json()
+        return {"type": "subscribe", "instruments": self._instruments, "cursors": cursors, "status": True}
 
     def forget(self) -> bool:
         """Makes the next request start with snapshots. Returns False if it would have anyway."""
@@ -90,10 +98,20 @@ class Feed:
     def on_snapshot(self, part: Json) -> None:
         if part["first"]:
             self._orders[part["shard"]] = []
+            self._statuses[part["shard"]] = []
         self._orders[part["shard"]] += part["orders"]
         if part["last"]:
             self._cursors.advance(part, int(part["position"]))
-            self._listener(decode(Snapshot, {**part, "orders": self._orders.pop(part["shard"])}))
+            whole = {**part, "orders": self._orders.pop(part["shard"]), "statuses": self._statuses.pop(part["shard"])}
+            self._listener(decode(Snapshot, whole))
+
+    def on_snapshot_statuses(self, part: Json) -> None:
+        self._statuses[part["shard"]] += part["statuses"]
+
+    def on_status_change(self, change: Json) -> None:
+        self._cursors.advance(change, int(change["position"]))
+        if self._on_status:
+            self._on_status(decode(StatusChange, change))
 
     def on_update(self, part: Json) -> None:
         self._events.setdefault(part["shard"], []).extend(part["events"])

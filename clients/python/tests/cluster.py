@@ -46,7 +46,7 @@ class Cluster:
 
     def run(self, command: str, *words: str) -> str:
         environment = {**os.environ, "HALYARD_JAVA_OPTS": _TLS, "HALYARD_NODE_JAVA_OPTS": _TLS}
-        arguments = [str(ROOT / "halyard"), command, "--dir", str(self.folder), *words]
+        arguments = [str(ROOT / "halyard"), *command.split(), "--dir", str(self.folder), *words]
         done = subprocess.run(arguments, env=environment, capture_output=True, text=True, timeout=600)
         if done.returncode:
             raise AssertionError(f"halyard {command} failed: {done.stderr}")

@@ -9,7 +9,7 @@ from decimal import Decimal
 from typing import Any
 from unittest import mock
 
-from halyard import Ack, Client, Fill, Invalid, Refused, Snapshot, Unanswered, Update
+from halyard import Ack, Client, Fill, Invalid, Refused, Snapshot, StatusChange, TradingStatus, Unanswered, Update
 from halyard.websocket import WebSocket
 
 from .cluster import ROOT, Cluster
@@ -100,6 +100,29 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         async with self.client(1, 4, resume_from=saved, on_report=reports.append):
             await until(lambda: bool(reports))
         self.assertEqual([(type(report), report.open_quantity) for report in reports], [(Fill, 3)])
+
+    async def test_status_changes_and_the_end_of_a_day(self) -> None:
+        reports: list[Ack | Fill] = []
+        feed: list[Snapshot | Update] = []
+        changes: list[StatusChange] = []
+        await asyncio.to_thread(self.cluster.run, "instrument limits", "I0009", "--max-price", "50")
+        async with self.client(1, 9, on_report=reports.append) as own:
+            await own.subscribe(["I0009"], feed.append, changes.append)
+            await until(lambda: len(feed) == 2)
+            banded = TradingStatus("I0009", "open", None, None, Decimal(50))
+            self.assertEqual([each for part in feed if isinstance(part, Snapshot) for each in part.statuses], [banded])
+            self.assertEqual(await own.trading_status("i0009"), [banded])
+            await own.new(1, "I0009", "buy", 1, 10, "day", client_id="goes")
+            await own.new(1, "I0009", "buy", 1, 10, client_id="stays")
+
+            await asyncio.to_thread(self.cluster.run, "instrument halt", "I0009")
+            await asyncio.to_thread(self.cluster.run, "end-of-day")
+            await until(lambda: bool(reports and changes))
+
+            self.assertEqual([(change.kind, change.state) for change in changes], [("state", "halted")])
+            cancels = [(report.ref_id, report.cancel_cause) for report in reports if isinstance(report, Ack)]
+            self.assertEqual(cancels, [("goes", "end_of_day")])
+            self.assertEqual([order.client_id for order in await own.open_orders(1, "I0009")], ["stays"])
 
     async def test_the_market_maker_quotes_through_the_loss_of_its_site(self) -> None:
         maker = await self.start_market_maker()

@@ -356,7 +356,7 @@
       <field name="state" id="7" type="TradingStateCode"/>
     </group>
   </sbe:message>
-  <sbe:message name="FeedListed" id="37" sinceVersion="3" description="An instrument was listed here, open and without limits. An earlier Listing has its terms.">
+  <sbe:message name="FeedListed" id="37" sinceVersion="3" description="An instrument was listed here. An earlier Listing has its terms.">
     <field name="position" id="1" type="int64"/>
     <field name="timeMicros" id="2" type="int64"/>
     <field name="epoch" id="3" type="int32"/>

@@ -7,22 +7,32 @@ import halyard.client.Cancellation;
 import halyard.client.ClientBuilder;
 import halyard.client.Cursors;
 import halyard.client.HalyardClient;
+import halyard.client.Listing;
+import halyard.client.MarketListener;
+import halyard.client.MarketUpdate;
 import halyard.client.Request;
 import halyard.client.RestingOrder;
 import halyard.client.Retries;
+import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
+import halyard.orders.StatusChange;
+import halyard.orders.TimeInForce;
+import halyard.orders.TradingState;
 import halyard.testbed.ClusterFolder;
 import halyard.testbed.ClusterPlan;
 import halyard.venue.Venue;
 import halyard.venue.VenueFolder;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -153,6 +163,91 @@ class ControlCommandsTest {
 
     @Test
     @Order(4)
+    void aSubscriberLearnsTheStatusAndResumesItsChangesInAnotherSite() throws InterruptedException {
+        run("instrument cancel-only I0003").succeeds();
+        var heard = new LinkedBlockingQueue<Object>();
+        var listener = new MarketListener() {
+            @Override
+            public void onStatus(String symbol, InstrumentStatus status) {
+                if (symbol.equals("I0003")) {
+                    heard.add(status.state());
+                }
+            }
+
+            @Override
+            public void onStatusChange(String symbol, StatusChange change) {
+                heard.add(change.setting());
+            }
+
+            @Override
+            public void onUpdate(MarketUpdate update) {
+                heard.add(update.symbol() + " #" + update.sequence());
+            }
+        };
+        Cursors cursors;
+        try (HalyardClient client = builder(6, 1).connect()) {
+            client.subscribe(List.of(), listener);
+            assertThat(heard.take()).isEqualTo(TradingState.CANCEL_ONLY);
+            while (client.feedCursors().shards().size() < 2) {
+                Thread.sleep(10);
+            }
+            cursors = client.feedCursors();
+            client.unsubscribe();
+            run("instrument open I0003").succeeds();
+            buy(client, "I0003", "a", 1, 50);
+            run("instrument limits I0003 --max-quantity 7").succeeds();
+        }
+
+        try (HalyardClient client = builder(6, 0).home(Site.WEST).connect()) {
+            client.subscribe(List.of(), cursors, listener);
+            assertThat(List.of(heard.take(), heard.take(), heard.take()))
+                    .containsExactly(
+                            new Setting.Trading(3, TradingState.OPEN),
+                            "I0003 #1",
+                            new Setting.Limits(3, 7, 1, Action.MAX_PRICE));
+            run("instrument list Late --tick 0.25 --lot 100").succeeds();
+            assertThat(heard.take())
+                    .isEqualTo(new Setting.Listing(client.listing().instrumentOf("Late"), "Late", "0.25", "100"));
+            assertThat(client.listing().termsOf("Late"))
+                    .isEqualTo(new Listing.Terms(new BigDecimal("0.25"), new BigDecimal("100")));
+        }
+    }
+
+    @Test
+    @Order(5)
+    void theEndOfADayTakesDayOrdersOnEveryShardEvenInAHaltAndNoOthers() throws InterruptedException {
+        try (HalyardClient client = builder(7, 1).connect()) {
+            int account = client.listing().firstAccount();
+            for (TimeInForce terms :
+                    List.of(TimeInForce.GTC, TimeInForce.POST, TimeInForce.DAY, TimeInForce.DAY_POST)) {
+                for (String symbol : List.of("I0005", "I0006")) {
+                    client.submit(Request.limit(account, symbol, terms.name(), Side.BUY, 1, 50)
+                                    .with(terms))
+                            .join();
+                }
+            }
+            client.submit(Request.replace(account, "I0005", "moved", "DAY", 2, 51))
+                    .join();
+            run("instrument halt I0006").succeeds();
+            run("end-of-day --shard 2").failsWith("the shards are 0 to 1");
+
+            assertThat(run("end-of-day").succeeds())
+                    .contains("Shard 0 has ended its day 1. Day orders cancelled: 2.")
+                    .contains("Shard 1 has ended its day 1. Day orders cancelled: 2.");
+
+            assertThat(client.openOrders().join())
+                    .map(RestingOrder::clientId)
+                    .containsExactlyInAnyOrder("GTC", "GTC", "POST", "POST");
+            for (int i = 0; i < 4; i++) {
+                assertThat(cancellations.take().cause()).isEqualTo(CancelCause.END_OF_DAY);
+            }
+            assertThat(run("end-of-day --shard 1").succeeds().strip())
+                    .isEqualTo("Shard 1 has ended its day 2. Day orders cancelled: 0.");
+        }
+    }
+
+    @Test
+    @Order(6)
     void whenASiteDiesOnlyTheSessionThatStaysAwayLosesItsOrders() throws InterruptedException {
         Duration grace = Duration.ofSeconds(3);
         try (HalyardClient mover = builder(5, 1).cancelOnDisconnect(grace).connect()) {

@@ -5,10 +5,14 @@ import static halyard.gateway.TestVenue.cancel;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.gateway.core.Cursor;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.orders.Site;
+import halyard.orders.TradingState;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -50,13 +54,7 @@ class ConnectionsTest {
     void aClientOfVersion2HearsOfAFullBookAsOverload() {
         venue.shard.in(Site.NORTH).rejecting = RejectCause.BOOK_FULL;
         RawClient present = venue.logOn(2);
-        RawClient earlier = venue.connect();
-        var logon = ByteBuffer.allocate(16 + KEY.length()).order(ByteOrder.LITTLE_ENDIAN);
-        for (int field : new int[] {2, 1, 1, 2, 1, 28, 0, KEY.length()}) { // The header, session, and no cursors.
-            logon.putShort((short) field);
-        }
-        earlier.send(logon.put(KEY.getBytes(StandardCharsets.UTF_8)).array());
-        venue.run(50);
+        RawClient earlier = logOnInVersion2();
 
         present.submit(sell("a", 10, 100));
         earlier.submit(sell("b", 10, 100));
@@ -64,6 +62,30 @@ class ConnectionsTest {
 
         assertThat(present.answers).containsExactly("reject 1 BOOK_FULL");
         assertThat(earlier.answers).containsExactly("reject 1 OVERLOAD");
+    }
+
+    @Test
+    void aClientOfVersion2HearsOfNoHaltAndOfTheEndOfADayAsAMassCancel() {
+        RawClient present = venue.logOn(2);
+        RawClient earlier = logOnInVersion2();
+        Action first = sell("a", 10, 100);
+        Action second = sell("b", 10, 100);
+        present.submit(first);
+        earlier.submit(second);
+        venue.run(5);
+        present.subscribe(false, List.of());
+        earlier.subscribe(false, List.of());
+        venue.run(5);
+
+        venue.shard.set(new Setting.Trading(1, TradingState.HALTED));
+        venue.shard.cancelAtEndOfDay(first, SessionKey.of(1, 2));
+        venue.shard.cancelAtEndOfDay(second, SessionKey.of(1, 1));
+        venue.run(5);
+
+        assertThat(present.feed).containsExactly("1 HALTED", "1 #3, REMOVE 1 SELL 0@0", "1 #4, REMOVE 2 SELL 0@0");
+        assertThat(earlier.feed).isEqualTo(present.feed.subList(1, 3));
+        assertThat(present.cancelCause).isEqualTo(CancelCauseCode.END_OF_DAY);
+        assertThat(earlier.cancelCause).isEqualTo(CancelCauseCode.MASS_CANCEL);
     }
 
     @Test
@@ -170,5 +192,16 @@ class ConnectionsTest {
         assertThat(client.answers).containsExactly("close MALFORMED");
         assertThat(client.closed).isTrue();
         return client.closeReason;
+    }
+
+    private RawClient logOnInVersion2() {
+        RawClient client = venue.connect();
+        var logon = ByteBuffer.allocate(16 + KEY.length()).order(ByteOrder.LITTLE_ENDIAN);
+        for (int field : new int[] {2, 1, 1, 2, 1, 28, 0, KEY.length()}) { // The header, session, and no cursors.
+            logon.putShort((short) field);
+        }
+        client.send(logon.put(KEY.getBytes(StandardCharsets.UTF_8)).array());
+        venue.run(50);
+        return client;
     }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
+import halyard.clientprotocol.sbe.FeedStateDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
@@ -75,6 +77,9 @@ final class RawClient implements LinkHandler {
     long feedPosition = -1;
     boolean reachable;
     boolean pinging = true;
+    /** Of the last ack. */
+    CancelCauseCode cancelCause = CancelCauseCode.NONE;
+
     boolean closed;
     String closeReason = "";
 
@@ -217,6 +222,7 @@ final class RawClient implements LinkHandler {
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(new HeartbeatDecoder().wrapAndApplyHeader(frame, 0, in));
             case AckDecoder.TEMPLATE_ID -> {
                 var ack = new AckDecoder().wrapAndApplyHeader(frame, 0, in);
+                cancelCause = ack.cancelCause();
                 report(ack.repeat(), ack.reportNumber(), ack.clientId() + " " + ack.outcome() + " #" + ack.sequence());
             }
             case FillReportDecoder.TEMPLATE_ID -> {
@@ -270,6 +276,10 @@ final class RawClient implements LinkHandler {
                         .wrapAndApplyHeader(frame, 0, in)
                         .instruments()
                         .forEach(idle -> feedHeartbeats.add(idle.instrument() + " #" + idle.sequence()));
+            case FeedStateDecoder.TEMPLATE_ID -> {
+                var change = new FeedStateDecoder().wrapAndApplyHeader(frame, 0, in);
+                feed.add(line(change.instrument(), change.state()));
+            }
             default -> assertThat(in.templateId()).isEqualTo(SubscribedDecoder.TEMPLATE_ID);
         }
     }

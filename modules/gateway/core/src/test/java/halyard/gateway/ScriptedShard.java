@@ -6,9 +6,11 @@ import halyard.events.EventWriter;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Fill;
 import halyard.orders.Result;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
@@ -83,6 +85,24 @@ final class ScriptedShard {
         }
         groups.put(
                 new Key(action.account, action.instrument, action.clientId.copy()), new Group(position, epoch, parts));
+        replicas.forEach(ScriptedReplica::wake);
+    }
+
+    void set(Setting setting) {
+        writer.begin(++position, epoch, position);
+        writer.control(setting);
+        writer.flush();
+        replicas.forEach(ScriptedReplica::wake);
+    }
+
+    void cancelAtEndOfDay(Action order, int session) {
+        Action cancel = TestVenue.cancel("", order);
+        cancel.session = session;
+        var result = new Result();
+        books.apply(cancel, result, fill -> {});
+        writer.begin(++position, epoch, position);
+        writer.venueCancel(CancelCause.END_OF_DAY, cancel, result, nextReport(session));
+        writer.flush();
         replicas.forEach(ScriptedReplica::wake);
     }
 

@@ -10,6 +10,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradingState;
 import halyard.web.json.Names;
 import halyard.web.socket.Closing;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ class DescriptionTest {
     void everyValueOfAnEnumIsListed() {
         assertListed("Outcome", Outcome.class);
         assertListed("Ack/properties/cancel_cause", CancelCause.class);
+        assertListed("TradingState", TradingState.class);
         assertListed("Cause", RejectCause.class);
         assertListed("Ack/properties/kind", ActionKind.class);
         assertListed("NewOrder/properties/time_in_force", TimeInForce.class);

@@ -2,6 +2,8 @@ package halyard.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.clientprotocol.sbe.CancelCauseCode;
+import halyard.clientprotocol.sbe.TradingStateCode;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Setting;
@@ -140,6 +142,44 @@ class ControlsTest {
         CheckResult result = check();
         assertThat(result.violations()).isEmpty();
         assertThat(result.count(Verdict.PARTLY_VERIFIED)).isEqualTo(1);
+    }
+
+    @Test
+    void theEndOfADayMayTakeOnlyDayOrders() {
+        Action forTheDay = order(7, "day");
+        forTheDay.timeInForce = TimeInForce.DAY;
+        venue.send(trader, forTheDay);
+        venue.cancelCause = CancelCauseCode.END_OF_DAY;
+        cancel(1, 7, "day");
+        assertThat(check().violations()).isEmpty();
+
+        cancel(1, 7, "a");
+
+        assertViolates(Promise.RIGHT, "not sent as a Day order");
+    }
+
+    @Test
+    void subscribersMustAgreeOnAChangeOfStatus() {
+        ScriptedClient first = venue.subscribe(true);
+        ScriptedClient second = venue.subscribe(true);
+        long position = venue.control();
+        first.state(1, position, TradingStateCode.HALTED);
+        second.state(1, position, TradingStateCode.CANCEL_ONLY);
+
+        assertViolates(Promise.ORDERED, "and another got");
+    }
+
+    @Test
+    void aChangeOfStatusMustComeBeforeLaterUpdates() {
+        ScriptedClient subscriber = venue.subscribe(true);
+        subscriber.state(1, venue.control(), TradingStateCode.HALTED);
+        long reopened = venue.control();
+        venue.send(trader, order(7, "later"));
+        assertThat(check().violations()).isEmpty();
+
+        subscriber.state(1, reopened, TradingStateCode.OPEN);
+
+        assertViolates(Promise.ORDERED, "out of order");
     }
 
     private long start() {

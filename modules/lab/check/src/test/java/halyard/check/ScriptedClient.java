@@ -4,6 +4,7 @@ import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.FeedHeartbeatEncoder;
+import halyard.clientprotocol.sbe.FeedStateEncoder;
 import halyard.clientprotocol.sbe.FeedUpdateEncoder;
 import halyard.clientprotocol.sbe.FillReportEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
@@ -22,6 +23,7 @@ import halyard.clientprotocol.sbe.SubmitEncoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.clientprotocol.sbe.SubscribedEncoder;
 import halyard.clientprotocol.sbe.TimeInForceCode;
+import halyard.clientprotocol.sbe.TradingStateCode;
 import halyard.clientprotocol.sbe.UnknownEncoder;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
@@ -202,7 +204,7 @@ final class ScriptedClient {
                 .kind(KindCode.get((short) action.kind.ordinal()))
                 .outcome(OutcomeCode.get((short) result.outcome.ordinal()))
                 .repeat(bool(reportNumber == 0))
-                .cancelCause(action.isByVenue() ? CancelCauseCode.MASS_CANCEL : CancelCauseCode.NONE)
+                .cancelCause(action.isByVenue() ? venue.cancelCause : CancelCauseCode.NONE)
                 .clientId(action.clientId.toString())
                 .refId(action.refId.toString())
                 .limit());
@@ -267,6 +269,16 @@ final class ScriptedClient {
     }
 
     /** The orders come first and the sequence numbers last, which the protocol allows. */
+    void state(int instrument, long position, TradingStateCode state) {
+        emit(new FeedStateEncoder()
+                .wrapAndApplyHeader(blank(), 0, HEADER)
+                .position(position)
+                .epoch(1)
+                .instrument(instrument)
+                .state(state)
+                .limit());
+    }
+
     private void snapshot(int shard) {
         List<Integer> instruments = venue.sequences.keySet().stream()
                 .filter(instrument -> ScriptedVenue.shardOf(instrument) == shard)

@@ -1,5 +1,6 @@
 package halyard.check;
 
+import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
@@ -56,6 +57,9 @@ final class ScriptedVenue {
 
     long nowMicros;
     int epoch = 1;
+
+    /** Of the cancels that the venue makes from now on. */
+    CancelCauseCode cancelCause = CancelCauseCode.MASS_CANCEL;
 
     private final ReferenceBooks books = new ReferenceBooks();
     private final Map<ScopedId, Entry> entries = new HashMap<>();

@@ -59,6 +59,7 @@ final class Actions {
                 new Setting.Limits(2, 100, 5, 500),
                 new Setting.Block(2, true),
                 new Setting.Rate(1, 1000),
+                Setting.DayEnd.NONE.next(),
                 new Setting.Guard(SessionKey.of(1, 9), 500));
     }
 

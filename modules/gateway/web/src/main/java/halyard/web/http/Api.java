@@ -126,6 +126,7 @@ public final class Api {
                 fields.requireAllRead();
                 market.instruments(json -> exchange.respond(HttpResponseStatus.OK, json));
             }
+            case TRADING_STATUS -> market.tradingStatus(fields, exchange.connection.peer.isStranger(), exchange);
             case DEPTH -> market.depth(fields, exchange.connection.peer.isStranger(), exchange);
             case TRADES -> market.trades(fields, exchange);
             case OPENAPI -> exchange.respond(HttpResponseStatus.OK, description);

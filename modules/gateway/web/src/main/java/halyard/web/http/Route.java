@@ -23,6 +23,7 @@ enum Route {
     VENUE("/v1/venue", null),
     STREAM("/v1/stream", null),
     INSTRUMENTS("/v1/instruments", null),
+    TRADING_STATUS("/v1/instruments/status", null),
     DEPTH("/v1/depth", null),
     TRADES("/v1/trades", null),
     OPENAPI("/openapi.json", null);
@@ -71,7 +72,7 @@ enum Route {
     /** Whether it needs no key. A WebSocket shows its key in its first message. */
     boolean isPublic() {
         return switch (this) {
-            case STREAM, INSTRUMENTS, DEPTH, TRADES, OPENAPI -> true;
+            case STREAM, INSTRUMENTS, TRADING_STATUS, DEPTH, TRADES, OPENAPI -> true;
             default -> false;
         };
     }

@@ -23,6 +23,7 @@ public enum Field {
     CURSORS,
     INSTRUMENTS,
     SNAPSHOT,
+    STATUS,
     LEVELS,
     LIMIT,
     SHARD,

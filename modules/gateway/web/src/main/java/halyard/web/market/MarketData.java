@@ -27,6 +27,8 @@ public final class MarketData {
     private static final int MAX_BOOKS = 4096;
     /** Each new book costs a replica a snapshot. */
     private static final int STRANGERS_BOOKS_PER_SECOND = 10;
+    /** Each costs a replica a query. */
+    private static final int STRANGERS_STATUSES_PER_SECOND = 50;
 
     private final OnDemandCore cores;
     private final int shardCount;
@@ -35,6 +37,8 @@ public final class MarketData {
     private final Map<Integer, Tape> tapes = new HashMap<>();
     private final BookView.Budget budget = new BookView.Budget();
     private final Allowance strangersBooks = new Allowance(STRANGERS_BOOKS_PER_SECOND);
+    private final Allowance strangersStatuses = new Allowance(STRANGERS_STATUSES_PER_SECOND);
+    private @Nullable StatusDesk statuses;
     private byte[] listing = {};
     private @Nullable Instruments listed;
     private int listedVersion;
@@ -89,12 +93,33 @@ public final class MarketData {
         });
     }
 
+    /** Of one instrument, or of all. Throws {@link BadRequest} for what is wrong at first sight. */
+    public void tradingStatus(Fields fields, boolean forStranger, Reply reply) {
+        String symbol = fields.optional(Field.INSTRUMENT);
+        onCore(fields, reply, core -> {
+            int instrument =
+                    symbol == null ? 0 : Requests.instrument(symbol, core).id();
+            if ((statuses == null && core.isFull()) || (forStranger && !strangersStatuses.take(loop.nanoTime()))) {
+                FeedView.rejectForRoom(reply);
+                return;
+            }
+            if (statuses == null) {
+                statuses = new StatusDesk(core, () -> statuses = null);
+            }
+            statuses.ask(instrument, reply);
+        });
+    }
+
     private void ask(Fields fields, Reply reply, BiConsumer<GatewayCore, Instrument> work) {
         String symbol = fields.text(Field.INSTRUMENT);
+        onCore(fields, reply, core -> work.accept(core, Requests.instrument(symbol, core)));
+    }
+
+    private void onCore(Fields fields, Reply reply, Consumer<GatewayCore> work) {
         fields.requireAllRead();
         cores.usePatiently(core -> {
             try {
-                work.accept(core, Requests.instrument(symbol, core));
+                work.accept(core);
             } catch (BadRequest e) {
                 e.tell(reply);
             }

@@ -12,6 +12,7 @@ import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
 import halyard.gateway.core.ViewPart;
 import halyard.orders.ActionKind;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -19,6 +20,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
+import halyard.orders.StatusChange;
 import halyard.venue.Instrument;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
@@ -27,6 +29,7 @@ import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
+import halyard.web.json.Statuses;
 import halyard.web.orders.ChainFollower;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +52,10 @@ final class SocketSession implements Client {
     private final Map<Long, StatusQuery> statusQueries = new HashMap<>();
 
     private long lastStatusQuery = NO_REQUEST;
+    /** By the latest request, which may have been invalid, and by the subscription that is in force. */
+    private boolean askedForStatus;
+
+    private boolean wantsStatus;
 
     SocketSession(SocketServer server, SocketConnection connection, GatewayCore core, Login login, Logon logon) {
         this.server = server;
@@ -160,12 +167,30 @@ final class SocketSession implements Client {
 
     @Override
     public void onSubscribed(long request) {
+        wantsStatus = askedForStatus;
         answer(request, JsonOut.of("subscribed"));
     }
 
     @Override
     public void onSnapshot(ViewPart part) {
         connection.send(FeedMessages.snapshot(part, this::listed));
+    }
+
+    @Override
+    public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
+        if (wantsStatus) {
+            JsonOut out =
+                    JsonOut.of("snapshot_statuses").integer("shard", shard).wide("position", position);
+            connection.send(Statuses.list(out, restricted, this::listed));
+        }
+    }
+
+    @Override
+    public void onStatusChange(StatusChange change) {
+        Instrument instrument = wantsStatus ? listed(change.instrument()) : null;
+        if (instrument != null) {
+            connection.send(Statuses.change(change, instrument, shardOf(instrument)));
+        }
     }
 
     @Override
@@ -221,6 +246,7 @@ final class SocketSession implements Client {
                 fields.requireAllRead();
                 answer(request, server.market.describe(core.instruments().all()));
             }
+            case "trading_status" -> server.market.tradingStatus(fields, false, new Answer(request));
             case "depth" -> server.market.depth(fields, false, new Answer(request));
             case "trades" -> server.market.trades(fields, new Answer(request));
             case "subscribe" -> subscribe(request, fields);
@@ -247,6 +273,7 @@ final class SocketSession implements Client {
                 .toArray();
         List<Cursor> cursors = Requests.cursors(fields);
         boolean snapshot = fields.flag(Field.SNAPSHOT, true);
+        askedForStatus = fields.flag(Field.STATUS, false);
         fields.requireAllRead();
         session.subscribe(request, instruments, cursors, snapshot);
         onTick();
