@@ -6,6 +6,7 @@ import halyard.client.Retries;
 import halyard.load.dialect.Dialect;
 import halyard.orders.Site;
 import halyard.venue.Firm;
+import halyard.venue.GatewayNode;
 import halyard.venue.Venue;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +58,9 @@ public final class LoadSettings {
     @Nullable
     Dialect dialect;
 
+    @Nullable
+    GatewayNode through;
+
     Consumer<String> warnings = line -> {};
 
     /** Takes a venue, and the key that logs on as each of its firms. */
@@ -82,6 +86,12 @@ public final class LoadSettings {
     /** Sends the flow over another interface, or over the binary protocol if null. */
     public LoadSettings via(@Nullable Dialect dialect) {
         this.dialect = dialect;
+        return this;
+    }
+
+    /** Leaves out the other gateways of this one's site. */
+    public LoadSettings through(GatewayNode gateway) {
+        this.through = gateway;
         return this;
     }
 
@@ -205,6 +215,7 @@ public final class LoadSettings {
     List<GatewayAddress> gateways() {
         return venue.gateways().stream()
                 .filter(node -> dialect == null || node.services().containsKey(dialect.service()))
+                .filter(node -> through == null || node.site() != through.site() || node.equals(through))
                 .map(node -> new GatewayAddress(node.site(), node.address()))
                 .toList();
     }

@@ -23,6 +23,11 @@ public enum Scenario {
     PARTITIONED_PRIMARY(3, 5, PartitionedPrimary::new),
     LAGGING_STANDBY(3, 20, LaggingStandby::new),
     FAIRNESS(8, 1, Fairness::new),
+    NOISY_CANCELS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.CANCELS)),
+    NOISY_ORDERS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.ORDERS)),
+    NOISY_REPLAYS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.REPLAYS)),
+    NOISY_SNAPSHOTS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.SNAPSHOTS)),
+    PIPELINING(5, 1, Pipelining::new),
     STEADY(1_800, 1, Steady::new);
 
     public final int fullSeconds;
@@ -51,8 +56,7 @@ public enum Scenario {
         if (this == SITE_LOSS || this == PARTITIONED_PRIMARY || this == LAGGING_STANDBY) {
             ScenarioSize.requireWithin("--seconds", size.seconds(), Outages.TAKEOVER_NS / Trial.SECOND_NS + 1, 3_600);
         }
-        if ((this == SURGE || this == LONG_MEMORY || this == ARCHIVE || this == FAIRNESS || this == STEADY)
-                && size.runs() > 1) {
+        if (fullRuns == 1 && this != REBUILD && size.runs() > 1) {
             throw new ClusterException(this + " needs a new venue, so it can't be repeated with --runs");
         }
     }

@@ -148,7 +148,11 @@ final class Trial {
     }
 
     Audience audience() {
-        return new Audience(scratch.loadSettings().warnings(narrator));
+        return new Audience(loadSettings());
+    }
+
+    LoadSettings loadSettings() {
+        return scratch.loadSettings().warnings(narrator);
     }
 
     /** Tells of an event under load, marks it in the plot, and returns its time. */

@@ -95,7 +95,8 @@ final class HttpConversation implements Conversation {
 
     @Override
     public int backlog() {
-        return watcher.backlog();
+        Connection next = pool.get((turn + 1) % CONNECTIONS);
+        return watcher.backlog() + (idle.isEmpty() ? next.backlog() : 0);
     }
 
     @Override
