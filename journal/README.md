@@ -25,6 +25,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [machines](machines.md) | The event filter, what separate machines showed, and what bounds the largest venue. |
 | [order-path](order-path.md) | A sequencer and a matcher, cheap repeats, and what bounds the path now. |
 | [credit](credit.md) | One queue, in the gateway. |
+| [noisy-firms](noisy-firms.md) | Shares by firm of a gateway's reading, replays and snapshots. |
 | [overload](overload.md) | The first release's three flow controls, and the simpler rules that collapsed. |
 | [late-orders](late-orders.md) | An expiry time for each order, and how long input has lain in a socket. |
 | [clients](clients.md) | Why the client libraries have no queue, and how a late order is proved. |

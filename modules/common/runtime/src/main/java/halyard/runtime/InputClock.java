@@ -37,6 +37,11 @@ public final class InputClock extends ChannelDuplexHandler {
         return emptyNs;
     }
 
+    /** Whether this turn read so much that more may be waiting. */
+    boolean readMuch() {
+        return readInPoll == loop.polls() && bytesThisPoll >= LITTLE_BYTES;
+    }
+
     /** Netty asks after each turn's reading, and when a pause ends. */
     @Override
     public void read(ChannelHandlerContext context) {

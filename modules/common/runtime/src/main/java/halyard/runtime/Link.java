@@ -38,6 +38,9 @@ public interface Link {
     /** Tries to flush, then closes. No more frames are delivered, and {@code onClosed} comes in a later callback. */
     void close();
 
+    /** One owner's accepted links share the loop's reading, as if they were one. */
+    default void setOwner(int owner) {}
+
     /** Has each turn read far more of a client's link than usual, or ends that. For input that costs little. */
     default void setHurried(boolean hurried) {}
 }

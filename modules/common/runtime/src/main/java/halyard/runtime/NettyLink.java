@@ -79,6 +79,13 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
                 .maxMessagesPerRead(hurried ? HURRIED_READS_PER_TURN : 1);
     }
 
+    @Override
+    public void setOwner(int owner) {
+        if (isOpen()) {
+            ReadGate.of(channel()).setOwner(owner);
+        }
+    }
+
     void setRoles(Set<Role> proven) {
         roles = proven;
     }

@@ -379,7 +379,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         links.announceClosed();
         long deadlineNs = running ? duty.work(nanoTime()) : 0;
         links.flush();
-        return deadlineNs;
+        return sockets.readTurns.endTurn() ? 0 : deadlineNs;
     }
 
     private void runCommands() {

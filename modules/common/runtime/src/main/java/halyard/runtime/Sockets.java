@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Sockets {
     private static final int READ_BYTES = 32 << 10;
     private static final int READS_A_TURN = 3;
+    /** A socket's buffer is a queue in which nothing can be rejected. Left alone, it grows to seconds of orders. */
+    private static final int CLIENT_RECEIVE_BYTES = 128 << 10;
+
     static final int ACCEPTS_A_TURN = 16;
 
     /** The operating system lowers this to its own limit. */
@@ -40,6 +43,8 @@ public final class Sockets {
 
     private static final long ACCEPT_PAUSE_MS = 100;
     private static final long LINGER_MS = 1000;
+
+    final ReadTurns readTurns = new ReadTurns();
 
     private final NettyLoop loop;
     private final EventLoop events;
@@ -90,7 +95,10 @@ public final class Sockets {
      * loopback it speaks TLS, and {@code setUp} runs once the handshake is over.
      */
     public void listenForClients(Address address, Consumer<SocketChannel> setUp) {
-        doorkeeper.listenForClients(address, setUp);
+        doorkeeper.listenForClients(address, channel -> {
+            channel.config().setReceiveBufferSize(CLIENT_RECEIVE_BYTES);
+            setUp.accept(channel);
+        });
     }
 
     /** Like {@link #dial}, for a port of {@link #listenForClients}. The channel is active once the host is verified. */
@@ -130,7 +138,10 @@ public final class Sockets {
         }
         Future<?> limit = channel.eventLoop().schedule(() -> abort(channel), LINGER_MS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(closed -> limit.cancel(false));
-        channel.config().setAutoRead(true);
+        ReadGate gate = channel.pipeline().get(ReadGate.class);
+        if (gate != null) {
+            gate.setWanted(true);
+        }
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> endOutput(channel));
     }
 
@@ -200,7 +211,8 @@ public final class Sockets {
             var channel = (SocketChannel) accepted;
             // Its input may have waited with it in the listener's backlog.
             long emptyNs = InputClock.of(context.channel()).sinceNs();
-            channel.pipeline().addLast(new InputClock(loop, emptyNs));
+            var clock = new InputClock(loop, emptyNs);
+            channel.pipeline().addLast(clock, new ReadGate(readTurns, channel, clock));
             if (gapNs == 0) {
                 adopt(channel, setUp);
             } else if (Transport.hasHungUp(channel)) {

@@ -213,6 +213,41 @@ class BacklogTest {
     }
 
     @Test
+    void theQuietAreNotRejectedWhenCreditComesInFitsAndStarts() {
+        useUpOrderCredit();
+        for (int ms = 0; ms < 600; ms++) {
+            sendOrders(loud, 1, 300);
+            sendOrders(quiet, 1, 2);
+            sendOrders(otherFirm, 1, 5);
+            primary.release(ms % 30 == 0 ? 3000 : 0, 0);
+            venue.run(1);
+        }
+        primary.release(CREDIT, 0);
+        venue.run(20);
+
+        assertThat(rejects(loud)).isGreaterThan(100_000);
+        assertThat(List.of(rejects(quiet), rejects(otherFirm))).containsOnly(0L);
+        assertThat(List.of(quiet.answers.size(), otherFirm.answers.size())).containsExactly(1200, 3000);
+    }
+
+    @Test
+    void ordersBehindTheirOwnCancelsAreNotRejectedForAnotherSessionsFloodOfCancels() {
+        primary.withholding = true;
+        for (int ms = 0; ms < 400; ms++) {
+            sendCancels(loud, 200);
+            sendCancels(quiet, 1);
+            sendOrders(quiet, 1, 2);
+            primary.release(50, ms % 20 == 0 ? 2000 : 0);
+            venue.run(1);
+        }
+        primary.release(CREDIT, CREDIT);
+        venue.run(20);
+
+        assertThat(quiet.answers).hasSize(1200);
+        assertThat(rejects(quiet)).isZero();
+    }
+
+    @Test
     void aFloodedInstrumentTakesItsSessionsRejects() {
         useUpOrderCredit();
         overload(100, () -> sendOrders(loud, 1, 150));

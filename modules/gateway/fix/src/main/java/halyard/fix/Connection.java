@@ -9,7 +9,9 @@ import halyard.fix.wire.Tag;
 import halyard.gateway.core.Expiry;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
+import halyard.gateway.core.SocketQueue;
 import halyard.runtime.InputClock;
+import halyard.runtime.ReadGate;
 import halyard.runtime.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -32,6 +34,8 @@ final class Connection extends ByteToMessageDecoder {
     private final FixServer server;
     private final SocketChannel channel;
     private final InputClock inputClock;
+    private final ReadGate gate;
+    private final SocketQueue queue = SocketQueue.ofText();
     private @Nullable Sender sender;
     private @Nullable FixSession session;
     private @Nullable NameClaim claim;
@@ -47,6 +51,7 @@ final class Connection extends ByteToMessageDecoder {
         this.server = server;
         this.channel = channel;
         inputClock = InputClock.of(channel);
+        gate = ReadGate.of(channel);
         acceptedNs = server.loop.nanoTime();
         outbox = new Outbox(channel, server::flushSoon);
         Sockets.limitReadsPerTurn(channel);
@@ -59,7 +64,10 @@ final class Connection extends ByteToMessageDecoder {
 
     /** Until when an order that is being read now may be sequenced. */
     long expiryNs() {
-        return Expiry.ofInputSince(Math.min(heldSinceNs, inputClock.sinceNs()));
+        long sinceNs = inputClock.sinceNs();
+        return queue.sheds(sinceNs, server.loop.nanoTime())
+                ? Expiry.SHED
+                : Expiry.ofInputSince(Math.min(heldSinceNs, sinceNs));
     }
 
     /** Reads what came behind the Logon, which has now been answered. */
@@ -194,6 +202,7 @@ final class Connection extends ByteToMessageDecoder {
             claim = new NameClaim(
                     server, this, core, login, logon.senderCompId(), found -> open(logon.withSession(found), core));
         } else {
+            gate.setOwner(login.firm().id());
             session = new FixSession(server, this, core, login, logon);
         }
     }

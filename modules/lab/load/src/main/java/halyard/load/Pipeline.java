@@ -91,11 +91,13 @@ final class Pipeline implements LinkHandler {
             case RejectDecoder.TEMPLATE_ID ->
                 rejected += answer(reject.wrapAndApplyHeader(frame, 0, header).request());
             case UnknownDecoder.TEMPLATE_ID ->
-                unknown += answer(
-                        new UnknownDecoder().wrapAndApplyHeader(frame, 0, header).request());
+                unknown += answer(new UnknownDecoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .request());
             case InvalidDecoder.TEMPLATE_ID ->
-                throw new IllegalStateException(
-                        new InvalidDecoder().wrapAndApplyHeader(frame, 0, header).reason());
+                throw new IllegalStateException(new InvalidDecoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .reason());
             default -> {}
         }
     }

@@ -65,7 +65,8 @@ final class NoisyFirm implements Scenario.Script {
         stages.forEach((stage, fromNs) -> {
             Window quiet = report.window(fromNs, fromNs + spanNs);
             trial.card.atMost(stage + ": quiet firm rejected, %", quiet.rejectedPercent(), 0.1);
-            trial.card.show(stage + ": quiet firm's p50, ms", quiet.northAndSouth().p50());
+            trial.card.show(
+                    stage + ": quiet firm's p50, ms", quiet.northAndSouth().p50());
             trial.card.atMost(stage + ": quiet firm's p99, ms", Scorecard.p99(quiet), 2 * usualMs);
         });
         epochs.judge(trial.card);

@@ -11,6 +11,7 @@ import halyard.gateway.core.Login;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
+import halyard.gateway.core.SocketQueue;
 import halyard.gateway.core.ViewPart;
 import halyard.orders.CancelCause;
 import halyard.orders.InstrumentStatus;
@@ -243,6 +244,7 @@ final class Connection implements LinkHandler, Client {
         } else {
             isOfVersion2 = logon.isOfVersion2();
             server.forgetStranger(this);
+            link.setOwner(login.firm().id());
             server.sessions.accept(link, login.firm());
             session = server.core.open(login, logon.session(), logon.cursors(), this);
             sendHeartbeat();

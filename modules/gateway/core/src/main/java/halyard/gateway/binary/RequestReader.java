@@ -15,6 +15,7 @@ import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeDecoder;
 import halyard.gateway.core.Cursor;
+import halyard.gateway.core.Expiry;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -167,7 +168,11 @@ final class RequestReader {
         }
         long deadlineNs = hasDeadlines() ? submit.deadlineNs() : 0;
         long expiresNs = deadlineNs == 0 ? connection.defaultExpiryNs() : Math.max(0, deadlineNs);
-        session.submit(submit.request(), action, submit.resubmission() == Bool.YES, connection.sheds() ? 0 : expiresNs);
+        session.submit(
+                submit.request(),
+                action,
+                submit.resubmission() == Bool.YES,
+                connection.sheds() ? Expiry.SHED : expiresNs);
     }
 
     private void massCancel(Session session, Connection connection) {

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The venue's one queue: a shard's attempts that wait in this gateway for credit, or for a primary. Cancels have a lane of
  * their own, and wait for as long as it takes. New orders wait through a burst, but once their lane has stood for longer
- * than one, they wait only a moment and the rest are turned away. That falls on whoever has the longest line.
+ * than one, they wait only a moment and the rest are turned away. That falls on whoever has the longest line, and
+ * never on a session whose {@link Demand} is modest.
  */
 final class Backlog {
     static final long LOOK_NS = 1_000_000;
@@ -26,14 +27,17 @@ final class Backlog {
     private static final int INSTRUMENT_COUNTERS = 4096;
 
     /** A session's two lines. Nothing in the second passes what is in the first. */
-    record Lines(Lane.Line urgent, Lane.Line orders) {}
+    record Lines(Lane.Line urgent, Lane.Line orders, Demand.Source demand) {}
 
     private final AwakeClock clock;
     private final int shard;
+    private final Demand demand;
     private final Lane urgent = new Lane();
     private final Lane orders = new Lane();
     private final int[] ordersByInstrument = new int[INSTRUMENT_COUNTERS];
     private final Predicate<Attempt> isFirstOfItsSession = this::isFirstOfItsSession;
+    private final Predicate<Attempt> isLoud =
+            attempt -> !linesOf(attempt.owner()).demand.isModest();
     private long added;
     /** Cancels that found no primary. Until they have gone, nobody's new order may. */
     private int heldCancels;
@@ -52,6 +56,7 @@ final class Backlog {
     Backlog(AwakeClock clock, int shard) {
         this.clock = clock;
         this.shard = shard;
+        demand = new Demand(clock);
     }
 
     boolean isEmpty() {
@@ -77,8 +82,13 @@ final class Backlog {
             return false;
         }
         boolean busy = ordersByInstrument[instrument % INSTRUMENT_COUNTERS] * BUSY_PARTS >= orders.size();
-        boolean late = linesOf(session).orders.ahead() > ordersPerNs * (busy ? 1 : 2) * STANDING_WAIT_NS;
-        standsUntilNs = late ? clock.nowNs() + CALM_NS : standsUntilNs;
+        Lines lines = linesOf(session);
+        boolean late =
+                lines.orders.ahead() > ordersPerNs * (busy ? 1 : 2) * STANDING_WAIT_NS && !lines.demand.isModest();
+        if (late) {
+            standsUntilNs = clock.nowNs() + CALM_NS;
+            lines.demand.onAsked();
+        }
         return late;
     }
 
@@ -87,6 +97,7 @@ final class Backlog {
 
         Lines lines = linesOf(attempt.owner());
 
+        lines.demand.onAsked();
         attempt.queuedAs = ++added;
         attempt.isHeldCancel = held;
         count(attempt, 1);
@@ -110,10 +121,11 @@ final class Backlog {
 
     /** Offers the exit what a link has credit for. It must {@link #remove} each. */
     void serve(ReplicaRequests link, Lane.Exit exit) {
-        urgent.serve(link.credit(true), attempt -> true, exit);
-        if (heldCancels == 0) {
-            servedSinceLook += orders.serve(link.credit(false), isFirstOfItsSession, exit);
+        if (!isEmpty()) {
+            urgent.serve(link.credit(true), attempt -> true, exit);
+            servedSinceLook += heldCancels == 0 ? orders.serve(link.credit(false), isFirstOfItsSession, exit) : 0;
         }
+        demand.onServed(link.takeSent());
     }
 
     /** Call it every turn, with the loop's own time. It offers the exit what has waited too long, reduces among it. */
@@ -132,18 +144,19 @@ final class Backlog {
             emptyNs += nowNs - servedNs > STANDING_LIMIT_NS ? nowNs - lookedNs : 0;
             lookedNs = nowNs;
             servedSinceLook = 0;
-            if (nowNs - emptyNs > BURST_NS || nowNs - servedNs > clock.timeoutNs()) {
+            boolean isStuck = nowNs - servedNs > clock.timeoutNs();
+            if (nowNs - emptyNs > BURST_NS || isStuck) {
                 standsUntilNs = nowNs + CALM_NS;
             }
             if (nowNs < standsUntilNs) {
-                orders.forEachBefore(loopNs - STANDING_LIMIT_NS, exit);
+                orders.forEachBefore(loopNs - STANDING_LIMIT_NS, isStuck ? attempt -> true : isLoud, exit);
             }
         }
     }
 
     void forEach(Lane.Exit exit) {
-        urgent.forEachBefore(Long.MAX_VALUE, exit);
-        orders.forEachBefore(Long.MAX_VALUE, exit);
+        urgent.forEachBefore(Long.MAX_VALUE, attempt -> true, exit);
+        orders.forEachBefore(Long.MAX_VALUE, attempt -> true, exit);
     }
 
     /** The session's oldest attempt here, if any. */
@@ -170,7 +183,7 @@ final class Backlog {
         Lines lines = session.lines[shard];
         if (lines == null) {
             int firm = SessionKey.firm(session.key);
-            lines = new Lines(urgent.newLine(firm), orders.newLine(firm));
+            lines = new Lines(urgent.newLine(firm), orders.newLine(firm), demand.newSource(firm));
             session.lines[shard] = lines;
         }
         return lines;

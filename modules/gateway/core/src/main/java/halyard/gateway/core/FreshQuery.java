@@ -25,6 +25,11 @@ final class FreshQuery extends Query {
     }
 
     @Override
+    int firm() {
+        return session.firmId();
+    }
+
+    @Override
     boolean isAbandoned() {
         return !session.isOpen();
     }

@@ -102,12 +102,13 @@ final class Lane {
         return credit - left;
     }
 
-    /** Offers the exit each attempt that came before a time. It may remove them. */
-    void forEachBefore(long timeNs, Exit exit) {
+    /** Offers the exit each attempt that came before a time, in the lines whose first passes the test. It may remove them. */
+    void forEachBefore(long timeNs, Predicate<Attempt> test, Exit exit) {
         for (int firm = turns.size(); firm > 0; firm--) {
             ArrayDeque<Line> lines = turns.getFirst().turns;
             for (int line = lines.size(); line > 0; line--) {
-                for (Attempt attempt = lines.getFirst().first, next;
+                Attempt first = lines.getFirst().first;
+                for (Attempt attempt = first != null && test.test(first) ? first : null, next;
                         attempt != null && attempt.receivedNs < timeNs;
                         attempt = next) {
                     next = attempt.behind;

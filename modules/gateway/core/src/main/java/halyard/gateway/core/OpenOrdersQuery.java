@@ -65,6 +65,11 @@ final class OpenOrdersQuery {
         }
 
         @Override
+        int firm() {
+            return session.firmId();
+        }
+
+        @Override
         boolean isAbandoned() {
             return !session.isOpen();
         }

@@ -14,12 +14,15 @@ import halyard.shardprotocol.sbe.ViewStatusesDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a shard's queries of the replica that it follows, and sees that each ends. */
+/** Asks a shard's queries of the replica that it follows, and sees that each ends. A firm may have only as many
+ * queries, and open views, as places are still free, so it leaves room to others. */
 final class Queries {
-    private static final int MAX_OPEN_VIEWS = 8;
+    private static final int MAX_OPEN_VIEWS = 32;
+    private static final int MAX_VIEWS_OF_A_FIRM = 8;
     private static final long ANSWER_LIMIT_NS = 1_500_000_000;
 
     private final AwakeClock clock;
@@ -35,6 +38,9 @@ final class Queries {
     private final ViewPageDecoder viewPage = new ViewPageDecoder();
     private final FreshDecoder fresh = new FreshDecoder();
     private final QueryFailedDecoder failed = new QueryFailedDecoder();
+    private final Int2IntCounterMap queriesByFirm = new Int2IntCounterMap(0);
+    private final Int2IntCounterMap viewsByFirm = new Int2IntCounterMap(0);
+    private final int capacity;
     private long lastId;
     private int openViews;
     private long nextLookNs;
@@ -42,17 +48,21 @@ final class Queries {
     Queries(Context context, int shard, Replicas replicas) {
         this.clock = context.clock();
         this.replicas = replicas;
+        capacity = context.settings().queries();
         part.shard = shard;
     }
 
-    int size() {
-        return queries.size();
+    boolean admits(int firm) {
+        int held = queriesByFirm.get(firm);
+        // Snapshots wait here without being admitted, so they may have taken every place.
+        return held == 0 || held < capacity - queries.size();
     }
 
     void start(Query query) {
         query.owner = this;
         query.dueNs = clock.nowNs();
         queries.add(query);
+        queriesByFirm.incrementAndGet(query.firm());
         // Views wait for their turn in the list.
         if (!query.isView()) {
             tryToAsk(query);
@@ -71,7 +81,7 @@ final class Queries {
         for (int i = 0; i < queries.size(); i++) {
             advance(queries.get(i));
         }
-        queries.removeIf(query -> query.state == Query.State.DONE);
+        queries.removeIf(this::forgetIfDone);
     }
 
     void onAnswer(MessageHeaderDecoder header, DirectBuffer frame) {
@@ -97,10 +107,27 @@ final class Queries {
     /** Takes a query off its replica, for good or for now. */
     void settle(Query query, Query.State state) {
         if (asked.remove(query.id) != null && query.isView()) {
-            openViews--;
+            countView(query, -1);
         }
         query.state = state;
         query.dueNs = clock.nowNs() + clock.timeoutNs() / 4;
+    }
+
+    private boolean forgetIfDone(Query query) {
+        boolean done = query.state == Query.State.DONE;
+        if (done) {
+            queriesByFirm.decrementAndGet(query.firm());
+        }
+        return done;
+    }
+
+    private boolean hasRoomForView(int firm) {
+        return viewsByFirm.get(firm) < Math.min(MAX_VIEWS_OF_A_FIRM, MAX_OPEN_VIEWS - openViews);
+    }
+
+    private void countView(Query view, int change) {
+        openViews += change;
+        viewsByFirm.addAndGet(view.firm(), change);
     }
 
     private void advance(Query query) {
@@ -135,11 +162,13 @@ final class Queries {
         }
         if (source == null
                 || clock.nowNs() < query.dueNs
-                || (query.isView() && openViews == MAX_OPEN_VIEWS)
+                || (query.isView() && !hasRoomForView(query.firm()))
                 || !query.isReady()) {
             return false;
         }
-        openViews += query.isView() ? 1 : 0;
+        if (query.isView()) {
+            countView(query, 1);
+        }
         query.id = ++lastId;
         query.replica = source;
         query.replicaGeneration = source.generation;

@@ -42,6 +42,11 @@ abstract class Query {
     /** Must call {@link #finish} or {@link #retryLater}. */
     abstract void onFailed(RejectCause cause);
 
+    /** Whose share it counts against, or 0 if it is the gateway's own. */
+    int firm() {
+        return 0;
+    }
+
     /** Whether the query would rather wait for a replica than fail. */
     boolean isPatient() {
         return true;

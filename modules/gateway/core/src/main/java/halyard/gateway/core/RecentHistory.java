@@ -7,7 +7,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The latest blocks of a shard, in slices. The oldest slice is reused for the newest. */
 final class RecentHistory {
-    static final class Slice {
+    private static final class Slice {
         final UnsafeBuffer blocks;
         Place start;
         int length;
@@ -48,11 +48,11 @@ final class RecentHistory {
     }
 
     /** The slice with what comes next after a place that it {@link #reaches}. */
-    Slice sliceAt(Place place) {
+    Stretch stretchAt(Place place) {
         Slice found = slices.getFirst();
         for (Slice slice : slices) {
             found = place.isReachedFrom(slice.start) ? slice : found;
         }
-        return found;
+        return new Stretch(found.start, found.blocks, 0, found.length);
     }
 }

@@ -47,6 +47,7 @@ final class ReplicaRequests {
     private @Nullable Link link;
 
     // Attempts on the present link, by kind.
+    private long sentAtLastTake;
     private long ordersSent;
     private long urgentSent;
     private long ordersReleased;
@@ -64,6 +65,7 @@ final class ReplicaRequests {
         gate.clear();
         batch.finish();
         ordersSent = 0;
+        sentAtLastTake = 0;
         urgentSent = 0;
         ordersReleased = 0;
         urgentReleased = 0;
@@ -72,6 +74,13 @@ final class ReplicaRequests {
     /** How many more attempts of a kind may be sent now. */
     int credit(boolean urgent) {
         return (int) Math.max(0, window - (urgent ? urgentSent - urgentReleased : ordersSent - ordersReleased));
+    }
+
+    /** The attempts sent on credit since the last call. */
+    long takeSent() {
+        long taken = ordersSent + urgentSent - sentAtLastTake;
+        sentAtLastTake += taken;
+        return taken;
     }
 
     void onCredit(CreditDecoder credit) {

@@ -183,9 +183,7 @@ final class Router {
 
             resendDoubtfulCancels(primary);
         }
-        if (!backlog.isEmpty()) {
-            backlog.serve(primary.requests, sendWaiting);
-        }
+        backlog.serve(primary.requests, sendWaiting);
     }
 
     /** Returns how long it can wait for its next turn. */

@@ -42,6 +42,7 @@ final class Scan {
     private long offset = Place.NO_OFFSET;
     private boolean insideGroup;
     private boolean sentAck;
+    private long updates;
     private @Nullable Place place;
 
     /** {@code onBackedUp} gets the readers that had to leave, with their places brought up to date. */
@@ -70,6 +71,17 @@ final class Scan {
     /** Whether the ack of the latest action went to its session. */
     boolean sentAck() {
         return sentAck;
+    }
+
+    /** The feed updates sent since the last call. */
+    long takeUpdates() {
+        long taken = updates;
+        updates = 0;
+        return taken;
+    }
+
+    List<Reader> wholeFeeds() {
+        return audience.wholeFeeds();
     }
 
     /** Where the scan stands between blocks. */
@@ -203,6 +215,7 @@ final class Scan {
             Reader reader = readers.get(i);
             if (reader.lacks(event.position, offset)) {
                 reader.session.client.onFeedUpdate(update);
+                updates++;
                 checkBacklog(reader);
             }
         }

@@ -159,7 +159,7 @@ public final class Session {
 
     /** For answers that are made from the feed. The listener may hear a failure during this call. */
     public void queryFresh(int shard, Freshness listener) {
-        if (core.shards[shard].queries.size() >= settings.queries()) {
+        if (!core.shards[shard].queries.admits(firmId())) {
             listener.onUnconfirmed(RejectCause.OVERLOAD, null);
         } else {
             FreshQuery.start(this, core.shards[shard], listener);
@@ -261,6 +261,10 @@ public final class Session {
             core.addBacklog(-countedBacklog);
             core.onClosed(this);
         }
+    }
+
+    int firmId() {
+        return firm.id();
     }
 
     boolean isOpen() {
@@ -401,7 +405,7 @@ public final class Session {
     }
 
     private boolean hasRoomForQuery(Shard shard) {
-        return pendingQueries < settings.queries() / 16 && shard.queries.size() < settings.queries();
+        return pendingQueries < settings.queries() / 16 && shard.queries.admits(firmId());
     }
 
     private boolean admitQuery(long request, Shard shard) {

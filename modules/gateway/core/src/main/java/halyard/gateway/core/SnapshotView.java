@@ -29,6 +29,11 @@ final class SnapshotView extends View {
     }
 
     @Override
+    int firm() {
+        return reader.session.firmId();
+    }
+
+    @Override
     boolean isAbandoned() {
         return reader.ended;
     }

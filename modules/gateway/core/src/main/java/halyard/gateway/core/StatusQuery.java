@@ -51,6 +51,11 @@ final class StatusQuery extends Query implements Freshness {
     }
 
     @Override
+    int firm() {
+        return session.firmId();
+    }
+
+    @Override
     boolean isAbandoned() {
         return !session.isOpen();
     }

@@ -4,20 +4,21 @@ import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
-import halyard.orders.MalformedDataException;
-import halyard.orders.RejectCause;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's report streams and feeds. A reader is either live or behind. One that is behind costs no memory, and is
  * served as its client drains: from the recent history if that reaches back far enough, or else from a replica. Each
- * piece of history that is read serves every reader that can use it, so crowds merge as they go.
+ * piece of history that is read serves every reader that can use it, so crowds merge as they go. Catch-up has a
+ * budget in each turn, which firms get in rotation, so no crowd holds up acks or another firm.
  *
  * <p>Any of these blocks may be excerpts, which serve only the readers that they cover.
  */
@@ -25,12 +26,21 @@ final class Streams {
     /** How often to look whether a client has drained. */
     static final long POLL_NS = 1_000_000;
 
-    private static final int MAX_PAGE_READS = 4;
-    // A reader waits for others that are up to this many positions behind it, and then travels with them.
-    private static final long SHARING_DISTANCE = 100_000;
+    /** What a turn may spend on catch-up when the live stream is idle, in bytes of history read. */
+    private static final int CATCH_UP_BYTES = 64 << 10;
+    /** Sending one feed update costs about as much as reading this many bytes. */
+    private static final int UPDATE_COST = 32;
+    /** Of one firm. A block goes whole to all of them, so this bounds the shortest piece of catch-up. */
+    private static final int FEEDS_IN_A_CATCH_UP = 8;
+    /** Of one firm. */
+    private static final int FEEDS_LIVE_IN_A_BUSY_TURN = 16;
+
+    private static final int UPDATES_OF_A_BUSY_TURN = 16_384;
+    private static final Comparator<Reader> REARMOST_FIRST =
+            Comparator.comparingLong(reader -> reader.place().position());
 
     private final AwakeClock clock;
-    private final Queries queries;
+    private final Pages pages;
     private final Interests interests;
     private final RecentHistory recent;
     private final Scan live;
@@ -38,8 +48,10 @@ final class Streams {
     private final Consumer<Action> onLateAck;
     private final List<Reader> behind = new ArrayList<>();
     private final List<Reader> riders = new ArrayList<>();
-    private final List<PageRead> pageReads = new ArrayList<>();
-    private int rotation;
+    private final Int2IntCounterMap feedsByFirm = new Int2IntCounterMap(0);
+    private final Long2LongHashMap lastServed = new Long2LongHashMap(0);
+    private long servings;
+    private long liveUpdatesThisTurn;
     private long liveBytesThisTurn;
     private long nextLookNs;
 
@@ -53,12 +65,12 @@ final class Streams {
             Scan.Observer observer,
             Consumer<Action> onLateAck) {
         this.clock = context.clock();
-        this.queries = queries;
         this.interests = interests;
         recent = new RecentHistory(context.settings().recentBytes());
         live = new Scan(update, rules, observer, this::fallBehind);
         this.onLateAck = onLateAck;
         catchUp = new Scan(update, rules, this::onCatchUpEvent, reader -> {});
+        pages = new Pages(queries, live, this::wantsPage, () -> nextLookNs = 0);
     }
 
     boolean isStarted() {
@@ -85,6 +97,10 @@ final class Streams {
         recent.append(buffer, block, live);
         live.read(buffer, block);
         liveBytesThisTurn += EventBlock.length(buffer, block);
+        liveUpdatesThisTurn += live.takeUpdates();
+        if (liveUpdatesThisTurn > UPDATES_OF_A_BUSY_TURN) {
+            dropSurplusFeeds();
+        }
     }
 
     /** Has the live stream take in what a reader will want. */
@@ -145,7 +161,8 @@ final class Streams {
     /** Returns how long it can wait for its next turn. */
     long work() {
         // Catch-up must outrun the live stream, but not hold up its acks for long.
-        long budget = 2 * liveBytesThisTurn;
+        long budget = CATCH_UP_BYTES + 3 * liveBytesThisTurn;
+        liveUpdatesThisTurn = 0;
         liveBytesThisTurn = 0;
         if (behind.isEmpty()) {
             return Long.MAX_VALUE;
@@ -157,16 +174,15 @@ final class Streams {
         if (!isStarted()) {
             return Long.MAX_VALUE;
         }
-        readPages();
+        pages.work(behind);
         do {
-            Reader rearmost = rearmostRecentReader();
-            if (rearmost == null) {
+            Reader next = nextToServe();
+            if (next == null) {
+                pages.work(behind);
                 nextLookNs = clock.nowNs() + POLL_NS;
                 return POLL_NS;
             }
-            RecentHistory.Slice slice = recent.sliceAt(rearmost.place());
-            serve(rearmost.place(), slice.start, slice.blocks, 0, slice.length, Reader::isCovered);
-            budget -= slice.length;
+            budget -= serve(next, budget);
         } while (budget > 0);
         return 0;
     }
@@ -201,79 +217,65 @@ final class Streams {
         return !reader.ended && reader.session.hasRoom();
     }
 
-    private @Nullable Reader rearmostRecentReader() {
-        Reader rearmost = null;
-        for (Reader reader : behind) {
-            if ((rearmost == null || reader.place().isBefore(rearmost.place()))
-                    && isInRecent(reader)
-                    && isReady(reader)) {
-                rearmost = reader;
-            }
-        }
-        return rearmost;
-    }
-
-    /** Readers take turns, so that one far back has a page read of its own and delays nobody. */
-    private void readPages() {
-        for (int tried = 0; tried < behind.size() && pageReads.size() < MAX_PAGE_READS; tried++) {
-            rotation = (rotation + 1) % behind.size();
-            if (needsPage(behind.get(rotation))) {
-                var read = new PageRead(rearmostNear(behind.get(rotation).place()));
-                pageReads.add(read);
-                queries.start(read);
-            }
-        }
-    }
-
-    private Place rearmostNear(Place place) {
-        Place rearmost = place;
-        for (Reader reader : behind) {
-            if (reader.place().isBefore(rearmost) && isJustBehind(reader.place(), place) && needsPage(reader)) {
-                rearmost = reader.place();
-            }
-        }
-        return rearmost;
-    }
-
-    private boolean needsPage(Reader reader) {
-        for (int i = 0; i < pageReads.size(); i++) {
-            if (isJustBehind(pageReads.get(i).from, reader.place())) {
-                return false;
-            }
-        }
+    private boolean wantsPage(Reader reader) {
         return reader.coveredFrom != null
                 && !isInRecent(reader)
                 && !reader.place().isReachedFrom(live.place())
                 && isReady(reader);
     }
 
-    private static boolean isJustBehind(Place rear, Place front) {
-        return !front.isBefore(rear) && front.position() - rear.position() <= SHARING_DISTANCE;
-    }
-
-    /** Reads blocks to the readers at {@code wanted}, and to any others whose places lie among them. */
-    private void serve(
-            Place wanted, Place start, DirectBuffer buffer, int first, int limit, Predicate<Reader> covered) {
-        // Only the live stream settles attempts, so no reader may hear of an action before it has.
-        int end = first;
-        long lastPosition = start.position();
-        for (long offset = start.offset();
-                end < limit && offset < live.offset();
-                end += EventBlock.length(buffer, end)) {
-            lastPosition = EventBlock.lastCompletePosition(buffer, end);
-            offset += EventBlock.span(buffer, end);
-        }
-        catchUp.seek(start);
-        for (Reader reader : behind) {
-            Place place = reader.place();
-            boolean near = place.position() <= lastPosition || place.equals(wanted);
-            if (near && covered.test(reader) && place.isReachedFrom(start) && isReady(reader)) {
-                riders.add(reader);
-                catchUp.join(reader);
+    /** A firm's surplus of whole feeds goes on as a catch-up, which gets only what the turn can spare. */
+    private void dropSurplusFeeds() {
+        feedsByFirm.clear();
+        List<Reader> feeds = live.wholeFeeds();
+        for (int i = feeds.size() - 1; i >= 0; i--) {
+            Reader reader = feeds.get(i);
+            if (feedsByFirm.incrementAndGet(reader.session.firmId()) > FEEDS_LIVE_IN_A_BUSY_TURN) {
+                live.leave(reader);
+                fallBehind(reader);
             }
         }
-        for (int block = first; block < end; block += EventBlock.length(buffer, block)) {
-            catchUp.read(buffer, block);
+    }
+
+    /** Parties take turns. Within one, reports go before feeds, and then the rearmost first. */
+    private @Nullable Reader nextToServe() {
+        Reader next = null;
+        long nextServed = Long.MAX_VALUE;
+        for (Reader reader : behind) {
+            long served = lastServed.get(partyOf(reader));
+            if ((next == null || served < nextServed || (served == nextServed && goesBefore(reader, next)))
+                    && (isInRecent(reader) || pages.heldFor(reader) != null)
+                    && isReady(reader)) {
+                next = reader;
+                nextServed = served;
+            }
+        }
+        return next;
+    }
+
+    /** A firm's readers that are just behind are one party, and its replays another. */
+    private long partyOf(Reader reader) {
+        return 2L * reader.session.firmId() + (isInRecent(reader) ? 0 : 1);
+    }
+
+    private static boolean goesBefore(Reader reader, Reader other) {
+        return reader.isFeed == other.isFeed ? reader.place().isBefore(other.place()) : other.isFeed;
+    }
+
+    /** Reads blocks to a reader, and to others whose places lie among them, until the budget is spent. Returns the cost. */
+    private long serve(Reader leader, long budget) {
+        lastServed.put(partyOf(leader), ++servings);
+        Pages.Page page = isInRecent(leader) ? null : pages.heldFor(leader);
+        Stretch stretch = (page == null ? recent.stretchAt(leader.place()) : page.stretch()).from(leader.place());
+        catchUp.seek(stretch.start());
+        board(leader, stretch, page == null ? Reader::isCovered : page::serves);
+        long cost = 0;
+        DirectBuffer blocks = stretch.blocks();
+        for (int block = stretch.first();
+                block < stretch.end() && cost < budget;
+                block += EventBlock.length(blocks, block)) {
+            catchUp.read(blocks, block);
+            cost += EventBlock.length(blocks, block) + UPDATE_COST * catchUp.takeUpdates();
         }
         for (Reader reader : riders) {
             if (!reader.backedUp) {
@@ -282,49 +284,32 @@ final class Streams {
         }
         riders.clear();
         behind.removeIf(this::tryToGoLive);
-        nextLookNs = 0;
+        return Math.max(cost, EventBlock.MAX_LENGTH);
     }
 
-    private final class PageRead extends Query {
-        private final Place from;
-
-        PageRead(Place from) {
-            this.from = from;
-        }
-
-        @Override
-        void ask(ReplicaRequests replica, long id) {
-            replica.readHistory(id, from.position() + 1, from.offset());
-        }
-
-        @Override
-        void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {
-            if (first == end) {
-                retryLater();
-                return;
+    private void board(Reader leader, Stretch stretch, Predicate<Reader> covered) {
+        long lastPosition = stretch.finish().position();
+        for (Reader reader : behind) {
+            Place place = reader.place();
+            if (!reader.equals(leader)
+                    && place.position() <= lastPosition
+                    && covered.test(reader)
+                    && place.isReachedFrom(stretch.start())
+                    && isReady(reader)) {
+                riders.add(reader);
             }
-            boolean continues = EventBlock.continuesGroup(buffer, first);
-            if ((from.offset() != Place.NO_OFFSET && historyOffset != from.offset())
-                    || (continues && from.group() == null)) {
-                throw new MalformedDataException("a page is not the one that was asked for");
+        }
+        riders.sort(REARMOST_FIRST);
+        riders.add(0, leader);
+        feedsByFirm.clear();
+        int seated = 0;
+        for (int i = 0; i < riders.size(); i++) {
+            Reader reader = riders.get(i);
+            if (!reader.isFeed || feedsByFirm.incrementAndGet(reader.session.firmId()) <= FEEDS_IN_A_CATCH_UP) {
+                riders.set(seated++, reader);
+                catchUp.join(reader);
             }
-            long version = Objects.requireNonNull(replica).filterVersion;
-            finish();
-            pageReads.remove(this);
-            long position = EventBlock.position(buffer, first) - 1;
-            var group = continues ? from.group() : null;
-            serve(
-                    from,
-                    new Place(position, historyOffset, group),
-                    buffer,
-                    first,
-                    end,
-                    reader -> reader.version <= version);
         }
-
-        @Override
-        void onFailed(RejectCause cause) {
-            retryLater();
-        }
+        riders.subList(seated, riders.size()).clear();
     }
 }

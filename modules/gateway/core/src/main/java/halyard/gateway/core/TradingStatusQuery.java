@@ -89,6 +89,11 @@ final class TradingStatusQuery {
         }
 
         @Override
+        int firm() {
+            return session.firmId();
+        }
+
+        @Override
         boolean isPatient() {
             return false;
         }

@@ -103,7 +103,7 @@ public final class HttpConnection implements Peer.Protocol {
         if (closing) {
             closeOnceSent();
         } else if (peer.isOpen()) {
-            peer.channel().config().setAutoRead(hasRoom());
+            peer.setReading(hasRoom());
         }
     }
 
@@ -172,7 +172,7 @@ public final class HttpConnection implements Peer.Protocol {
         ending = exchange.endsConnection;
         if (!exchange.started || !hasRoom()) {
             peer.markDue();
-            peer.channel().config().setAutoRead(hasRoom());
+            peer.setReading(hasRoom());
         }
     }
 

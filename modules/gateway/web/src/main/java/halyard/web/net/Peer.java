@@ -1,7 +1,9 @@
 package halyard.web.net;
 
 import halyard.gateway.core.Expiry;
+import halyard.gateway.core.SocketQueue;
 import halyard.runtime.InputClock;
+import halyard.runtime.ReadGate;
 import halyard.runtime.Sockets;
 import halyard.venue.Firm;
 import io.netty.buffer.ByteBuf;
@@ -47,6 +49,8 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     private final Peers peers;
     private final SocketChannel channel;
     private final InputClock inputClock;
+    private final ReadGate gate;
+    private final SocketQueue queue = SocketQueue.ofText();
     private @Nullable Protocol protocol;
     /** Bytes that have yet to enter the pipeline. */
     private @Nullable ByteBuf gathered;
@@ -63,6 +67,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         this.peers = peers;
         this.channel = channel;
         inputClock = InputClock.of(channel);
+        gate = ReadGate.of(channel);
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(LOW_MARK, HIGH_MARK));
         Sockets.limitReadsPerTurn(channel);
         heardNs = peers.nowNs();
@@ -88,7 +93,14 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** Counts it as a firm's connection. Returns false if that firm, or the gateway, has too many. */
     public boolean admit(Firm owner) {
-        return firm != null || peers.admit(this, owner);
+        if (firm == null && peers.admit(this, owner)) {
+            gate.setOwner(owner.id());
+        }
+        return firm != null;
+    }
+
+    public void setReading(boolean reading) {
+        gate.setWanted(reading);
     }
 
     /** Only a whole request counts, so that a trickle of bytes keeps no connection alive. */
@@ -107,7 +119,8 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** Until when an order that is being read now may be sequenced. */
     public long expiryNs() {
-        return Expiry.ofInputSince(inputClock.sinceNs());
+        long sinceNs = inputClock.sinceNs();
+        return queue.sheds(sinceNs, peers.nowNs()) ? Expiry.SHED : Expiry.ofInputSince(sinceNs);
     }
 
     public void markDue() {

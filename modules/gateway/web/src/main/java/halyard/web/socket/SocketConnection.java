@@ -129,7 +129,7 @@ final class SocketConnection implements Peer.Protocol {
             early.add(new Early(json, peer.expiryNs()));
             if (early.size() == 1) {
                 // It may be an action, whose time is running.
-                peer.channel().config().setAutoRead(false);
+                peer.setReading(false);
                 server.cores.use(this::finishLogon);
             }
         } else {
@@ -176,7 +176,7 @@ final class SocketConnection implements Peer.Protocol {
             session.onRequest(each.json, each.expiresNs);
         }
         early.clear();
-        peer.channel().config().setAutoRead(true);
+        peer.setReading(true);
     }
 
     private @Nullable Login authenticate(Logon logon) {

@@ -4,6 +4,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.Client;
 import halyard.gateway.core.Cursor;
 import halyard.gateway.core.EndCause;
+import halyard.gateway.core.Expiry;
 import halyard.gateway.core.FeedUpdate;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
@@ -264,7 +265,7 @@ final class SocketSession implements Client {
         Requests.Attempt attempt = Requests.attempt(kind, fields, core);
         long deadlineNs = kind.isUrgent() ? expiresNs : fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
         fields.requireAllRead();
-        actions.submit(request, attempt, deadlineNs);
+        actions.submit(request, attempt, expiresNs == Expiry.SHED ? expiresNs : deadlineNs);
     }
 
     private void subscribe(long request, Fields fields) {

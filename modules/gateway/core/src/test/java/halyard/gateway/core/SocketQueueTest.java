@@ -1,4 +1,4 @@
-package halyard.gateway.binary;
+package halyard.gateway.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +24,15 @@ class SocketQueueTest {
             assertThat(shedMsOfABacklog(5)).isZero();
         }
         assertThat(shedMsOfABacklog(120)).isZero();
+    }
+
+    @Test
+    void aBatchOfTextIsABurstHoweverSlowlyItIsRead() {
+        SocketQueue text = SocketQueue.ofText();
+        for (int i = 0; i < 1024; i++) {
+            assertThat(text.sheds(0, i * 1_000_000L)).isFalse();
+        }
+        assertThat(text.sheds(0, 1_024_000_000)).isTrue();
     }
 
     private int shedMsOfABacklog(int ms) {

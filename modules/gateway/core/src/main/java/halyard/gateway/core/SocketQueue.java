@@ -1,0 +1,51 @@
+package halyard.gateway.core;
+
+/**
+ * Sheds for a gateway whose own thread is full. Its queue is then in its clients' sockets, where no cancel can pass. So
+ * a connection that has not been read to its end for long gets its new orders rejected until it has. A quiet one always has.
+ */
+public final class SocketQueue {
+    private static final long BURST_NS = 120_000_000;
+    private static final long STANDING_LIMIT_NS = 5_000_000;
+    private static final long CALM_NS = 100_000_000;
+
+    /** Text is slow to read, so a batch of this many requests is a burst however long it takes. */
+    private static final int TEXT_BATCH = 1024;
+
+    private final int batch;
+    private long requests;
+    private long seenEmptyNs = Long.MIN_VALUE;
+    private long filledSinceNs;
+    private long standsUntilNs;
+
+    public SocketQueue() {
+        this(0);
+    }
+
+    private SocketQueue(int batch) {
+        this.batch = batch;
+    }
+
+    public static SocketQueue ofText() {
+        return new SocketQueue(TEXT_BATCH);
+    }
+
+    /**
+     * Call it once for each request.
+     *
+     * @param emptyNs when the socket was last found empty; only its changes matter
+     * @param awakeNs a clock that leaves out this gateway's pauses, where there is one
+     */
+    public boolean sheds(long emptyNs, long awakeNs) {
+        if (emptyNs != seenEmptyNs) {
+            seenEmptyNs = emptyNs;
+            filledSinceNs = awakeNs;
+            requests = 0;
+        }
+        requests++;
+        long waitNs = awakeNs - filledSinceNs;
+        boolean sheds = awakeNs < standsUntilNs ? waitNs > STANDING_LIMIT_NS : waitNs > BURST_NS && requests > batch;
+        standsUntilNs = sheds ? awakeNs + CALM_NS : standsUntilNs;
+        return sheds;
+    }
+}
