@@ -2,7 +2,7 @@
 
 Turns by firm in the gateway's [queue](credit.md) protect a quiet firm only from what waits in that queue. Five [scenarios](../docs/scenarios.md#a-noisy-firm)
 showed where else one firm could take the gateway. The figures are single runs of 4 s on two shards, on a machine that was busy with
-other work, so only the large effects count.
+other work, so only the large effects count. On a still busier one, one of two more runs of the replays had 0.85% rejected, for a reason that we did not find.
 
 | one firm | cause | change | the quiet firm, before and after |
 | --- | --- | --- | --- |
@@ -22,6 +22,9 @@ A longer average would still have left the 10 ms limit, which a gap trips for ev
 session that asks for under half an equal share of what the shard has taken in the last 100 to 200 ms is never shed.
 
 At first only attempts that had queued counted as taken. That failed: with the loud turned away, the queue was short when a lump came, and most of the credit went to attempts that never queued.
+
+With the machine three to four times oversubscribed, the others' rejects went from 27% to 3.3% and 0.5%. What was left came where a gateway's shard took so little
+that even the quiet asked for more than half a share.
 
 ## Text is slow
 
