@@ -3,7 +3,7 @@
 ## The problem
 
 A site's disk took 235 GB a day at the full rate, for ever. Promise 3 has no time window, and the history is the audit trail, so nothing may be deleted.
-An action of the `spike` profile leaves about 45 bytes of events and 14 of index.
+An action of generated flow leaves 40 to 45 bytes of events and 14 of index.
 
 ## What was chosen
 
@@ -25,7 +25,10 @@ all three would have dropped theirs. Now the old copy and the stub stay until a 
 **Half of the cap is slack for a spike.** At the default, 2 GB lie between the point at which moving may begin and that at which it must. That is seven minutes
 of a shard's peak.
 
-Zstandard at level 1, in frames of 64 KB, leaves 69% of the events. They are compact already, and a quarter of the accounts use random UUIDs.
+**What a restart needs is never archived.** That is the log since the counter marks were last saved, and saving 58 MB of them takes about 3 s. A cap of 17 MB was
+therefore passed, so the least is 64 MB.
+
+Zstandard at level 1, in frames of 64 KB, leaves 60 to 70% of the events. They are compact already, and a quarter of the accounts use random UUIDs.
 
 ## The index stays
 

@@ -108,7 +108,7 @@ final class Indexer {
             next = filter.nextJob();
         }
         if (next == null) {
-            next = marksFile.nextJob();
+            next = marksFile.nextJob(runs.end());
         }
         if (next == null && canReadLog) {
             next = nextBatch();
