@@ -26,7 +26,7 @@ all three would have dropped theirs. Now the old copy and the stub stay until a 
 of a shard's peak.
 
 **What a restart needs is never archived.** That is the log since the counter marks were last saved, and saving 58 MB of them takes about 3 s. A cap of 17 MB was
-therefore passed, so the least is 64 MB.
+therefore passed, and the least is now 64 MB. One run at that cap still reached 86 MB, with a load average of 100 and an engine restarted halfway. Which of the two caused it is not known.
 
 Zstandard at level 1, in frames of 64 KB, leaves 60 to 70% of the events. They are compact already, and a quarter of the accounts use random UUIDs.
 
