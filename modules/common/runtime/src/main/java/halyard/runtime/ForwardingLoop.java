@@ -52,8 +52,9 @@ public interface ForwardingLoop extends Loop {
         loop().log(line);
     }
 
-    @Override
-    default void wake() {
+    @Override default void logAs(String source, String line) { loop().logAs(source, line); }
+
+@Override default void wake() {
         loop().wake();
     }
 }

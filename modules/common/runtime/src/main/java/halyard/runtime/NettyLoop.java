@@ -7,7 +7,6 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -52,7 +51,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final AtomicReference<Function<Loop, Duty>> factory = new AtomicReference<>();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
-    private final List<NettyLoop> spawned = new ArrayList<>();
+    private final List<NettyLoop> spawned = new CopyOnWriteArrayList<>();
 
     private volatile boolean running = true;
     private String logName;
@@ -224,11 +223,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public void log(String line) {
-        if (!muted) {
-            System.out.println(logLine(logName, line));
-        }
-    }
+    public void log(String line) { logAs(logName, line); }
+
+@Override public void logAs(String source, String line) { if (!muted) { System.out.println(logLine(source, line)); } }
 
     public static String logLine(String source, String line) {
         return LOG_TIME.format(Instant.now()) + " " + source + " " + line;

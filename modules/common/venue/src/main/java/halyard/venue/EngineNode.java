@@ -1,5 +1,7 @@
 package halyard.venue;
 
+import java.util.stream.IntStream;
+
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import java.nio.file.Path;
@@ -19,6 +21,9 @@ public record EngineNode(
         List<Integer> shards,
         Map<Service, Address> services,
         @Nullable Path archive) {
+    /** One sequencer keeps up with about so many matchers. */
+    private static final int MAX_CREW = 4;
+
     public EngineNode(String name, Site site, Address address, List<Integer> shards, Map<Service, Address> services) {
         this(name, site, address, shards, services, null);
     }
@@ -27,7 +32,13 @@ public record EngineNode(
         this(name, site, address, shards, Map.of());
     }
 
-    public Address addressOf(int shard) {
+    /** The shards that share each sequencer thread. */
+public List<List<Integer>> crews() {
+ int count = (shards.size() + MAX_CREW - 1) / MAX_CREW;
+ return IntStream.range(0, count).mapToObj(crew -> shards.subList(crew * shards.size() / count, (crew + 1) * shards.size() / count)).toList();
+}
+
+public Address addressOf(int shard) {
         return address.plusPorts(shards.indexOf(shard));
     }
 }

@@ -1,8 +1,11 @@
 package halyard.engine;
 
+import halyard.runtime.Duty;
+import halyard.runtime.Loop;
+import java.util.stream.Stream;
+
 import halyard.book.PageReserve;
 import halyard.journal.CommitLog;
-import halyard.runtime.Disk;
 import halyard.runtime.FileDisk;
 import halyard.runtime.NettyLoop;
 import halyard.shardprotocol.sbe.Phase;
@@ -17,13 +20,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
-/** An engine node: one {@link ShardReplica} for each of its shards, each on a thread of its own. */
+/** An engine node: one {@link ShardReplica} for each of its shards, in {@link Crew}s. */
 public final class EngineProcess {
     private static final long HANDOVER_WAIT_NS = 1_000_000_000;
     private static final long FLUSH_WAIT_NS = 100_000_000;
     private static final long HANDOVER_POLL_NS = 5_000_000;
 
     private record Running(NettyLoop loop, ShardReplica replica) {}
+
+private interface Opener { ShardReplica open(int shard, Loop loop); }
 
     private EngineProcess() {}
 
@@ -37,9 +42,8 @@ public final class EngineProcess {
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
             ArchiveFolders.place(venue, node, dataDir);
             var log = new CommitLog(disk, settings.journal(), node.shards().size());
-            List<Running> running = node.shards().parallelStream()
-                    .map(shard -> start(venue, node, shard, disk.folder("shard-" + shard), log, ordersOnDisk, settings))
-                    .toList();
+Opener opener = (shard, loop) -> new ShardReplica(venue, node.site(), shard, loop, disk.folder("shard-" + shard), log, ordersOnDisk, settings);
+List<Running> running = node.crews().parallelStream().flatMap(shards -> start(venue, node, shards, opener)).toList();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 handOver(running);
                 flushHistories(running);
@@ -52,18 +56,11 @@ public final class EngineProcess {
         }
     }
 
-    private static Running start(
-            Venue venue,
-            EngineNode node,
-            int shard,
-            Disk disk,
-            CommitLog log,
-            AtomicLong ordersOnDisk,
-            ReplicaSettings settings) {
-        var started = new CompletableFuture<ShardReplica>();
-        var loop = new NettyLoop("shard-" + shard, venue.tuning().spinNs(node.site()), failure -> {
-            if (started.isDone()) {
-                System.err.println("shard " + shard + " has failed, so the node stops");
+private static Stream<Running> start(Venue venue, EngineNode node, List<Integer> shards, Opener opener) {
+var started = new CompletableFuture<List<ShardReplica>>();
+var loop = new NettyLoop("sequencer-" + shards.get(0), venue.tuning().spinNs(node.site()), failure -> {
+ if (started.isDone()) {
+ System.err.println("one of the shards " + shards + " has failed, so the node stops");
                 if (failure instanceof InvalidVenueException) {
                     System.err.println("halyard: " + failure.getMessage());
                 } else {
@@ -76,12 +73,15 @@ public final class EngineProcess {
         loop.setBeat(venue.tuning().beatNs(node.site()));
         loop.wakePromptly();
         loop.logLongTurns();
-        loop.start(self -> {
-            started.complete(new ShardReplica(venue, node.site(), shard, self, disk, log, ordersOnDisk, settings));
-            return started.join();
-        });
-        return new Running(loop, started.join());
-    }
+loop.start(self -> {
+ var crew = new Crew(venue, node.site(), self);
+ List<ShardReplica> replicas = shards.parallelStream().map(shard -> opener.open(shard, crew.loopOf(shard))).toList();
+ Duty duty = crew.start(replicas);
+ started.complete(replicas);
+ return duty;
+});
+return started.join().stream().map(replica -> new Running(loop, replica));
+}
 
     /** A successor needs this replica's promise, so the node stays until it backs one, or for a second at most. */
     private static void handOver(List<Running> running) {

@@ -1,5 +1,7 @@
 package halyard.engine;
 
+import halyard.runtime.Address;
+
 import halyard.history.History;
 import halyard.journal.CommitLog;
 import halyard.journal.Journal;
@@ -15,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * One shard's replica in one site. This is its first thread, the sequencer's, which owns the sockets, the journal and the
+ * One shard's replica in one site. This is its part of the {@link Crew}'s thread, the sequencer's, which owns the sockets, the journal and the
  * latest IDs. {@link Caller} reads an action, {@link Admission} looks its IDs up, {@link Sequencer} journals it, {@link
  * Replication} makes it final, and {@link MatcherFeed} hands it to the second thread, the {@link MatchingStage}. The
  * events come back through {@link MatcherView}.
@@ -26,6 +28,7 @@ public final class ShardReplica implements Duty {
     private static final int OVERLOAD_STEPS = 48;
 
     private final Loop loop;
+private final Address address;
     private final ReplicaSettings settings;
     private final Journal journal;
     private final Replication replication;
@@ -43,13 +46,14 @@ public final class ShardReplica implements Duty {
     private SequencerView.Standing standing = SequencerView.Standing.AT_START;
     private long lastTurnNs;
 
-    /** A replica that shares its disk with no other, and so keeps the commit log in its own folder. */
+    /** A replica that shares its disk and its links with no other, and keeps the commit log in its own folder. It listens. */
     public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
         this(venue, site, shard, loop, disk, new CommitLog(disk, settings.journal(), 1), new AtomicLong(), settings);
+listen();
     }
 
     /**
-     * Opens the folder and starts to listen. Blocks, and throws if the folder is another replica's.
+     * Opens the folder, on any thread while the loop waits. Blocks, and throws if the folder is another replica's.
      *
      * @param ordersOnDisk one counter, from 0, for all the replicas that share the disk
      */
@@ -105,8 +109,9 @@ public final class ShardReplica implements Duty {
                 this::note);
         lastTurnNs = loop.nanoTime();
         matcher.read(admission, lastTurnNs);
-        loop.listen(venue.replicaAddress(shard, site), MAX_FRAME, callers::accept);
-    }
+        address = venue.replicaAddress(shard, site); }
+
+void listen() { loop.listen(address, MAX_FRAME, callers::accept); }
 
     @Override
     public long work(long nowNs) {

@@ -1,5 +1,7 @@
 package halyard.simulator;
 
+import halyard.runtime.Trunks;
+
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.Gateway;
@@ -34,7 +36,10 @@ final class SimulatedGateway {
 
     private FakeLoop launch() {
         FakeLoop fresh = world.newLoop(node.name(), node.site().ordinal());
-        fresh.start(self -> new Gateway(venue, node, self, GatewaySettings.TINY));
+        fresh.start(self -> {
+var trunks = new Trunks(self, venue.waysOfGateway(node.site()), venue.tuning().takeoverTimeoutNs());
+return trunks.around(new Gateway(venue, node, trunks, GatewaySettings.TINY));
+});
         return fresh;
     }
 }

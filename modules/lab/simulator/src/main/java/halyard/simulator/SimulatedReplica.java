@@ -1,5 +1,7 @@
 package halyard.simulator;
 
+import halyard.runtime.Trunks;
+
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
@@ -160,10 +162,11 @@ final class SimulatedReplica {
         mayRaiseAlarm = false;
         mayDiverge = false;
         fresh.start(self -> {
-            running = new ShardReplica(venue.venue, site, shard, self, disk, venue.settings);
+            var trunks = new Trunks(self, venue.venue.waysOfEngine(site), venue.venue.tuning().takeoverTimeoutNs());
+running = new ShardReplica(venue.venue, site, shard, trunks, disk, venue.settings);
             Duty watched = ledger.watch(site, running);
             ShardReplica unwatched = running;
-            return nowNs -> (mayDiverge ? unwatched : watched).work(nowNs);
+            return trunks.around(nowNs -> (mayDiverge ? unwatched : watched).work(nowNs));
         });
         return fresh;
     }

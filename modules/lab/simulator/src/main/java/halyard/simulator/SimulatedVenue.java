@@ -319,7 +319,7 @@ final class SimulatedVenue {
                 id,
                 shardCount,
                 sites.stream()
-                        .map(site -> new EngineNode("engine-" + site, site, new Address(site.toString(), 100), shards))
+                        .flatMap(site -> shards.stream().map(shard -> new EngineNode("engine-" + site + "-" + shard, site, new Address(site.toString(), 100 + shard), List.of(shard))))
                         .toList(),
                 sites.stream()
                         .flatMap(site -> IntStream.range(0, gatewaysInASite)

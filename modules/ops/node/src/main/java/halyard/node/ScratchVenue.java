@@ -1,5 +1,10 @@
 package halyard.node;
 
+import java.util.concurrent.atomic.AtomicLong;
+import halyard.journal.CommitLog;
+import halyard.engine.Crew;
+import halyard.runtime.Trunks;
+
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.gateway.Gateway;
@@ -86,7 +91,10 @@ final class ScratchVenue implements AutoCloseable {
                 scratch.startReplica(site);
             }
             GatewayNode node = scratch.venue.gateways().get(0);
-            scratch.newLoop().start(loop -> new Gateway(scratch.venue, node, loop, GatewaySettings.DEFAULT));
+            scratch.newLoop().start(loop -> {
+var trunks = new Trunks(loop, scratch.venue.waysOfGateway(node.site()), TUNING.takeoverTimeoutNs());
+return trunks.around(new Gateway(scratch.venue, node, trunks, GatewaySettings.DEFAULT));
+});
             return scratch;
         } catch (RuntimeException e) {
             scratch.close();
@@ -116,9 +124,12 @@ final class ScratchVenue implements AutoCloseable {
         NettyLoop loop = newLoop();
         FileDisk disk = FileDisk.scratch(folder.resolve(site.toString()));
         loop.start(started -> {
-            var replica = new ShardReplica(venue, site, 0, started, disk, ReplicaSettings.of(TUNING));
-            handovers.add(() -> loop.execute(replica::handOver));
-            return replica;
+            var crew = new Crew(venue, site, started);
+ReplicaSettings settings = ReplicaSettings.of(TUNING);
+var log = new CommitLog(disk, settings.journal(), 1);
+var replica = new ShardReplica(venue, site, 0, crew.loopOf(0), disk, log, new AtomicLong(), settings);
+handovers.add(() -> loop.execute(replica::handOver));
+return crew.start(List.of(replica));
         });
     }
 

@@ -1,0 +1,62 @@
+package halyard.engine;
+
+import halyard.orders.Site;
+
+import halyard.runtime.Address;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+
+import halyard.runtime.Duty;
+import halyard.runtime.ForwardingLoop;
+import halyard.runtime.Loop;
+import halyard.runtime.Trunks;
+import halyard.venue.Venue;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The replicas that share one sequencer thread, and its {@link Trunks}. A wake-up or a packet costs as much as dozens of
+ * actions, so they pay for each together. Each still has a matcher of its own.
+ */
+public final class Crew {
+    private final Trunks trunks;
+
+    public Crew(Venue venue, Site site, Loop loop) {
+        trunks = new Trunks(loop, venue.waysOfEngine(site), venue.tuning().takeoverTimeoutNs());
+    }
+
+    /** The loop to give a shard's replica. */
+    public Loop loopOf(int shard) {
+        return new Labelled(trunks, "shard-" + shard);
+    }
+
+    /** Has the replicas listen, and returns the thread's duty. */
+    public Duty start(List<ShardReplica> replicas) {
+        replicas.forEach(ShardReplica::listen);
+        return trunks.around(nowNs -> {
+            long deadlineNs = Long.MAX_VALUE;
+            for (int i = 0; i < replicas.size(); i++) {
+                deadlineNs = Math.min(deadlineNs, replicas.get(i).work(i == 0 ? nowNs : trunks.nanoTime()));
+            }
+            return deadlineNs;
+        });
+    }
+
+    /** Keeps each shard's lines apart in the log. */
+    private record Labelled(Loop loop, String source) implements ForwardingLoop {
+        @Override
+        public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
+            return loop.connect(address, maxFrameLength, handler);
+        }
+
+        @Override
+        public void log(String line) {
+            loop.logAs(source, line);
+        }
+
+        @Override
+        public Loop spawn(String name, Function<Loop, Duty> dutyFactory) {
+            return loop.spawn(name, second -> dutyFactory.apply(new Labelled(second, source)));
+        }
+    }
+}
