@@ -52,9 +52,13 @@ public interface ForwardingLoop extends Loop {
         loop().log(line);
     }
 
-    @Override default void logAs(String source, String line) { loop().logAs(source, line); }
+    @Override
+    default void logAs(String source, String line) {
+        loop().logAs(source, line);
+    }
 
-@Override default void wake() {
+    @Override
+    default void wake() {
         loop().wake();
     }
 }

@@ -49,8 +49,10 @@ public interface Loop {
     /** Writes one line to the node's log. Not for the order path. */
     void log(String line);
 
-/** The same, for one of several that share the loop. */
-default void logAs(String source, String line) { log(line); }
+    /** The same, for one of several that share the loop. */
+    default void logAs(String source, String line) {
+        log(line);
+    }
 
     /** Makes the loop take a turn soon. Safe from any thread, and cheap when a turn is already due. */
     void wake();

@@ -223,9 +223,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public void log(String line) { logAs(logName, line); }
+    public void log(String line) {
+        logAs(logName, line);
+    }
 
-@Override public void logAs(String source, String line) { if (!muted) { System.out.println(logLine(source, line)); } }
+    @Override
+    public void logAs(String source, String line) {
+        if (!muted) {
+            System.out.println(logLine(source, line));
+        }
+    }
 
     public static String logLine(String source, String line) {
         return LOG_TIME.format(Instant.now()) + " " + source + " " + line;

@@ -51,8 +51,8 @@ public final class Trunks implements ForwardingLoop {
         if (way == null) {
             return loop.connect(address, maxFrameLength, handler);
         }
-        TrunkDialler dialler =
-                diallers.computeIfAbsent(way.trunk, absent -> new TrunkDialler(this, absent, maxFrameLength, timeoutNs));
+        TrunkDialler dialler = diallers.computeIfAbsent(
+                way.trunk, absent -> new TrunkDialler(this, absent, maxFrameLength, timeoutNs));
         if (!busyDiallers.contains(dialler)) {
             busyDiallers.add(dialler);
         }
@@ -88,7 +88,8 @@ public final class Trunks implements ForwardingLoop {
         };
     }
 
-    @Nullable Listener listenerAt(int port) {
+    @Nullable
+    Listener listenerAt(int port) {
         return listenersByPort.get(port);
     }
 

@@ -1,12 +1,11 @@
 package halyard.venue;
 
-import java.util.stream.IntStream;
-
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +32,14 @@ public record EngineNode(
     }
 
     /** The shards that share each sequencer thread. */
-public List<List<Integer>> crews() {
- int count = (shards.size() + MAX_CREW - 1) / MAX_CREW;
- return IntStream.range(0, count).mapToObj(crew -> shards.subList(crew * shards.size() / count, (crew + 1) * shards.size() / count)).toList();
-}
+    public List<List<Integer>> crews() {
+        int count = (shards.size() + MAX_CREW - 1) / MAX_CREW;
+        return IntStream.range(0, count)
+                .mapToObj(crew -> shards.subList(crew * shards.size() / count, (crew + 1) * shards.size() / count))
+                .toList();
+    }
 
-public Address addressOf(int shard) {
+    public Address addressOf(int shard) {
         return address.plusPorts(shards.indexOf(shard));
     }
 }

@@ -1,14 +1,13 @@
 package halyard.venue;
 
-import java.util.HashMap;
-import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
-import halyard.runtime.Trunks;
-
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.Trunks;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -119,30 +118,32 @@ public record Venue(
     }
 
     /** How a gateway's links to the replicas share connections: one to each crew, at its first port. */
-public Map<Address, Trunks.Way> waysOfGateway(Site from) {
- return ways(from, site -> true, crew -> crew.get(0));
-}
+    public Map<Address, Trunks.Way> waysOfGateway(Site from) {
+        return ways(from, site -> true, crew -> crew.get(0));
+    }
 
-/**
- * The same for an engine, at the crew's last port. Links to West stay apart, since one connection carries only so much
- * in a long round trip.
- */
-public Map<Address, Trunks.Way> waysOfEngine(Site from) {
- return ways(from, site -> site != Site.WEST, crew -> crew.get(crew.size() - 1));
-}
+    /**
+     * The same for an engine, at the crew's last port. Links to West stay apart, since one connection carries only so much
+     * in a long round trip.
+     */
+    public Map<Address, Trunks.Way> waysOfEngine(Site from) {
+        return ways(from, site -> site != Site.WEST, crew -> crew.get(crew.size() - 1));
+    }
 
-private Map<Address, Trunks.Way> ways(Site from, Predicate<Site> to, ToIntFunction<List<Integer>> dialledShard) {
- var ways = new HashMap<Address, Trunks.Way>();
- for (EngineNode engine : engines) {
-  for (List<Integer> crew : to.test(engine.site()) ? engine.crews() : List.<List<Integer>>of()) {
-   Address trunk = route(from, engine.addressOf(dialledShard.applyAsInt(crew)));
-   crew.stream().map(engine::addressOf).forEach(own -> ways.put(route(from, own), new Trunks.Way(trunk, own.port())));
-  }
- }
- return ways;
-}
+    private Map<Address, Trunks.Way> ways(Site from, Predicate<Site> to, ToIntFunction<List<Integer>> dialledShard) {
+        var ways = new HashMap<Address, Trunks.Way>();
+        for (EngineNode engine : engines) {
+            for (List<Integer> crew : to.test(engine.site()) ? engine.crews() : List.<List<Integer>>of()) {
+                Address trunk = route(from, engine.addressOf(dialledShard.applyAsInt(crew)));
+                crew.stream()
+                        .map(engine::addressOf)
+                        .forEach(own -> ways.put(route(from, own), new Trunks.Way(trunk, own.port())));
+            }
+        }
+        return ways;
+    }
 
-Venue withCredentials(Map<String, String> digests, VenueFolder folder) {
+    Venue withCredentials(Map<String, String> digests, VenueFolder folder) {
         var listed = new Credentials(digests, folder, this);
         return new Venue(
                 id,

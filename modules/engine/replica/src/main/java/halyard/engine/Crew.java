@@ -1,13 +1,11 @@
 package halyard.engine;
 
 import halyard.orders.Site;
-
 import halyard.runtime.Address;
-import halyard.runtime.Link;
-import halyard.runtime.LinkHandler;
-
 import halyard.runtime.Duty;
 import halyard.runtime.ForwardingLoop;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Trunks;
 import halyard.venue.Venue;

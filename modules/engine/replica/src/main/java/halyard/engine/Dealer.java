@@ -5,9 +5,12 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.events.ExcerptWriter;
 import halyard.history.History;
+import halyard.orders.Action;
+import halyard.orders.Fill;
+import halyard.orders.MassCancel;
+import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.shardprotocol.Topic;
-import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
@@ -30,8 +33,13 @@ final class Dealer {
     private final ExcerptWriter excerpt = new ExcerptWriter();
     private final UnsafeBuffer piece = new UnsafeBuffer(new byte[MAX_PIECE]);
     // By group of the piece. One that runs on into the next block counts once in each.
-    private int[] groupEnds = new int[256];
-    private long[] groupSeats = new long[256];
+    private final GroupSeats groups = new GroupSeats();
+    /** Of the block that the matcher is making. */
+    private final GroupSeats noted = new GroupSeats();
+
+    private int fillsToCome;
+    private boolean wasDealt;
+    private int wideTopics;
     private long pieceOffset = NO_PIECE;
     private int pieceLength;
     private long taken;
@@ -59,12 +67,50 @@ final class Dealer {
 
     void want(long seat, int topic, boolean wanted) {
         long seats = wanted ? seatsByTopic.get(topic) | seat : seatsByTopic.get(topic) & ~seat;
-        if (seats == 0) {
-            seatsByTopic.remove(topic);
-        } else {
-            seatsByTopic.put(topic, seats);
+        long before = seats == 0 ? seatsByTopic.remove(topic) : seatsByTopic.put(topic, seats);
+        if (Topic.isWiderThanASession(topic)) {
+            wideTopics += Long.bitCount(seats) - Long.bitCount(before);
         }
         pieceOffset = NO_PIECE;
+    }
+
+    /** Tells of an action in the block that the matcher is making, which spares reading it again. */
+    void note(Action action, Result result, int startInBlock) {
+        if (taken != 0) {
+            fillsToCome = result.fillCount;
+            noted.endLastAt(startInBlock);
+            noted.add(0, MassCancel.isStandIn(action) ? ALL_SEATS : seatsOf(action));
+        }
+    }
+
+    void note(Fill fill) {
+        if (taken != 0) {
+            fillsToCome--;
+            noted.addToLast(seatsOfSession(fill.makerSession));
+        }
+    }
+
+    /** Takes that block into the piece that the live links will ask for next. */
+    void onBlock(DirectBuffer block, int length, long offset) {
+        if (taken == 0) {
+            return;
+        }
+        if (wasDealt || offset != pieceOffset + pieceLength || pieceOffset == NO_PIECE) {
+            startPiece(offset);
+        }
+        if (pieceLength + length <= MAX_PIECE) {
+            piece.putBytes(pieceLength, block, 0, length);
+            noted.endLastAt(length);
+            if (holdsOnlyNotedGroups(block)) {
+                for (int group = 0; group < noted.count(); group++) {
+                    groups.add(pieceLength + noted.end(group), noted.seats(group));
+                }
+            } else {
+                sortBlock(pieceLength);
+            }
+            pieceLength += length;
+        }
+        noted.clear();
     }
 
     /** Takes up the piece at an offset. Returns its length, which is not positive unless it is in memory. */
@@ -82,16 +128,17 @@ final class Dealer {
 
     /** Writes a seat's excerpt of each block in the piece. Returns their length, which is at most the piece's. */
     int deal(long seat, MutableDirectBuffer into, int at) {
+        wasDealt = true;
         int length = 0;
         int group = 0;
         for (int block = 0, blockEnd; block < pieceLength; block = blockEnd) {
             blockEnd = block + EventBlock.length(piece, block);
             excerpt.begin(piece, block);
-            for (int start = block + EventBlock.HEADER_LENGTH; start < blockEnd; start = groupEnds[group++]) {
-                if ((groupSeats[group] & seat) == 0) {
+            for (int start = block + EventBlock.HEADER_LENGTH; start < blockEnd; start = groups.end(group++)) {
+                if ((groups.seats(group) & seat) == 0) {
                     excerpt.skip();
                 } else {
-                    excerpt.keep(piece, start, groupEnds[group]);
+                    excerpt.keep(piece, start, groups.end(group));
                 }
             }
             length += excerpt.end(into, at + length);
@@ -99,44 +146,57 @@ final class Dealer {
         return length;
     }
 
-    /** A group that spans blocks goes to all, because a later fill is no use without its action. */
+    private void startPiece(long offset) {
+        pieceOffset = offset;
+        pieceLength = 0;
+        wasDealt = false;
+        groups.clear();
+    }
+
+    /** Not so with a control, which has no note, or with a group that spans blocks. */
+    private boolean holdsOnlyNotedGroups(DirectBuffer block) {
+        long ended = EventBlock.lastCompletePosition(block, 0) - EventBlock.position(block, 0) + 1;
+        return fillsToCome == 0 && ended == noted.count() && !EventBlock.continuesGroup(block, 0);
+    }
+
     private void sort(long offset, int length) {
-        pieceOffset = length > 0 ? offset : NO_PIECE;
+        startPiece(length > 0 ? offset : NO_PIECE);
         pieceLength = length;
-        int group = 0;
         for (int block = 0; block < length; block += EventBlock.length(piece, block)) {
-            long seats = EventBlock.continuesGroup(piece, block) ? ALL_SEATS : 0;
-            event.wrapBlock(piece, block);
-            while (event.next()) {
-                seats |= seatsOfEvent();
-                if (event.endsGroup) {
-                    note(group++, seats);
-                    seats = 0;
-                }
+            sortBlock(block);
+        }
+    }
+
+    /** A group that spans blocks goes to all, because a later fill is no use without its action. */
+    private void sortBlock(int block) {
+        long seats = EventBlock.continuesGroup(piece, block) ? ALL_SEATS : 0;
+        event.wrapBlock(piece, block);
+        while (event.next()) {
+            seats |= seatsOfEvent();
+            if (event.endsGroup) {
+                groups.add(event.offset(), seats);
+                seats = 0;
             }
-            if (!event.endsGroup) {
-                note(group++, ALL_SEATS);
-            }
+        }
+        if (!event.endsGroup) {
+            groups.add(event.offset(), ALL_SEATS);
         }
     }
 
     private long seatsOfEvent() {
         if (event.kind == EventKind.ACTION) {
-            return seatsOfSession(event.action.session) | seatsByTopic.get(Topic.ofInstrument(event.action.instrument));
+            return seatsOf(event.action);
         }
         return event.kind == EventKind.FILL ? seatsOfSession(event.fill.makerSession) : ALL_SEATS;
     }
 
-    private long seatsOfSession(int session) {
-        return seatsByTopic.get(session) | seatsByTopic.get(SessionKey.of(SessionKey.firm(session), 0));
+    private long seatsOf(Action action) {
+        return seatsOfSession(action.session)
+                | (wideTopics == 0 ? 0 : seatsByTopic.get(Topic.ofInstrument(action.instrument)));
     }
 
-    private void note(int group, long seats) {
-        if (group == groupEnds.length) {
-            groupEnds = Arrays.copyOf(groupEnds, 2 * group);
-            groupSeats = Arrays.copyOf(groupSeats, 2 * group);
-        }
-        groupEnds[group] = event.offset();
-        groupSeats[group] = seats;
+    private long seatsOfSession(int session) {
+        return seatsByTopic.get(session)
+                | (wideTopics == 0 ? 0 : seatsByTopic.get(SessionKey.of(SessionKey.firm(session), 0)));
     }
 }

@@ -1,12 +1,10 @@
 package halyard.engine;
 
-import halyard.runtime.Duty;
-import halyard.runtime.Loop;
-import java.util.stream.Stream;
-
 import halyard.book.PageReserve;
 import halyard.journal.CommitLog;
+import halyard.runtime.Duty;
 import halyard.runtime.FileDisk;
+import halyard.runtime.Loop;
 import halyard.runtime.NettyLoop;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.EngineNode;
@@ -19,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** An engine node: one {@link ShardReplica} for each of its shards, in {@link Crew}s. */
 public final class EngineProcess {
@@ -28,7 +27,9 @@ public final class EngineProcess {
 
     private record Running(NettyLoop loop, ShardReplica replica) {}
 
-private interface Opener { ShardReplica open(int shard, Loop loop); }
+    private interface Opener {
+        ShardReplica open(int shard, Loop loop);
+    }
 
     private EngineProcess() {}
 
@@ -42,8 +43,11 @@ private interface Opener { ShardReplica open(int shard, Loop loop); }
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
             ArchiveFolders.place(venue, node, dataDir);
             var log = new CommitLog(disk, settings.journal(), node.shards().size());
-Opener opener = (shard, loop) -> new ShardReplica(venue, node.site(), shard, loop, disk.folder("shard-" + shard), log, ordersOnDisk, settings);
-List<Running> running = node.crews().parallelStream().flatMap(shards -> start(venue, node, shards, opener)).toList();
+            Opener opener = (shard, loop) -> new ShardReplica(
+                    venue, node.site(), shard, loop, disk.folder("shard-" + shard), log, ordersOnDisk, settings);
+            List<Running> running = node.crews().parallelStream()
+                    .flatMap(shards -> start(venue, node, shards, opener))
+                    .toList();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 handOver(running);
                 flushHistories(running);
@@ -56,11 +60,11 @@ List<Running> running = node.crews().parallelStream().flatMap(shards -> start(ve
         }
     }
 
-private static Stream<Running> start(Venue venue, EngineNode node, List<Integer> shards, Opener opener) {
-var started = new CompletableFuture<List<ShardReplica>>();
-var loop = new NettyLoop("sequencer-" + shards.get(0), venue.tuning().spinNs(node.site()), failure -> {
- if (started.isDone()) {
- System.err.println("one of the shards " + shards + " has failed, so the node stops");
+    private static Stream<Running> start(Venue venue, EngineNode node, List<Integer> shards, Opener opener) {
+        var started = new CompletableFuture<List<ShardReplica>>();
+        var loop = new NettyLoop("sequencer-" + shards.get(0), venue.tuning().spinNs(node.site()), failure -> {
+            if (started.isDone()) {
+                System.err.println("one of the shards " + shards + " has failed, so the node stops");
                 if (failure instanceof InvalidVenueException) {
                     System.err.println("halyard: " + failure.getMessage());
                 } else {
@@ -73,15 +77,17 @@ var loop = new NettyLoop("sequencer-" + shards.get(0), venue.tuning().spinNs(nod
         loop.setBeat(venue.tuning().beatNs(node.site()));
         loop.wakePromptly();
         loop.logLongTurns();
-loop.start(self -> {
- var crew = new Crew(venue, node.site(), self);
- List<ShardReplica> replicas = shards.parallelStream().map(shard -> opener.open(shard, crew.loopOf(shard))).toList();
- Duty duty = crew.start(replicas);
- started.complete(replicas);
- return duty;
-});
-return started.join().stream().map(replica -> new Running(loop, replica));
-}
+        loop.start(self -> {
+            var crew = new Crew(venue, node.site(), self);
+            List<ShardReplica> replicas = shards.parallelStream()
+                    .map(shard -> opener.open(shard, crew.loopOf(shard)))
+                    .toList();
+            Duty duty = crew.start(replicas);
+            started.complete(replicas);
+            return duty;
+        });
+        return started.join().stream().map(replica -> new Running(loop, replica));
+    }
 
     /** A successor needs this replica's promise, so the node stays until it backs one, or for a second at most. */
     private static void handOver(List<Running> running) {

@@ -28,7 +28,7 @@ final class MatchingStage implements Duty {
     private final SeedCheck seedCheck;
     private final Checkpoints checkpoints;
     private final Catchup catchup;
-    private final Dealer dealer = new Dealer();
+
     private final Int2ObjectHashMap<Follower> followersByLink = new Int2ObjectHashMap<>();
     private final List<Follower> followers = new ArrayList<>();
     private final Progress progress = new Progress();
@@ -63,7 +63,7 @@ final class MatchingStage implements Duty {
     }
 
     void onOpened(RelayedLink link) {
-        var follower = new Follower(parts, checkpoints, dealer, link);
+        var follower = new Follower(parts, checkpoints, matcher.dealer(), link);
         followersByLink.put(link.id, follower);
         followers.add(follower);
     }

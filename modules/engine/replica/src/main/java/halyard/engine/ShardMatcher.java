@@ -22,6 +22,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     private final EraGuard eraGuard;
     private final Census census;
     private final BatchMatcher batches = new BatchMatcher(this);
+    private final Dealer dealer = new Dealer();
     private final ScanShare queryScans = new ScanShare();
     private MatchedState state;
     private Runnable duringLongGroup = () -> {};
@@ -49,6 +50,10 @@ final class ShardMatcher implements BatchMatcher.Sink {
     /** Shared by the queries of all links. */
     ScanShare queryScans() {
         return queryScans;
+    }
+
+    Dealer dealer() {
+        return dealer;
     }
 
     Census census() {
@@ -101,11 +106,13 @@ final class ShardMatcher implements BatchMatcher.Sink {
     @Override
     public void note(Action action, Result result, int startInBlock) {
         history.note(action, result, startInBlock);
+        dealer.note(action, result, startInBlock);
     }
 
     @Override
     public void note(Fill fill, int startInBlock) {
         history.note(fill, startInBlock);
+        dealer.note(fill);
     }
 
     @Override
@@ -116,6 +123,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     @Override
     public void onBlock(DirectBuffer block, int length, long historyOffset) {
         history.appendNoted(block, length, historyOffset);
+        dealer.onBlock(block, length, historyOffset);
         blocksInGroup = EventBlock.continuesGroup(block, 0) ? blocksInGroup + 1 : 1;
         if (blocksInGroup % LONG_GROUP_BLOCKS == 0) {
             duringLongGroup.run();

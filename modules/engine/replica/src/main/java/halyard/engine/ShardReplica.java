@@ -1,13 +1,12 @@
 package halyard.engine;
 
-import halyard.runtime.Address;
-
 import halyard.history.History;
 import halyard.journal.CommitLog;
 import halyard.journal.Journal;
 import halyard.journal.ReplicaIdentity;
 import halyard.orders.Site;
 import halyard.replication.Replication;
+import halyard.runtime.Address;
 import halyard.runtime.Disk;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
@@ -28,7 +27,7 @@ public final class ShardReplica implements Duty {
     private static final int OVERLOAD_STEPS = 48;
 
     private final Loop loop;
-private final Address address;
+    private final Address address;
     private final ReplicaSettings settings;
     private final Journal journal;
     private final Replication replication;
@@ -49,7 +48,7 @@ private final Address address;
     /** A replica that shares its disk and its links with no other, and keeps the commit log in its own folder. It listens. */
     public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
         this(venue, site, shard, loop, disk, new CommitLog(disk, settings.journal(), 1), new AtomicLong(), settings);
-listen();
+        listen();
     }
 
     /**
@@ -109,9 +108,12 @@ listen();
                 this::note);
         lastTurnNs = loop.nanoTime();
         matcher.read(admission, lastTurnNs);
-        address = venue.replicaAddress(shard, site); }
+        address = venue.replicaAddress(shard, site);
+    }
 
-void listen() { loop.listen(address, MAX_FRAME, callers::accept); }
+    void listen() {
+        loop.listen(address, MAX_FRAME, callers::accept);
+    }
 
     @Override
     public long work(long nowNs) {

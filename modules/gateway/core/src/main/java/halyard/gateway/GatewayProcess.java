@@ -1,9 +1,8 @@
 package halyard.gateway;
 
-import halyard.runtime.Trunks;
-
 import halyard.gateway.core.Meters;
 import halyard.runtime.NettyLoop;
+import halyard.runtime.Trunks;
 import halyard.venue.GatewayNode;
 import halyard.venue.InvalidVenueException;
 import halyard.venue.Venue;
@@ -25,11 +24,18 @@ public final class GatewayProcess {
             loop.wakePromptly();
             loop.logLongTurns();
             loop.start(started -> {
-                var trunks = new Trunks(started, venue.waysOfGateway(node.site()), venue.tuning().takeoverTimeoutNs());
-var gateway = new Gateway(venue, node, trunks, GatewaySettings.DEFAULT, meters);
+                var trunks = new Trunks(
+                        started,
+                        venue.waysOfGateway(node.site()),
+                        venue.tuning().takeoverTimeoutNs());
+                var gateway = new Gateway(venue, node, trunks, GatewaySettings.DEFAULT, meters);
                 watch.listen(changed -> loop.execute(() -> gateway.update(changed)));
                 watch.vetWith(changed -> vet(changed, gateway, loop));
-                return trunks.around(nowNs -> { long dueNs = gateway.work(nowNs); gateway.requireSoundFile(); return dueNs; });
+                return trunks.around(nowNs -> {
+                    long dueNs = gateway.work(nowNs);
+                    gateway.requireSoundFile();
+                    return dueNs;
+                });
             });
             throw failure.join() instanceof InvalidVenueException refusal
                     ? refusal

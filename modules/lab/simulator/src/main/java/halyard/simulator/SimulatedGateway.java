@@ -1,11 +1,10 @@
 package halyard.simulator;
 
-import halyard.runtime.Trunks;
-
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
+import halyard.runtime.Trunks;
 import halyard.venue.GatewayNode;
 import halyard.venue.Venue;
 
@@ -37,9 +36,10 @@ final class SimulatedGateway {
     private FakeLoop launch() {
         FakeLoop fresh = world.newLoop(node.name(), node.site().ordinal());
         fresh.start(self -> {
-var trunks = new Trunks(self, venue.waysOfGateway(node.site()), venue.tuning().takeoverTimeoutNs());
-return trunks.around(new Gateway(venue, node, trunks, GatewaySettings.TINY));
-});
+            var trunks = new Trunks(
+                    self, venue.waysOfGateway(node.site()), venue.tuning().takeoverTimeoutNs());
+            return trunks.around(new Gateway(venue, node, trunks, GatewaySettings.TINY));
+        });
         return fresh;
     }
 }

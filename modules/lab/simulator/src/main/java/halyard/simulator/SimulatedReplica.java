@@ -1,7 +1,5 @@
 package halyard.simulator;
 
-import halyard.runtime.Trunks;
-
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
@@ -10,6 +8,7 @@ import halyard.history.Archive;
 import halyard.orders.Site;
 import halyard.runtime.Disk;
 import halyard.runtime.Duty;
+import halyard.runtime.Trunks;
 import halyard.shardprotocol.sbe.Phase;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -162,8 +161,9 @@ final class SimulatedReplica {
         mayRaiseAlarm = false;
         mayDiverge = false;
         fresh.start(self -> {
-            var trunks = new Trunks(self, venue.venue.waysOfEngine(site), venue.venue.tuning().takeoverTimeoutNs());
-running = new ShardReplica(venue.venue, site, shard, trunks, disk, venue.settings);
+            var trunks = new Trunks(
+                    self, venue.venue.waysOfEngine(site), venue.venue.tuning().takeoverTimeoutNs());
+            running = new ShardReplica(venue.venue, site, shard, trunks, disk, venue.settings);
             Duty watched = ledger.watch(site, running);
             ShardReplica unwatched = running;
             return trunks.around(nowNs -> (mayDiverge ? unwatched : watched).work(nowNs));

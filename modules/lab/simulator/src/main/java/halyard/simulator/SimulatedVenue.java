@@ -319,7 +319,12 @@ final class SimulatedVenue {
                 id,
                 shardCount,
                 sites.stream()
-                        .flatMap(site -> shards.stream().map(shard -> new EngineNode("engine-" + site + "-" + shard, site, new Address(site.toString(), 100 + shard), List.of(shard))))
+                        .flatMap(site -> shards.stream()
+                                .map(shard -> new EngineNode(
+                                        "engine-" + site + "-" + shard,
+                                        site,
+                                        new Address(site.toString(), 100 + shard),
+                                        List.of(shard))))
                         .toList(),
                 sites.stream()
                         .flatMap(site -> IntStream.range(0, gatewaysInASite)

@@ -1,19 +1,17 @@
 package halyard.node;
 
-import java.util.concurrent.atomic.AtomicLong;
-import halyard.journal.CommitLog;
 import halyard.engine.Crew;
-import halyard.runtime.Trunks;
-
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
+import halyard.journal.CommitLog;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
+import halyard.runtime.Trunks;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
@@ -32,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
 
@@ -92,9 +91,9 @@ final class ScratchVenue implements AutoCloseable {
             }
             GatewayNode node = scratch.venue.gateways().get(0);
             scratch.newLoop().start(loop -> {
-var trunks = new Trunks(loop, scratch.venue.waysOfGateway(node.site()), TUNING.takeoverTimeoutNs());
-return trunks.around(new Gateway(scratch.venue, node, trunks, GatewaySettings.DEFAULT));
-});
+                var trunks = new Trunks(loop, scratch.venue.waysOfGateway(node.site()), TUNING.takeoverTimeoutNs());
+                return trunks.around(new Gateway(scratch.venue, node, trunks, GatewaySettings.DEFAULT));
+            });
             return scratch;
         } catch (RuntimeException e) {
             scratch.close();
@@ -125,11 +124,11 @@ return trunks.around(new Gateway(scratch.venue, node, trunks, GatewaySettings.DE
         FileDisk disk = FileDisk.scratch(folder.resolve(site.toString()));
         loop.start(started -> {
             var crew = new Crew(venue, site, started);
-ReplicaSettings settings = ReplicaSettings.of(TUNING);
-var log = new CommitLog(disk, settings.journal(), 1);
-var replica = new ShardReplica(venue, site, 0, crew.loopOf(0), disk, log, new AtomicLong(), settings);
-handovers.add(() -> loop.execute(replica::handOver));
-return crew.start(List.of(replica));
+            ReplicaSettings settings = ReplicaSettings.of(TUNING);
+            var log = new CommitLog(disk, settings.journal(), 1);
+            var replica = new ShardReplica(venue, site, 0, crew.loopOf(0), disk, log, new AtomicLong(), settings);
+            handovers.add(() -> loop.execute(replica::handOver));
+            return crew.start(List.of(replica));
         });
     }
 
