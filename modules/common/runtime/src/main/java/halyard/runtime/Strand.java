@@ -7,9 +7,9 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Link} inside a {@link Trunk}. It opens and closes by itself, and has a backlog of its own. */
+/** A {@link Link} inside a {@link Trunk}. It opens and closes by itself, and has a backlog of its own. A claim lasts only until the next call on any strand of the trunk. */
 final class Strand implements Link {
-    final int port;
+    final int listener;
     /** The trunk keeps it. */
     long backlog;
 
@@ -20,9 +20,9 @@ final class Strand implements Link {
     private int number;
     private boolean ended;
 
-    Strand(Trunks trunks, int port, int maxFrameLength, @Nullable LinkHandler handler) {
+    Strand(Trunks trunks, int listener, int maxFrameLength, @Nullable LinkHandler handler) {
         this.trunks = trunks;
-        this.port = port;
+        this.listener = listener;
         this.maxFrameLength = maxFrameLength;
         this.handler = handler;
     }
@@ -60,7 +60,7 @@ final class Strand implements Link {
         }
     }
 
-    void announceClosed() {
+    private void announceClosed() {
         handler().onClosed(this);
     }
 
@@ -111,7 +111,7 @@ final class Strand implements Link {
     public void close() {
         if (!ended) {
             ended = true;
-            trunks.announceLater(this);
+            trunks.defer(this::announceClosed);
             if (trunk != null) {
                 trunk.close(number);
             }

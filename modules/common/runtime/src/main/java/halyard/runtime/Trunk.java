@@ -15,13 +15,16 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Trunk implements LinkHandler {
     static final int HEADER_LENGTH = Integer.BYTES;
 
-    // In place of a strand's number. The number follows, and then a listener's port.
+    // In place of a strand's number. The number follows, and then a listener's.
     private static final int OPEN = -1;
     private static final int CLOSE = -2;
     private static final int SIGNAL_LENGTH = 3 * Integer.BYTES;
 
     /** So much is worth a packet of its own. Less waits for the other strands, until the end of the turn. */
     private static final int PACKET_BYTES = 8 << 10;
+
+    /** What a closed strand leaves unsent is in nobody's backlog, so this bounds it. */
+    private static final int MAX_BACKLOG_AT_CLOSE = 64 << 20;
 
     private final Trunks trunks;
     private final Link link;
@@ -75,14 +78,21 @@ final class Trunk implements LinkHandler {
 
     void open(Strand strand) {
         strands.put(++lastNumber, strand);
-        signal(OPEN, lastNumber, strand.port);
+        signal(OPEN, lastNumber, strand.listener);
         strand.onDialled(this, lastNumber);
     }
 
     void close(int number) {
         strands.remove(number);
         signal(CLOSE, number, 0);
-        closeIfEmpty();
+        if (link.backlog() > MAX_BACKLOG_AT_CLOSE) {
+            link.close();
+        } else if (wasDialled) {
+            closeIfEmpty();
+        } else if (strands.isEmpty()) {
+            // A strand that is refused each time must not shut out those that open right behind it.
+            trunks.defer(this::closeIfEmpty);
+        }
     }
 
     void closeIfEmpty() {
@@ -160,22 +170,22 @@ final class Trunk implements LinkHandler {
         ended.forEach(Strand::onEnded);
     }
 
-    private void accept(int number, int port) {
-        Trunks.Listener listener = trunks.listenerAt(port);
+    private void accept(int number, int wanted) {
+        Trunks.Listener listener = trunks.listener(wanted);
         if (listener == null) {
             close(number);
         } else {
-            var strand = new Strand(trunks, port, listener.maxFrameLength(), null);
+            var strand = new Strand(trunks, wanted, listener.maxFrameLength(), null);
             strands.put(number, strand);
             strand.onAccepted(this, number, listener.acceptor());
         }
     }
 
-    private void signal(int kind, int number, int port) {
+    private void signal(int kind, int number, int listener) {
         MutableDirectBuffer frame = link.claim(SIGNAL_LENGTH);
         frame.putInt(0, kind);
         frame.putInt(Integer.BYTES, number);
-        frame.putInt(2 * Integer.BYTES, port);
+        frame.putInt(2 * Integer.BYTES, listener);
         link.commit(SIGNAL_LENGTH);
     }
 

@@ -14,12 +14,12 @@ final class TrunkDialler {
     private final ArrayDeque<Strand> waiting = new ArrayDeque<>();
     private @Nullable Trunk current;
 
-    TrunkDialler(Trunks trunks, Address address, int maxFrameLength, long timeoutNs) {
+    TrunkDialler(Trunks trunks, Address address, int maxFrameLength, long timeoutNs, long dialGapNs) {
         this.trunks = trunks;
         this.address = address;
         this.maxFrameLength = maxFrameLength;
         this.timeoutNs = timeoutNs;
-        dials = new Dials(this::dial, timeoutNs / 2, 8 * timeoutNs);
+        dials = new Dials(this::dial, dialGapNs, 8 * timeoutNs);
     }
 
     Strand add(Strand strand) {
@@ -51,6 +51,15 @@ final class TrunkDialler {
         }
     }
 
+    /** Returns whether the link was a dial. It has had an answer, so the next need not wait for long. */
+    private boolean settle(Link link) {
+        boolean wasDial = dials.remove(link);
+        if (wasDial) {
+            dials.dialNextAt(trunks.nanoTime() + timeoutNs / 2);
+        }
+        return wasDial;
+    }
+
     private Link dial() {
         return trunks.loop().connect(address, maxFrameLength + Trunk.HEADER_LENGTH, new Attempt());
     }
@@ -61,7 +70,7 @@ final class TrunkDialler {
 
         @Override
         public void onOpen(Link link) {
-            if (dials.remove(link)) {
+            if (settle(link)) {
                 dials.closeAll();
                 Trunk opened = Trunk.dialled(trunks, link);
                 trunk = opened;
@@ -80,7 +89,7 @@ final class TrunkDialler {
 
         @Override
         public void onClosed(Link link) {
-            dials.remove(link);
+            settle(link);
             if (trunk != null) {
                 trunk.onClosed(link);
             }

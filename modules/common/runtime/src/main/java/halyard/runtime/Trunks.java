@@ -3,7 +3,6 @@ package halyard.runtime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -16,25 +15,30 @@ import org.jspecify.annotations.Nullable;
  * loop's duty must be run {@linkplain #around inside} this.
  */
 public final class Trunks implements ForwardingLoop {
-    /** A link to some address goes through the trunk that is dialled at {@code trunk}, to the listener on a port. */
-    public record Way(Address trunk, int port) {}
+    /** A link to some address goes through the trunk that is dialled at {@code trunk}, to the listener with a number. */
+    public record Way(Address trunk, int listener) {}
+
+    private record Destination(Address address, int maxFrameLength) {}
 
     record Listener(int maxFrameLength, Function<Link, LinkHandler> acceptor) {}
 
     private final Loop loop;
-    private final Map<Address, Way> ways;
+    private final Function<Address, @Nullable Way> ways;
     private final long timeoutNs;
-    private final Map<Integer, Listener> listenersByPort = new HashMap<>();
-    private final Map<Address, TrunkDialler> diallers = new LinkedHashMap<>();
+    private final long dialGapNs;
+    private final Map<Integer, Listener> listeners = new HashMap<>();
+    private final Map<Destination, TrunkDialler> diallers = new HashMap<>();
     private final List<TrunkDialler> busyDiallers = new ArrayList<>();
-    private final ArrayDeque<Strand> closed = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
     private final ArrayDeque<Trunk> unflushed = new ArrayDeque<>();
 
     /**
-     * @param ways an address that is not among them gets a connection of its own
+     * @param ways is asked at each connect; an address without one gets a connection of its own
      * @param timeoutNs several times the longest silence of a healthy link
+     * @param dialGapNs between unanswered dials
      */
-    public Trunks(Loop loop, Map<Address, Way> ways, long timeoutNs) {
+    public Trunks(Loop loop, Function<Address, @Nullable Way> ways, long timeoutNs, long dialGapNs) {
+        this.dialGapNs = dialGapNs;
         this.loop = loop;
         this.ways = ways;
         this.timeoutNs = timeoutNs;
@@ -47,22 +51,23 @@ public final class Trunks implements ForwardingLoop {
 
     @Override
     public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
-        Way way = ways.get(address);
+        Way way = ways.apply(address);
         if (way == null) {
             return loop.connect(address, maxFrameLength, handler);
         }
         TrunkDialler dialler = diallers.computeIfAbsent(
-                way.trunk, absent -> new TrunkDialler(this, absent, maxFrameLength, timeoutNs));
+                new Destination(way.trunk, maxFrameLength),
+                absent -> new TrunkDialler(this, way.trunk, maxFrameLength, timeoutNs, dialGapNs));
         if (!busyDiallers.contains(dialler)) {
             busyDiallers.add(dialler);
         }
         loop.wake();
-        return dialler.add(new Strand(this, way.port, maxFrameLength, handler));
+        return dialler.add(new Strand(this, way.listener, maxFrameLength, handler));
     }
 
-    @Override
-    public void listen(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
-        listenersByPort.put(address.port(), new Listener(maxFrameLength, acceptor));
+    /** Takes plain links and trunks at the address, and the strands that name the number in any of the trunks. */
+    public void listenAs(int number, Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
+        listeners.put(number, new Listener(maxFrameLength, acceptor));
         loop.listen(
                 address,
                 maxFrameLength + Trunk.HEADER_LENGTH,
@@ -72,8 +77,8 @@ public final class Trunks implements ForwardingLoop {
     /** The duty to give the loop. */
     public Duty around(Duty duty) {
         return nowNs -> {
-            for (int count = closed.size(); count > 0; count--) {
-                closed.remove().announceClosed();
+            for (int count = deferred.size(); count > 0; count--) {
+                deferred.remove().run();
             }
             for (int i = busyDiallers.size() - 1; i >= 0; i--) {
                 if (!busyDiallers.get(i).work(nowNs)) {
@@ -89,12 +94,13 @@ public final class Trunks implements ForwardingLoop {
     }
 
     @Nullable
-    Listener listenerAt(int port) {
-        return listenersByPort.get(port);
+    Listener listener(int number) {
+        return listeners.get(number);
     }
 
-    void announceLater(Strand strand) {
-        closed.add(strand);
+    /** Runs a step once the frames that have come are delivered. */
+    void defer(Runnable step) {
+        deferred.add(step);
         loop.wake();
     }
 

@@ -36,7 +36,7 @@ public final class Credentials {
     private final @Nullable Venue layout;
     private final Map<String, Security> loaded = new HashMap<>();
     private @Nullable Security client;
-    private Credentials latest = this;
+    private volatile Credentials latest = this;
 
     /** The digests are by name in lower case. The layout is the rest of the venue. */
     Credentials(Map<String, String> digests, VenueFolder folder, @Nullable Venue layout) {
@@ -140,6 +140,11 @@ public final class Credentials {
     synchronized void follow(Credentials later) {
         latest = later;
         loaded.forEach((name, security) -> security.update(rosterFor(name)));
+    }
+
+    /** The layout that the rosters go by. Without credentials there are none, and a process keeps to its first. */
+    Venue followedLayoutOr(Venue first) {
+        return isEmpty() ? first : latest.layout();
     }
 
     private synchronized Security load(String name) {

@@ -2,12 +2,9 @@ package halyard.venue;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
-import halyard.runtime.Trunks;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -117,30 +114,19 @@ public record Venue(
         return routes.getOrDefault(from, Map.of()).getOrDefault(to, to);
     }
 
-    /** How a gateway's links to the replicas share connections: one to each crew, at its first port. */
-    public Map<Address, Trunks.Way> waysOfGateway(Site from) {
-        return ways(from, site -> true, crew -> crew.get(0));
+    /** A gateway dials each crew's first port. Gateways are many, so their unanswered dials come further apart. */
+    public Ways waysOfGateway(Site from) {
+        return new Ways(this, from, Set.of(Site.values()), crew -> crew.get(0), 2 * tuning.takeoverTimeoutNs());
     }
 
-    /**
-     * The same for an engine, at the crew's last port. Links to West stay apart, since one connection carries only so much
-     * in a long round trip.
-     */
-    public Map<Address, Trunks.Way> waysOfEngine(Site from) {
-        return ways(from, site -> site != Site.WEST, crew -> crew.get(crew.size() - 1));
-    }
-
-    private Map<Address, Trunks.Way> ways(Site from, Predicate<Site> to, ToIntFunction<List<Integer>> dialledShard) {
-        var ways = new HashMap<Address, Trunks.Way>();
-        for (EngineNode engine : engines) {
-            for (List<Integer> crew : to.test(engine.site()) ? engine.crews() : List.<List<Integer>>of()) {
-                Address trunk = route(from, engine.addressOf(dialledShard.applyAsInt(crew)));
-                crew.stream()
-                        .map(engine::addressOf)
-                        .forEach(own -> ways.put(route(from, own), new Trunks.Way(trunk, own.port())));
-            }
-        }
-        return ways;
+    /** An engine dials the last. Links to West stay apart, since a connection carries only so much in a long trip. */
+    public Ways waysOfEngine(Site from) {
+        return new Ways(
+                this,
+                from,
+                Set.of(Site.NORTH, Site.SOUTH),
+                crew -> crew.get(crew.size() - 1),
+                tuning.takeoverTimeoutNs() / 2);
     }
 
     Venue withCredentials(Map<String, String> digests, VenueFolder folder) {

@@ -1,7 +1,9 @@
 package halyard.engine;
 
+import halyard.journal.CommitLog;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.Disk;
 import halyard.runtime.Duty;
 import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
@@ -10,6 +12,7 @@ import halyard.runtime.Loop;
 import halyard.runtime.Trunks;
 import halyard.venue.Venue;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -17,10 +20,14 @@ import java.util.function.Function;
  * actions, so they pay for each together. Each still has a matcher of its own.
  */
 public final class Crew {
+    private final Venue venue;
+    private final Site site;
     private final Trunks trunks;
 
     public Crew(Venue venue, Site site, Loop loop) {
-        trunks = new Trunks(loop, venue.waysOfEngine(site), venue.tuning().takeoverTimeoutNs());
+        this.venue = venue;
+        this.site = site;
+        trunks = venue.waysOfEngine(site).on(loop);
     }
 
     /** The loop to give a shard's replica. */
@@ -28,9 +35,15 @@ public final class Crew {
         return new Labelled(trunks, "shard-" + shard);
     }
 
+    /** Opens a replica that shares its disk with no other, and keeps the commit log in its own folder. */
+    public ShardReplica open(int shard, Disk disk, ReplicaSettings settings) {
+        var log = new CommitLog(disk, settings.journal(), 1);
+        return new ShardReplica(venue, site, shard, loopOf(shard), disk, log, new AtomicLong(), settings);
+    }
+
     /** Has the replicas listen, and returns the thread's duty. */
     public Duty start(List<ShardReplica> replicas) {
-        replicas.forEach(ShardReplica::listen);
+        replicas.forEach(replica -> replica.listenOn(trunks));
         return trunks.around(nowNs -> {
             long deadlineNs = Long.MAX_VALUE;
             for (int i = 0; i < replicas.size(); i++) {

@@ -10,14 +10,17 @@ import halyard.runtime.Address;
 import halyard.runtime.Disk;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
+import halyard.runtime.Trunks;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.Venue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * One shard's replica in one site. This is its part of the {@link Crew}'s thread, the sequencer's, which owns the sockets, the journal and the
- * latest IDs. {@link Caller} reads an action, {@link Admission} looks its IDs up, {@link Sequencer} journals it, {@link
+ * One shard's replica in one site. This is its part of the {@link Crew}'s thread, the sequencer's, which owns the
+ * sockets, the journal and the latest IDs.
+ *
+ * <p>{@link Caller} reads an action, {@link Admission} looks its IDs up, {@link Sequencer} journals it, {@link
  * Replication} makes it final, and {@link MatcherFeed} hands it to the second thread, the {@link MatchingStage}. The
  * events come back through {@link MatcherView}.
  */
@@ -27,6 +30,7 @@ public final class ShardReplica implements Duty {
     private static final int OVERLOAD_STEPS = 48;
 
     private final Loop loop;
+    private final int shard;
     private final Address address;
     private final ReplicaSettings settings;
     private final Journal journal;
@@ -45,10 +49,10 @@ public final class ShardReplica implements Duty {
     private SequencerView.Standing standing = SequencerView.Standing.AT_START;
     private long lastTurnNs;
 
-    /** A replica that shares its disk and its links with no other, and keeps the commit log in its own folder. It listens. */
+    /** A replica outside any crew, with the commit log in its own folder. It listens, for plain links only. */
     public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
         this(venue, site, shard, loop, disk, new CommitLog(disk, settings.journal(), 1), new AtomicLong(), settings);
-        listen();
+        loop.listen(address, MAX_FRAME, callers::accept);
     }
 
     /**
@@ -66,6 +70,7 @@ public final class ShardReplica implements Duty {
             AtomicLong ordersOnDisk,
             ReplicaSettings settings) {
         this.loop = loop;
+        this.shard = shard;
         this.settings = settings;
         MatchedState state = CheckpointFile.readLatest(disk, loop.random().nextLong(), loop);
         var identity = new ReplicaIdentity(venue.id(), venue.shardCount(), shard, site.ordinal());
@@ -111,8 +116,8 @@ public final class ShardReplica implements Duty {
         address = venue.replicaAddress(shard, site);
     }
 
-    void listen() {
-        loop.listen(address, MAX_FRAME, callers::accept);
+    void listenOn(Trunks trunks) {
+        trunks.listenAs(shard, address, MAX_FRAME, callers::accept);
     }
 
     @Override

@@ -7,6 +7,7 @@ import halyard.gateway.core.Logins;
 import halyard.gateway.core.Meters;
 import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
+import halyard.runtime.Trunks;
 import halyard.venue.Service;
 import halyard.venue.Venue;
 import java.util.ArrayDeque;
@@ -30,6 +31,8 @@ public final class OnDemandCore implements Duty {
 
     private final Host host;
     private final NettyLoop loop;
+    private final Trunks trunks;
+    private final Duty turn;
     private final Meters meters;
     private final Lobby hurried = new Lobby(CONNECT_LIMIT_NS);
     private final Lobby patient = new Lobby(PATIENT_LIMIT_NS);
@@ -40,6 +43,8 @@ public final class OnDemandCore implements Duty {
     public OnDemandCore(Host host, Service service, NettyLoop loop) {
         this.host = host;
         this.loop = loop;
+        trunks = host.venue().forDialling().waysOfGateway(host.site()).on(loop);
+        turn = trunks.around(this::workCore);
         meters = host.metersOf(service.toString());
         logins = new Logins(host.venue().current());
         host.venue().listen(changed -> loop.execute(() -> update(changed)));
@@ -66,7 +71,7 @@ public final class OnDemandCore implements Duty {
     private GatewayCore demand() {
         usedNs = loop.nanoTime();
         if (core == null) {
-            core = new GatewayCore(host.venue().forDialling(), host.site(), loop, GatewaySettings.DEFAULT, meters);
+            core = new GatewayCore(host.venue().forDialling(), host.site(), trunks, GatewaySettings.DEFAULT, meters);
             hurried.open = false;
             patient.open = false;
         }
@@ -75,6 +80,10 @@ public final class OnDemandCore implements Duty {
 
     @Override
     public long work(long nowNs) {
+        return turn.work(nowNs);
+    }
+
+    private long workCore(long nowNs) {
         GatewayCore live = core;
         if (live == null) {
             return nowNs + IDLE_LIMIT_NS;

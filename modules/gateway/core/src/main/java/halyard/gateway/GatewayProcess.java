@@ -24,10 +24,7 @@ public final class GatewayProcess {
             loop.wakePromptly();
             loop.logLongTurns();
             loop.start(started -> {
-                var trunks = new Trunks(
-                        started,
-                        venue.waysOfGateway(node.site()),
-                        venue.tuning().takeoverTimeoutNs());
+                Trunks trunks = venue.waysOfGateway(node.site()).on(started);
                 var gateway = new Gateway(venue, node, trunks, GatewaySettings.DEFAULT, meters);
                 watch.listen(changed -> loop.execute(() -> gateway.update(changed)));
                 watch.vetWith(changed -> vet(changed, gateway, loop));

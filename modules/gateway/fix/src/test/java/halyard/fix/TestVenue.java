@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.adapter.Host;
 import halyard.admin.EndOfDayCommand;
 import halyard.admin.VenueOperator;
+import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
-import halyard.engine.ShardReplica;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
@@ -144,15 +144,17 @@ final class TestVenue implements AutoCloseable {
     }
 
     void startEngine(Site site) {
-        for (int shard = 0; shard < SHARDS; shard++) {
-            int index = shard;
-            var loop = new NettyLoop(site + "-" + shard, 0, failures::add);
-            loop.mute();
-            loop.secureWith(security);
-            FileDisk disk = FileDisk.scratch(folder.resolve(site + "-" + shard));
-            loop.start(started -> new ShardReplica(venue, site, index, started, disk, ReplicaSettings.of(TUNING)));
-            engines.computeIfAbsent(site, absent -> new ArrayList<>()).add(loop);
-        }
+        var loop = new NettyLoop(site + "-engine", 0, failures::add);
+        loop.mute();
+        loop.secureWith(security);
+        loop.start(started -> {
+            var crew = new Crew(venue, site, started);
+            return crew.start(IntStream.range(0, SHARDS)
+                    .mapToObj(shard -> crew.open(
+                            shard, FileDisk.scratch(folder.resolve(site + "-" + shard)), ReplicaSettings.of(TUNING)))
+                    .toList());
+        });
+        engines.computeIfAbsent(site, absent -> new ArrayList<>()).add(loop);
     }
 
     /** Stops every engine's threads until the result is completed. */

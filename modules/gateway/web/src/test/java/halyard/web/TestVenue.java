@@ -1,8 +1,8 @@
 package halyard.web;
 
 import halyard.adapter.Host;
+import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
-import halyard.engine.ShardReplica;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
 import halyard.orders.Site;
@@ -63,7 +63,10 @@ final class TestVenue implements AutoCloseable {
             int shard = engine.shards().get(0);
             NettyLoop loop = newLoop();
             FileDisk disk = FileDisk.scratch(folder.resolve(engine.name()));
-            loop.start(on -> new ShardReplica(venue, engine.site(), shard, on, disk, ReplicaSettings.of(TUNING)));
+            loop.start(on -> {
+                var crew = new Crew(venue, engine.site(), on);
+                return crew.start(List.of(crew.open(shard, disk, ReplicaSettings.of(TUNING))));
+            });
             replicas.computeIfAbsent(engine.site(), site -> new ArrayList<>()).add(loop);
         }
         for (GatewayNode node : venue.gateways()) {

@@ -234,6 +234,11 @@ public final class FakeLoop implements Loop {
     }
 
     @Override
+    public void logAs(String source, String line) {
+        world.log(name + " " + source, line);
+    }
+
+    @Override
     public void wake() {
         turnAlarm.ringBy(busyUntilNs);
     }

@@ -2,6 +2,7 @@ package halyard.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
@@ -136,8 +137,9 @@ final class FuzzedVenue {
     }
 
     private ShardReplica startReplica(Site site, Loop loop) {
-        var replica = new ShardReplica(VENUE, site, 0, loop, disks.get(site.ordinal()), ReplicaSettings.tiny());
-        loops.get(site.ordinal()).start(unused -> replica);
+        var crew = new Crew(VENUE, site, loop);
+        ShardReplica replica = crew.open(0, disks.get(site.ordinal()), ReplicaSettings.tiny());
+        loops.get(site.ordinal()).start(unused -> crew.start(List.of(replica)));
         return replica;
     }
 

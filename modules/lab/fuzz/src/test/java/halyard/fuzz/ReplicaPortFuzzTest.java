@@ -30,12 +30,17 @@ import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.shardprotocol.sbe.SubmitsEncoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What gateways, operators and copying peers send to a replica. */
@@ -43,6 +48,9 @@ class ReplicaPortFuzzTest {
     private static final int EPOCH_AT = MessageHeaderEncoder.ENCODED_LENGTH + SubmitsEncoder.epochEncodingOffset();
 
     private static final Set<Integer> SUBMITS = Set.of(SubmitsDecoder.TEMPLATE_ID, SubmitMassCancelDecoder.TEMPLATE_ID);
+
+    private static final int OPEN = -1;
+    private static final int CLOSE = -2;
 
     private static @Nullable FuzzedVenue shared;
 
@@ -103,7 +111,7 @@ class ReplicaPortFuzzTest {
                 new NextPageEncoder().wrapAndApplyHeader(frame, 0, header).limit());
         return Stream.of(requests, controls(), Actions.varied().stream().map(ReplicaPortFuzzTest::submit))
                 .flatMap(each -> each)
-                .map(request -> Frames.join(hello(), request, nextPage));
+                .flatMap(request -> Stream.of(Frames.join(hello(), request, nextPage), inATrunk(request)));
     }
 
     @MethodSource("seeds")
@@ -113,14 +121,17 @@ class ReplicaPortFuzzTest {
         shared = null;
         Wire wire = venue.connect(venue.primary());
 
-        for (byte[] frame : Frames.split(input)) {
+        List<byte[]> frames = Frames.split(input);
+        int start = !frames.isEmpty() && opensStrand(frames.get(0)) ? Integer.BYTES : 0;
+        for (byte[] frame : frames) {
             var bytes = new UnsafeBuffer(frame);
-            if (frame.length >= EPOCH_AT + Integer.BYTES
+            int epochAt = start + EPOCH_AT;
+            if (frame.length >= epochAt + Integer.BYTES
                     && SUBMITS.contains(
-                            new MessageHeaderDecoder().wrap(bytes, 0).templateId())) {
-                bytes.putInt(EPOCH_AT, bytes.getInt(EPOCH_AT) + venue.epoch()); // So that 0 gets sequenced.
+                            new MessageHeaderDecoder().wrap(bytes, start).templateId())) {
+                bytes.putInt(epochAt, bytes.getInt(epochAt) + venue.epoch()); // So that 0 gets sequenced.
             }
-            if (!PeerPortFuzzTest.isHello(frame)) {
+            if (!PeerPortFuzzTest.isHello(Arrays.copyOfRange(frame, Math.min(start, frame.length), frame.length))) {
                 wire.send(frame);
             }
         }
@@ -130,6 +141,54 @@ class ReplicaPortFuzzTest {
         venue.assertStillTrades();
         assertThat(venue.world.logs()).noneMatch(line -> line.text().startsWith("history: the block"));
         shared = venue;
+    }
+
+    @Test
+    void aSeedInATrunkReachesTheReplica() {
+        FuzzedVenue venue = FuzzedVenue.next(null);
+        Wire wire = venue.connect(venue.primary());
+
+        Frames.split(inATrunk(hello())).subList(0, 2).forEach(wire::send);
+        venue.world.runFor(10 * FuzzedVenue.MS);
+
+        DirectBuffer answer = wire.heard.getFirst();
+        assertThat(answer.getInt(0)).isEqualTo(1);
+        assertThat(new MessageHeaderDecoder().wrap(answer, Integer.BYTES).schemaId())
+                .isEqualTo(HelloEncoder.SCHEMA_ID);
+    }
+
+    /** Two strands to the shard, one to nobody, and a close. */
+    private static byte[] inATrunk(byte[] request) {
+        return Frames.join(
+                signal(OPEN, 1, 0),
+                inStrand(1, hello()),
+                signal(OPEN, 2, 0),
+                signal(OPEN, 3, 9),
+                inStrand(1, request),
+                signal(CLOSE, 2, 0));
+    }
+
+    private static boolean opensStrand(byte[] frame) {
+        return frame.length == 3 * Integer.BYTES && new UnsafeBuffer(frame).getInt(0) == OPEN;
+    }
+
+    private static byte[] signal(int kind, int strand, int shard) {
+        return littleEndian(3 * Integer.BYTES)
+                .putInt(kind)
+                .putInt(strand)
+                .putInt(shard)
+                .array();
+    }
+
+    private static byte[] inStrand(int strand, byte[] frame) {
+        return littleEndian(Integer.BYTES + frame.length)
+                .putInt(strand)
+                .put(frame)
+                .array();
+    }
+
+    private static ByteBuffer littleEndian(int length) {
+        return ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private static Stream<byte[]> controls() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -14,12 +15,12 @@ import java.util.stream.IntStream;
  * while a peer is still catching up from one, or has damage in its history that it has yet to find.
  */
 final class DiskTampering {
-    private record OldDisk(FakeDisk disk, int hiddenFlips) {}
+    private record OldDisk(FakeDisk disk, Map<SimulatedReplica, Integer> hiddenFlips) {}
 
     private final SimulatedVenue venue;
     private final FakeLoop narrator;
-    private final Map<SimulatedReplica, OldDisk> oldDisks = new HashMap<>();
-    private final Map<SimulatedReplica, OldDisk> formerMachines = new HashMap<>();
+    private final Map<FakeDisk, OldDisk> oldDisks = new HashMap<>();
+    private final Map<FakeDisk, OldDisk> formerMachines = new HashMap<>();
     private final Map<SimulatedReplica, Integer> hiddenFlips = new HashMap<>();
 
     DiskTampering(SimulatedVenue venue, FakeLoop narrator) {
@@ -32,43 +33,45 @@ final class DiskTampering {
         });
     }
 
+    /** A disk holds a whole crew, so each of its shards must allow it. */
     boolean isAllowedAt(SimulatedReplica replica) {
-        return venue.replicasOf(replica.shard).stream()
-                .noneMatch(peer -> peer != replica && (peer.hasBadDisk() || hiddenFlipsOf(peer) > 0));
+        return replica.crew().stream()
+                .flatMap(mate -> venue.replicasOf(mate.shard).stream())
+                .noneMatch(peer -> peer.site != replica.site && (peer.hasBadDisk() || hiddenFlipsOf(peer) > 0));
     }
 
     /** Keeps a copy for {@link #restoreOldDisk}: the first time, and then now and again. */
     void perhapsCopy(SimulatedReplica replica) {
-        if (!oldDisks.containsKey(replica) || venue.world.random().nextInt(4) == 0) {
-            oldDisks.put(replica, new OldDisk(replica.disk.copy(), hiddenFlipsOf(replica)));
+        if (!oldDisks.containsKey(replica.disk) || venue.world.random().nextInt(4) == 0) {
+            oldDisks.put(replica.disk, new OldDisk(replica.disk.copy(), hiddenFlipsBeside(replica)));
         }
     }
 
     void restoreOldDisk(SimulatedReplica replica) {
-        OldDisk old = Objects.requireNonNull(oldDisks.get(replica));
+        OldDisk old = Objects.requireNonNull(oldDisks.get(replica.disk));
         tamper(replica, disk -> disk.restore(old.disk));
-        hiddenFlips.put(replica, old.hiddenFlips);
+        hiddenFlips.putAll(old.hiddenFlips);
     }
 
     void wipe(SimulatedReplica replica) {
         tamper(replica, FakeDisk::wipe);
-        hiddenFlips.remove(replica);
+        replica.crew().forEach(hiddenFlips::remove);
     }
 
     /** Moves it to a new machine, or back to the one that it left, which still has its disk and its witness. */
     void move(SimulatedReplica replica) {
-        OldDisk former = formerMachines.remove(replica);
+        OldDisk former = formerMachines.remove(replica.disk);
         if (former == null) {
             replica.kill();
             FakeDisk left = replica.disk.copy();
             left.takeMemoryOf(replica.disk);
-            formerMachines.put(replica, new OldDisk(left, hiddenFlipsOf(replica)));
+            formerMachines.put(replica.disk, new OldDisk(left, hiddenFlipsBeside(replica)));
             replica.tamper(FakeDisk::wipe);
-            hiddenFlips.remove(replica);
+            replica.crew().forEach(hiddenFlips::remove);
         } else {
             replica.tamper(disk -> disk.restore(former.disk));
             replica.disk.takeMemoryOf(former.disk);
-            hiddenFlips.put(replica, former.hiddenFlips);
+            hiddenFlips.putAll(former.hiddenFlips);
         }
     }
 
@@ -88,11 +91,15 @@ final class DiskTampering {
         tamper(replica, disk -> IntStream.range(0, flips).forEach(unused -> flipBitIn(replica, folder)));
     }
 
+    /** The folder is one of the replica's, or empty for the whole disk. */
     void flipBitIn(SimulatedReplica replica, String folder) {
-        String path = replica.disk.flipRandomBit(each -> each.startsWith(folder));
+        String prefix = folder.isEmpty() ? "" : replica.pathOf(folder);
+        String path = replica.disk.flipRandomBit(each -> each.startsWith(prefix));
         narrator.log("in " + path);
-        if (path != null && path.startsWith("history/") && path.contains("/events-")) {
-            hiddenFlips.merge(replica, 1, Integer::sum);
+        for (SimulatedReplica mate : replica.crew()) {
+            if (path != null && path.startsWith(mate.pathOf("history/")) && path.contains("/events-")) {
+                hiddenFlips.merge(mate, 1, Integer::sum);
+            }
         }
     }
 
@@ -102,6 +109,10 @@ final class DiskTampering {
         } else {
             replica.tamperUnderWitness(change);
         }
+    }
+
+    private Map<SimulatedReplica, Integer> hiddenFlipsBeside(SimulatedReplica replica) {
+        return replica.crew().stream().collect(Collectors.toMap(mate -> mate, this::hiddenFlipsOf));
     }
 
     private int hiddenFlipsOf(SimulatedReplica replica) {

@@ -6,7 +6,6 @@ import halyard.journal.Journal;
 import halyard.journal.JournalReader;
 import halyard.journal.Witness;
 import halyard.orders.Site;
-import halyard.runtime.Duty;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,9 +40,9 @@ final class Ledger {
         nodes.put(key(0, 0), lastFinal);
     }
 
-    /** Runs a replica's turns, and looks at it after each. */
-    Duty watch(Site site, ShardReplica replica) {
-        return closed ? replica : new Watcher(site, replica);
+    /** The look to take at a replica after each of its turns. */
+    Runnable watch(Site site, ShardReplica replica) {
+        return closed ? () -> {} : new Watcher(site, replica);
     }
 
     /** Stops watching, because final batches are about to be lost on purpose. */
@@ -133,7 +132,7 @@ final class Ledger {
         }
     }
 
-    private final class Watcher implements Duty {
+    private final class Watcher implements Runnable {
         private final Site site;
         private final ShardReplica replica;
         private final Journal journal;
@@ -159,10 +158,9 @@ final class Ledger {
         }
 
         @Override
-        public long work(long nowNs) {
-            long deadline = replica.work(nowNs);
+        public void run() {
             if (closed) {
-                return deadline;
+                return;
             }
             Node newTip = findTip();
             long newFinal = Math.max(journal.knownFinal(), replica.matchedOffset());
@@ -186,7 +184,6 @@ final class Ledger {
                 require(tip.back(Math.min(synced, owed.end)) == owed, site + " serves again without the final " + owed);
                 owed = null;
             }
-            return deadline;
         }
 
         private Node findTip() {

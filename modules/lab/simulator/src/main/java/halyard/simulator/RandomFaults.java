@@ -122,7 +122,8 @@ final class RandomFaults {
         others.remove(survivor);
         // An empty journal beside two empty disks looks like a first start.
         if (!survivor.isUp()
-                || !survivor.replica().journal().holdsActions()
+                || !survivor.crew().stream()
+                        .allMatch(each -> each.replica().journal().holdsActions())
                 || !others.stream().allMatch(disks::isAllowedAt)) {
             return;
         }
@@ -132,7 +133,9 @@ final class RandomFaults {
         FakeDisk kept = restored.disk.copy();
         others.forEach(disks::wipe);
         venue.healEverything();
-        if (world.runUntil(() -> others.stream().anyMatch(SimulatedReplica::isServing), HALT_NS)) {
+        List<SimulatedReplica> emptied =
+                others.stream().flatMap(other -> other.crew().stream()).toList();
+        if (world.runUntil(() -> emptied.stream().anyMatch(SimulatedReplica::isServing), HALT_NS)) {
             throw new SimulationFailure("the shard went on with two empty disks: " + venue.replicas);
         }
         venue.tally.add(Milestone.TWO_EMPTY_DISKS, 1);
@@ -247,7 +250,9 @@ final class RandomFaults {
         if (stopped) {
             return;
         }
-        if (replica.isUp() && replica.disk.paths().stream().anyMatch(path -> path.matches("history/archive/.*part"))) {
+        if (replica.isUp()
+                && replica.disk.paths().stream()
+                        .anyMatch(path -> path.matches(replica.pathOf("history/archive/.*part")))) {
             venue.tally.add(Milestone.CRASH_MID_MOVE, 1);
             strike(random.nextBoolean() ? Fault.KILL : Fault.POWER_LOSS_IN_A_WRITE, replica);
         } else {

@@ -36,8 +36,7 @@ final class SimulatedGateway {
     private FakeLoop launch() {
         FakeLoop fresh = world.newLoop(node.name(), node.site().ordinal());
         fresh.start(self -> {
-            var trunks = new Trunks(
-                    self, venue.waysOfGateway(node.site()), venue.tuning().takeoverTimeoutNs());
+            Trunks trunks = venue.waysOfGateway(node.site()).on(self);
             return trunks.around(new Gateway(venue, node, trunks, GatewaySettings.TINY));
         });
         return fresh;

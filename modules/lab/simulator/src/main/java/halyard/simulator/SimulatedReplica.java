@@ -1,52 +1,62 @@
 package halyard.simulator;
 
+import halyard.engine.Crew;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.LogLine;
 import halyard.history.Archive;
+import halyard.journal.CommitLog;
 import halyard.orders.Site;
 import halyard.runtime.Disk;
-import halyard.runtime.Duty;
-import halyard.runtime.Trunks;
 import halyard.shardprotocol.sbe.Phase;
-import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One replica's machine: a disk that lasts, and a process that comes and goes. */
+/** One shard in a {@link SimulatedEngine}. A fault at its process or its disk strikes the whole crew. */
 final class SimulatedReplica {
     final Site site;
     final int shard;
     final FakeDisk disk;
 
     private final SimulatedVenue venue;
+    private final SimulatedEngine engine;
     private final Ledger ledger;
-    private FakeLoop loop;
     private @Nullable ShardReplica running;
     /** A new folder is an empty one. */
     private boolean diskIsBad = true;
 
     private boolean mayRaiseAlarm;
     private boolean mayDiverge;
-    private boolean mayFail;
 
-    SimulatedReplica(SimulatedVenue venue, Site site, int shard, Ledger ledger) {
+    SimulatedReplica(SimulatedVenue venue, SimulatedEngine engine, int shard, Ledger ledger) {
         this.ledger = ledger;
         this.venue = venue;
-        this.site = site;
+        this.engine = engine;
         this.shard = shard;
-        disk = venue.world.newDisk();
-        loop = launch();
+        site = engine.node.site();
+        disk = engine.disk;
     }
 
     FakeLoop loop() {
-        return loop;
+        return engine.loop();
+    }
+
+    /** The replicas in its process, itself among them. */
+    List<SimulatedReplica> crew() {
+        return engine.replicas;
+    }
+
+    /** Where a file or folder of its own is on the disk. */
+    String pathOf(String name) {
+        return engine.isShared() ? folder() + "/" + name : name;
     }
 
     boolean isUp() {
-        return loop.isAlive() && running != null;
+        return loop().isAlive() && running != null;
     }
 
     ShardReplica replica() {
@@ -68,7 +78,7 @@ final class SimulatedReplica {
     }
 
     boolean wrote(LogLine line) {
-        return line.loop().equals(loop.name());
+        return line.loop().equals(engine.node.name() + " shard-" + shard);
     }
 
     /** Lets the present process stop serving with an alarm, which otherwise fails the run. */
@@ -91,20 +101,17 @@ final class SimulatedReplica {
     }
 
     void startIfDown() {
-        if (!loop.isAlive()) {
-            disk.disarmPowerCut();
-            loop = launch();
-        }
+        engine.startIfDown();
     }
 
     void kill() {
-        hasBadDisk();
-        loop.kill();
+        crew().forEach(SimulatedReplica::hasBadDisk);
+        loop().kill();
     }
 
     void losePower() {
-        hasBadDisk();
-        loop.killSilently();
+        crew().forEach(SimulatedReplica::hasBadDisk);
+        loop().killSilently();
         disk.losePower();
     }
 
@@ -118,11 +125,11 @@ final class SimulatedReplica {
     void tamperUnderWitness(Consumer<FakeDisk> change) {
         kill();
         change.accept(disk);
-        diskIsBad = true;
+        crew().forEach(mate -> mate.diskIsBad = true);
     }
 
     Disk archive() {
-        return Archive.of(disk.folder("history"));
+        return Archive.of(ownFolder().folder("history"));
     }
 
     void setArchiveAway(boolean away) {
@@ -131,7 +138,7 @@ final class SimulatedReplica {
 
     /** Makes a coming sync or write fail, which must stop the process. */
     void failDisk(boolean onSync) {
-        mayFail = true;
+        engine.expectDiskFailure();
         if (onSync) {
             disk.failNextSync();
         } else {
@@ -148,26 +155,35 @@ final class SimulatedReplica {
                         : " down");
     }
 
-    private FakeLoop launch() {
-        FakeLoop fresh = venue.world.newLoop(site + "-" + shard, site.ordinal());
-        fresh.onFailure(failure -> {
-            if (!mayFail || !(failure instanceof UncheckedIOException)) {
-                throw new IllegalStateException(this + " crashed", failure);
-            }
-            fresh.log("stops: " + failure.getMessage());
-        });
+    /** Forgets the last process. */
+    void onLaunch() {
         countDiskLookups();
         running = null;
         mayRaiseAlarm = false;
         mayDiverge = false;
-        fresh.start(self -> {
-            var trunks = new Trunks(
-                    self, venue.venue.waysOfEngine(site), venue.venue.tuning().takeoverTimeoutNs());
-            running = new ShardReplica(venue.venue, site, shard, trunks, disk, venue.settings);
-            Duty watched = ledger.watch(site, running);
-            ShardReplica unwatched = running;
-            return trunks.around(nowNs -> (mayDiverge ? unwatched : watched).work(nowNs));
-        });
-        return fresh;
+    }
+
+    void open(Crew crew, CommitLog log, AtomicLong ordersOnDisk) {
+
+        running = new ShardReplica(
+                venue.venue, site, shard, crew.loopOf(shard), ownFolder(), log, ordersOnDisk, venue.settings);
+    }
+
+    /** What to do after each turn of the present process. */
+    Runnable watch() {
+        Runnable look = ledger.watch(site, replica());
+        return () -> {
+            if (!mayDiverge) {
+                look.run();
+            }
+        };
+    }
+
+    private Disk ownFolder() {
+        return engine.isShared() ? disk.folder(folder()) : disk;
+    }
+
+    private String folder() {
+        return "shard-" + shard;
     }
 }

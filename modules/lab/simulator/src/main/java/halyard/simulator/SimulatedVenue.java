@@ -69,11 +69,16 @@ final class SimulatedVenue {
     }
 
     SimulatedVenue(FakeWorld world, int shardCount, int gatewaysInASite, Consumer<LogLine> log) {
-        this(world, shardCount, gatewaysInASite, ReplicaSettings.tiny(), log);
+        this(world, shardCount, 1, gatewaysInASite, ReplicaSettings.tiny(), log);
     }
 
     SimulatedVenue(
-            FakeWorld world, int shardCount, int gatewaysInASite, ReplicaSettings settings, Consumer<LogLine> log) {
+            FakeWorld world,
+            int shardCount,
+            int shardsInAnEngine,
+            int gatewaysInASite,
+            ReplicaSettings settings,
+            Consumer<LogLine> log) {
         this.world = world;
         this.settings = settings;
         onLog(log);
@@ -83,11 +88,11 @@ final class SimulatedVenue {
         ledgers = IntStream.range(0, shardCount)
                 .mapToObj(shard -> new Ledger(tally))
                 .toList();
-        venue = describe(world.random().nextLong(), shardCount, gatewaysInASite);
-        for (Site site : Site.values()) {
-            for (int shard = 0; shard < shardCount; shard++) {
-                replicas.add(new SimulatedReplica(this, site, shard, ledgers.get(shard)));
-            }
+        venue = describe(world.random().nextLong(), shardCount, shardsInAnEngine, gatewaysInASite);
+        for (EngineNode node : venue.engines()) {
+            var engine = new SimulatedEngine(this, node, ledgers);
+            replicas.addAll(engine.replicas);
+            engine.startIfDown();
         }
         venue.gateways().forEach(node -> gateways.add(new SimulatedGateway(world, venue, node)));
     }
@@ -309,10 +314,10 @@ final class SimulatedVenue {
     }
 
     static Venue describe(long id, int shardCount) {
-        return describe(id, shardCount, 1);
+        return describe(id, shardCount, 1, 1);
     }
 
-    private static Venue describe(long id, int shardCount, int gatewaysInASite) {
+    private static Venue describe(long id, int shardCount, int shardsInAnEngine, int gatewaysInASite) {
         List<Integer> shards = IntStream.range(0, shardCount).boxed().toList();
         List<Site> sites = List.of(Site.values());
         return new Venue(
@@ -320,11 +325,12 @@ final class SimulatedVenue {
                 shardCount,
                 sites.stream()
                         .flatMap(site -> shards.stream()
-                                .map(shard -> new EngineNode(
-                                        "engine-" + site + "-" + shard,
+                                .filter(shard -> shard % shardsInAnEngine == 0)
+                                .map(first -> new EngineNode(
+                                        site + "-" + first,
                                         site,
-                                        new Address(site.toString(), 100 + shard),
-                                        List.of(shard))))
+                                        new Address(site.toString(), 100 + first),
+                                        shards.subList(first, first + shardsInAnEngine))))
                         .toList(),
                 sites.stream()
                         .flatMap(site -> IntStream.range(0, gatewaysInASite)

@@ -41,7 +41,9 @@ public final class Simulation {
     private Simulation(long seed, Consumer<LogLine> log) {
         world = new FakeWorld(seed);
         random = world.random();
-        venue = new SimulatedVenue(world, random.nextInt(4) == 0 ? 2 : 1, filters() ? 3 : 1, settings(), log);
+        boolean isLarge = random.nextInt(4) == 0;
+        int shards = (isLarge ? 2 : 1) + (sharesEngines() ? 1 : 0);
+        venue = new SimulatedVenue(world, shards, sharesEngines() ? shards : 1, filters() ? 3 : 1, settings(), log);
         queries = new QueryAudit(venue);
         trading = new RandomTrading(venue, queries);
     }
@@ -60,6 +62,11 @@ public final class Simulation {
     /** With three gateways in a site, each gets only the events that it asks for. */
     private boolean filters() {
         return world.seed() % 3 == 0;
+    }
+
+    /** A site's shards are then one crew, on one disk. Otherwise each has a process and a machine of its own. */
+    private boolean sharesEngines() {
+        return Math.floorMod(world.seed(), 11) < 4;
     }
 
     private Tally run() {
@@ -220,8 +227,8 @@ public final class Simulation {
         world.network().heal();
         for (SimulatedReplica replica : venue.replicasIn(lost)) {
             venue.await("the refusal of " + replica, 5 * SECOND, () -> replica.isIn(Phase.DIVERGED));
-            replica.tamper(FakeDisk::wipe);
         }
+        venue.replicasIn(lost).forEach(replica -> replica.tamper(FakeDisk::wipe));
         venue.healEverything();
     }
 

@@ -39,7 +39,7 @@ abstract class Scenario {
     final FakeWorld world = new FakeWorld(7);
     final FakeNetwork network = world.network();
     final List<LogLine> log = new ArrayList<>();
-    final SimulatedVenue venue = new SimulatedVenue(world, 1, 1, settings(), log::add);
+    final SimulatedVenue venue = new SimulatedVenue(world, 1, 1, 1, settings(), log::add);
     final SimulatedReplica north = venue.replica(Site.NORTH, 0);
     final SimulatedReplica south = venue.replica(Site.SOUTH, 0);
     final SimulatedReplica west = venue.replica(Site.WEST, 0);

@@ -5,7 +5,6 @@ import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
-import halyard.journal.CommitLog;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.agrona.IoUtil;
 
@@ -91,7 +89,7 @@ final class ScratchVenue implements AutoCloseable {
             }
             GatewayNode node = scratch.venue.gateways().get(0);
             scratch.newLoop().start(loop -> {
-                var trunks = new Trunks(loop, scratch.venue.waysOfGateway(node.site()), TUNING.takeoverTimeoutNs());
+                Trunks trunks = scratch.venue.waysOfGateway(node.site()).on(loop);
                 return trunks.around(new Gateway(scratch.venue, node, trunks, GatewaySettings.DEFAULT));
             });
             return scratch;
@@ -124,9 +122,7 @@ final class ScratchVenue implements AutoCloseable {
         FileDisk disk = FileDisk.scratch(folder.resolve(site.toString()));
         loop.start(started -> {
             var crew = new Crew(venue, site, started);
-            ReplicaSettings settings = ReplicaSettings.of(TUNING);
-            var log = new CommitLog(disk, settings.journal(), 1);
-            var replica = new ShardReplica(venue, site, 0, crew.loopOf(0), disk, log, new AtomicLong(), settings);
+            ShardReplica replica = crew.open(0, disk, ReplicaSettings.of(TUNING));
             handovers.add(() -> loop.execute(replica::handOver));
             return crew.start(List.of(replica));
         });

@@ -1,0 +1,78 @@
+package halyard.simulator;
+
+import halyard.engine.Crew;
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeLoop;
+import halyard.journal.CommitLog;
+import halyard.runtime.Duty;
+import halyard.runtime.Loop;
+import halyard.venue.EngineNode;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One engine's machine: a disk that lasts, and a process that comes and goes. Its shards are one {@link Crew}. */
+final class SimulatedEngine {
+    final EngineNode node;
+    final FakeDisk disk;
+    final List<SimulatedReplica> replicas;
+
+    private final SimulatedVenue venue;
+    private @Nullable FakeLoop loop;
+    private boolean mayFail;
+
+    SimulatedEngine(SimulatedVenue venue, EngineNode node, List<Ledger> ledgersByShard) {
+        this.venue = venue;
+        this.node = node;
+        disk = venue.world.newDisk();
+        replicas = node.shards().stream()
+                .map(shard -> new SimulatedReplica(venue, this, shard, ledgersByShard.get(shard)))
+                .toList();
+    }
+
+    FakeLoop loop() {
+        return Objects.requireNonNull(loop);
+    }
+
+    /** Each shard then has a folder beside the commit log. A lone one has the top folder. */
+    boolean isShared() {
+        return node.shards().size() > 1;
+    }
+
+    void expectDiskFailure() {
+        mayFail = true;
+    }
+
+    void startIfDown() {
+        if (loop != null && loop.isAlive()) {
+            return;
+        }
+        disk.disarmPowerCut();
+        replicas.forEach(SimulatedReplica::onLaunch);
+        FakeLoop fresh = venue.world.newLoop(node.name(), node.site().ordinal());
+        loop = fresh;
+        fresh.onFailure(failure -> {
+            if (!mayFail || !(failure instanceof UncheckedIOException)) {
+                throw new IllegalStateException(replicas + " crashed", failure);
+            }
+            fresh.log("stops: " + failure.getMessage());
+        });
+        fresh.start(this::open);
+    }
+
+    private Duty open(Loop self) {
+        var crew = new Crew(venue.venue, node.site(), self);
+        var log = new CommitLog(disk, venue.settings.journal(), replicas.size());
+        var ordersOnDisk = new AtomicLong();
+        replicas.forEach(replica -> replica.open(crew, log, ordersOnDisk));
+        List<Runnable> looks = replicas.stream().map(SimulatedReplica::watch).toList();
+        Duty duty = crew.start(replicas.stream().map(SimulatedReplica::replica).toList());
+        return nowNs -> {
+            long deadlineNs = duty.work(nowNs);
+            looks.forEach(Runnable::run);
+            return deadlineNs;
+        };
+    }
+}
