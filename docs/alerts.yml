@@ -47,11 +47,26 @@ groups:
           summary: "Shard {{ $labels.shard }} holds {{ $value | humanizePercentage }} of the resting orders that it has memory for."
 
       - alert: HalyardDiskIsFilling
-        expr: min by (site) (predict_linear(halyard_replica_disk_room_bytes[10m], 3600)) < 0
+        expr: halyard_disk_time_left_seconds < 12 * 3600
+        for: 15m
+        labels: {severity: warn}
+        annotations:
+          summary: "At this pace, {{ $labels.node }}'s {{ $labels.folder }} disk has room for {{ $value | humanizeDuration }}."
+
+      # A closed market has no pace, so this warns before it opens.
+      - alert: HalyardDiskIsLow
+        expr: halyard_disk_free_bytes / halyard_disk_size_bytes < 0.15
         for: 2m
         labels: {severity: warn}
         annotations:
-          summary: "At this pace, an engine's disk in {{ $labels.site }} is nearly full within an hour."
+          summary: "Only {{ $value | humanizePercentage }} of {{ $labels.node }}'s {{ $labels.folder }} disk is free."
+
+      - alert: HalyardDiskWillBeFull
+        expr: halyard_disk_time_left_seconds < 2 * 3600
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "At this pace, {{ $labels.node }}'s {{ $labels.folder }} disk has room for only {{ $value | humanizeDuration }}."
 
       - alert: HalyardShardKeepsMoving
         expr: max by (shard) (changes(halyard_replica_epoch[10m])) > 4

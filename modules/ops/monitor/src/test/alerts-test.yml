@@ -109,12 +109,28 @@ tests:
       - {series: 'halyard_replica_phase{shard="0",site="west",phase="backup"}', values: 1x36}
       - {series: 'halyard_replica_open_orders{shard="0",site="north"}', values: 200+10x36}
       - {series: 'halyard_replica_order_capacity{shard="0",site="north"}', values: 1000x36}
-      - {series: 'halyard_replica_disk_room_bytes{shard="0",site="north"}', values: 1000000-100x36}
-      - {series: 'halyard_replica_disk_room_bytes{shard="0",site="west"}', values: 10000-100x36}
+      - {series: 'halyard_disk_time_left_seconds{folder="data",site="north"}', values: 90000x36}
+      - {series: 'halyard_disk_time_left_seconds{folder="data",site="west"}', values: 7250-5x36}
     promql_expr_test:
       - {eval_time: 2m, expr: *firing, exp_samples: []}
       - eval_time: 3m
         expr: *firing
         exp_samples:
           - {labels: '{alertname="HalyardBooksAreFilling",shard="0"}', value: 1}
-          - {labels: '{alertname="HalyardDiskIsFilling",site="west"}', value: 1}
+          - {labels: '{alertname="HalyardDiskWillBeFull",site="west"}', value: 1}
+
+  - name: an archive has ten hours left, and an idle disk little space
+    interval: 1m
+    input_series:
+      - {series: 'halyard_replica_phase{shard="0",site="north",phase="primary"}', values: 1x20}
+      - {series: 'halyard_replica_phase{shard="0",site="south",phase="backup"}', values: 1x20}
+      - {series: 'halyard_replica_phase{shard="0",site="west",phase="backup"}', values: 1x20}
+      - {series: 'halyard_disk_time_left_seconds{folder="archive",site="north"}', values: 36000-60x20}
+      - {series: 'halyard_disk_size_bytes{folder="data",site="west"}', values: 1000x20}
+      - {series: 'halyard_disk_free_bytes{folder="data",site="west"}', values: 140x20}
+    promql_expr_test:
+      - eval_time: 16m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="HalyardDiskIsFilling",site="north"}', value: 1}
+          - {labels: '{alertname="HalyardDiskIsLow",site="west"}', value: 1}

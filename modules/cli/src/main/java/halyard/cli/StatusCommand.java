@@ -1,18 +1,30 @@
 package halyard.cli;
 
 import halyard.admin.VenueOption;
+import halyard.admin.Wait;
+import halyard.monitor.ShardState;
 import halyard.testbed.ClusterFolder;
 import halyard.testbed.ClusterStatus;
 import halyard.testbed.Json;
 import halyard.testbed.LocalCluster;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(name = "status", description = "Shows a venue's shards, and a local cluster's nodes and faults.")
-final class StatusCommand implements Runnable {
+final class StatusCommand implements Callable<Integer> {
+    private static final int HALTED = 3;
+
+    /** A takeover is no halt. */
+    private static final Duration TAKEOVER_LIMIT = Duration.ofSeconds(2);
+
     @ArgGroup
     VenueOption where = new VenueOption();
 
@@ -23,10 +35,34 @@ final class StatusCommand implements Runnable {
     CommandSpec spec = CommandSpec.create();
 
     @Override
-    public void run() {
-        ClusterStatus status = where.file == null
+    public Integer call() {
+        PrintWriter out = spec.commandLine().getOut();
+        if (json) {
+            // Programs poll this through faults, and read the primaries from it.
+            out.println(Json.text(look()));
+            return ExitCode.OK;
+        }
+        ClusterStatus status =
+                Wait.poll(TAKEOVER_LIMIT, this::look, seen -> halted(seen).isEmpty());
+        status.lines().forEach(out::println);
+        List<Integer> halted = halted(status);
+        if (halted.isEmpty()) {
+            return ExitCode.OK;
+        }
+        spec.commandLine().getErr().println("halyard: these shards have no primary, and take no orders: " + halted);
+        return HALTED;
+    }
+
+    private static List<Integer> halted(ClusterStatus status) {
+        return status.shards().stream()
+                .filter(shard -> shard.primary() == null)
+                .map(ShardState::id)
+                .toList();
+    }
+
+    private ClusterStatus look() {
+        return where.file == null
                 ? new LocalCluster(new ClusterFolder(where.folder)).status()
                 : ClusterStatus.ofShards(where.read());
-        spec.commandLine().getOut().println(json ? Json.text(status) : String.join("\n", status.lines()));
     }
 }

@@ -81,6 +81,11 @@ class ClusterCommandsTest {
         awaitStatus(status -> status.at("/shards/0/replicas/1/phase").asText().equals("recovering")
                 && status.at("/shards/0/primary").isNull());
 
+        Run halted = Run.of("status", "--dir", folder);
+        halted.failsWith("no primary, and take no orders: [0]");
+        assertThat(halted.status()).isEqualTo(3);
+        assertThat(halted.out()).contains("recovering");
+
         Run refused = Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west");
         refused.failsWith("--accept-loss");
         assertThat(refused.out()).contains("lost for good");

@@ -248,6 +248,52 @@ class ControlCommandsTest {
 
     @Test
     @Order(6)
+    void everySiteListsTheChangesWithWhoMadeThemAndThePrimaryLogsThem() throws IOException, InterruptedException {
+        run("credentials operator-ann").succeeds();
+        Path usual = new VenueFolder(folder).credentialsOf("operator");
+        Path aside = Files.move(usual, folder.resolve("aside"));
+        while (run("status --json").out().contains("unreachable")) {
+            Thread.sleep(100);
+        }
+        run("instrument cancel-only I0007").succeeds();
+        Files.move(aside, usual);
+
+        String listed = controlsIn(Site.NORTH);
+        assertThat(listed.lines().map(line -> line.replaceAll("^[0-9T:.-]+Z,|(,[0-9]+){3}$", "")))
+                .contains(
+                        "operator,listed,Acme,tick=0.05 lot=10",
+                        "operator,limits,Acme,max-quantity=500 min-price=9.00 max-price=11.00",
+                        "operator,halted,I2400,",
+                        "operator,open,I2400,",
+                        "operator,blocked,firm-2,",
+                        "operator,unblocked,firm-2,",
+                        "operator,rate,firm-4,per-second=2",
+                        "operator-ann,cancel_only,I0007,")
+                .noneMatch(line -> line.startsWith(","));
+        assertThat(List.of(controlsIn(Site.SOUTH), controlsIn(Site.WEST))).containsOnly(listed);
+        assertThat(JournalCommandTest.journal("controls", "--dir", folder, "--to", "2020-01-01")
+                        .succeeds())
+                .hasLineCount(1);
+
+        var logs = new StringBuilder();
+        for (Site site : Site.values()) {
+            logs.append(Files.readString(folder.resolve("logs/" + site + "-engine.log")));
+        }
+        assertThat(logs.toString())
+                .contains(
+                        "journals for operator: halted instrument 1,3,5,",
+                        "journals for operator: up to 50 lots at 180 to 220 ticks on instrument",
+                        "journals for operator: blocked firm 2",
+                        "journals for operator-ann: cancel-only instrument 7");
+    }
+
+    private static String controlsIn(Site site) {
+        return JournalCommandTest.journal("controls", "--dir", folder, "--site", site)
+                .succeeds();
+    }
+
+    @Test
+    @Order(7)
     void whenASiteDiesOnlyTheSessionThatStaysAwayLosesItsOrders() throws InterruptedException {
         Duration grace = Duration.ofSeconds(3);
         try (HalyardClient mover = builder(5, 1).cancelOnDisconnect(grace).connect()) {

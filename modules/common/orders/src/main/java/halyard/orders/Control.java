@@ -8,6 +8,7 @@ public sealed interface Control
         permits Setting,
                 Control.StartMassCancel,
                 Control.Disconnect,
+                Control.Signature,
                 Control.CancelOrder,
                 Control.EndSweep,
                 Control.Swept {
@@ -16,6 +17,19 @@ public sealed interface Control
 
     /** Starts a sweep of a session's orders if it has a {@link Setting.Guard}, and ends the guard. */
     record Disconnect(int session) implements Control {}
+
+    /**
+     * Says who gave the next settings of its epoch, guards aside. It changes nothing.
+     *
+     * @param operator empty on a venue without credentials
+     */
+    record Signature(String operator, int settings) implements Control {
+        public Signature {
+            if (!operator.matches("[!-~]{0,64}")) {
+                throw new IllegalArgumentException("an operator's name is up to 64 printable ASCII characters");
+            }
+        }
+    }
 
     /** Cancels one order if it is still open. Its event is then that of an ordinary cancel. */
     record CancelOrder(long sweep, int account, int instrument, ClientId id) implements Control {}

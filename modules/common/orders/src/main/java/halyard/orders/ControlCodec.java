@@ -20,6 +20,7 @@ final class ControlCodec {
     private static final int SEEDED = FIRST_TAG + 12;
     private static final int LIMITS = FIRST_TAG + 13;
     private static final int DAY_END = FIRST_TAG + 15;
+    private static final int SIGNATURE = FIRST_TAG + 16;
     private static final TradingState[] STATES = TradingState.values();
 
     private ControlCodec() {}
@@ -33,6 +34,10 @@ final class ControlCodec {
             start.request().write(out);
         } else if (control instanceof Control.Disconnect disconnect) {
             write(out, DISCONNECT, disconnect.session());
+        } else if (control instanceof Control.Signature signature) {
+            write(out, SIGNATURE);
+            writeText(signature.operator(), out);
+            out.writeVarLong(signature.settings());
         } else if (control instanceof Control.EndSweep end) {
             write(out, END_SWEEP, end.sweep());
         } else if (control instanceof Control.Swept swept) {
@@ -63,6 +68,7 @@ final class ControlCodec {
                 case DISCONNECT -> new Control.Disconnect(in.readVarInt());
                 case CANCEL_ORDER ->
                     new Control.CancelOrder(in.readVarLong(), in.readVarInt(), in.readVarInt(), readId(in));
+                case SIGNATURE -> new Control.Signature(readText(in), in.readVarInt());
                 case END_SWEEP -> new Control.EndSweep(in.readVarLong());
                 case SWEPT ->
                     new Control.Swept(

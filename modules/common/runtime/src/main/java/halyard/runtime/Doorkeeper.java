@@ -70,11 +70,9 @@ final class Doorkeeper {
             String digest = digestOfPeer(session);
             Set<Role> roles = review().rolesOf(digest);
             if (!roles.isEmpty()) {
-                admit(
-                        channel,
-                        newLink.apply(channel),
-                        roles,
-                        () -> reviewed.rolesOf(digest).equals(roles));
+                NettyLink link = newLink.apply(channel);
+                link.setMemberName(reviewed.namesByDigest().getOrDefault(digest, ""));
+                admit(channel, link, roles, () -> reviewed.rolesOf(digest).equals(roles));
             }
             return !roles.isEmpty();
         });

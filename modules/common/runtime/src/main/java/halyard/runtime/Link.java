@@ -15,6 +15,11 @@ public interface Link {
         return true;
     }
 
+    /** On an accepted link, the venue file's name for the credentials that the other end showed. Empty if there is none. */
+    default String memberName() {
+        return "";
+    }
+
     /**
      * On an accepted link, the frame being delivered came no earlier than this, on the loop's clock. Where no input
      * can wait unseen, it is the end of time.

@@ -43,6 +43,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private @Nullable LinkHandler handler;
     private @Nullable InputClock inputClock;
     private Set<Role> roles = Set.of();
+    private String memberName = "";
     private boolean awaitsFlush;
     private boolean backlogWasSeen;
 
@@ -88,6 +89,15 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     void setRoles(Set<Role> proven) {
         roles = proven;
+    }
+
+    void setMemberName(String proven) {
+        memberName = proven;
+    }
+
+    @Override
+    public String memberName() {
+        return memberName;
     }
 
     void attach(SocketChannel socket) {

@@ -8,7 +8,12 @@ import java.util.Set;
  *
  * @param callees by the address that this process's code dials, which a replaced machine no longer has
  */
-public record Roster(Map<String, Set<Role>> rolesByDigest, Map<Address, Callee> callees) {
+public record Roster(
+        Map<String, Set<Role>> rolesByDigest, Map<Address, Callee> callees, Map<String, String> namesByDigest) {
+    public Roster(Map<String, Set<Role>> rolesByDigest, Map<Address, Callee> callees) {
+        this(rolesByDigest, callees, Map.of());
+    }
+
     /**
      * Who must answer a dial, and where.
      *

@@ -202,7 +202,9 @@ public final class Credentials {
                 }
             }
         }
-        return new Roster(Map.copyOf(roles), Map.copyOf(callees));
+        Map<String, String> names = new HashMap<>();
+        latest.digests.forEach((member, digest) -> names.put(digest, member));
+        return new Roster(Map.copyOf(roles), Map.copyOf(callees), Map.copyOf(names));
     }
 
     private @Nullable Site siteOf(String name) {

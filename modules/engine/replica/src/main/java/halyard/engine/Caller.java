@@ -203,7 +203,7 @@ final class Caller implements LinkHandler {
             }
             case ChangeRulesDecoder.TEMPLATE_ID -> {
                 require(Role.OPERATOR);
-                desk.controls.onCommand(request.settings(), replies);
+                desk.controls.onCommand(link.memberName(), request.settings(), replies);
             }
             case HandoverDecoder.TEMPLATE_ID -> {
                 require(Role.OPERATOR);

@@ -18,14 +18,14 @@ final class Controls {
     private static final long RETRY_NS = 1_000_000;
 
     private static final class Command {
-        final ArrayDeque<Setting> left;
+        final ArrayDeque<Control> left;
         /** Null for a seed. */
         final @Nullable Replies replies;
 
         long lastBatch;
 
-        Command(List<Setting> settings, @Nullable Replies replies) {
-            left = new ArrayDeque<>(settings);
+        Command(List<? extends Control> entries, @Nullable Replies replies) {
+            left = new ArrayDeque<>(entries);
             this.replies = replies;
         }
 
@@ -61,14 +61,19 @@ final class Controls {
     }
 
     /** Answers once the settings are final. Throws {@link IllegalArgumentException} for one that can't be this shard's. */
-    void onCommand(List<Setting> settings, Replies replies) {
+    void onCommand(String operator, List<Setting> settings, Replies replies) {
         settings.forEach(this::requireValid);
         if (!isOpen()) {
             replies.commandResult("it is not the primary");
         } else if (commands.size() >= MAX_COMMANDS) {
             replies.commandResult("too many commands are waiting");
         } else {
-            commands.add(new Command(settings, replies));
+            var command = new Command(settings, replies);
+            if (!settings.isEmpty()) {
+                command.left.addFirst(new Control.Signature(operator, settings.size()));
+                loop.log(ChangeLine.of(operator, settings));
+            }
+            commands.add(command);
         }
     }
 
@@ -176,9 +181,9 @@ final class Controls {
         return nowNs + RETRY_NS;
     }
 
-    private boolean hasRoomFor(Setting setting) {
+    private boolean hasRoomFor(Control entry) {
         return sequencer.hasRoom(true)
-                && (!(setting instanceof Setting.Block) || sequencer.sweepRoom().admitsBlock());
+                && (!(entry instanceof Setting.Block) || sequencer.sweepRoom().admitsBlock());
     }
 
     private void requireValid(Setting setting) {

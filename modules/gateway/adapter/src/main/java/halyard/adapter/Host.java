@@ -6,6 +6,7 @@ import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 import halyard.venue.VenueWatch;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -15,12 +16,22 @@ import java.util.function.Consumer;
  * What an adapter knows of the node that it runs in. Safe from any thread.
  *
  * @param meters of each interface of a gateway, by its name: {@code binary}, {@code http} or {@code fix}
+ * @param folders those that an engine fills, by their use: {@code data} or {@code archive}
  * @param onFailure hears the exception that stopped an adapter's loop
  */
 public record Host(
-        String name, Site site, VenueWatch venue, Map<String, Meters> meters, Consumer<Throwable> onFailure) {
+        String name,
+        Site site,
+        VenueWatch venue,
+        Map<String, Meters> meters,
+        Map<String, Path> folders,
+        Consumer<Throwable> onFailure) {
     public Host(String name, Site site, VenueWatch venue, Consumer<Throwable> onFailure) {
-        this(name, site, venue, new ConcurrentSkipListMap<>(), onFailure);
+        this(name, site, venue, new ConcurrentSkipListMap<>(), Map.of(), onFailure);
+    }
+
+    public Host withFolders(Map<String, Path> filled) {
+        return new Host(name, site, venue, meters, filled, onFailure);
     }
 
     public void start(Map<Service, Address> services) {

@@ -10,20 +10,23 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjDoubleConsumer;
+import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
 
 /** An engine's pages. They ask its replicas as a gateway would, so one whose thread is stuck shows as unreachable. */
 final class EngineMonitor {
     private final EngineNode node;
+    private final List<DiskWatch> disks;
     private final long riskyLagBytes;
 
-    private EngineMonitor(Venue venue, EngineNode node) {
+    private EngineMonitor(Venue venue, EngineNode node, List<DiskWatch> disks) {
+        this.disks = disks;
         this.node = node;
         riskyLagBytes = ReplicaSettings.of(venue.tuning()).riskyLagBytes();
     }
 
-    static ReplicaWatch serve(Venue venue, EngineNode node, Loop loop, Routes routes) {
-        var monitor = new EngineMonitor(venue, node);
+    static ReplicaWatch serve(Venue venue, EngineNode node, List<DiskWatch> disks, Loop loop, Routes routes) {
+        var monitor = new EngineMonitor(venue, node, disks);
         var watch = new ReplicaWatch(venue, node.site(), node.shards(), List.of(node.site()), loop);
         routes.open("/readyz", reply -> watch.look(seen -> reply.accept(Reply.readiness(monitor.isReady(seen)))));
         routes.forOperators("/metrics", reply -> watch.look(seen -> reply.accept(monitor.metrics(seen))));
@@ -78,7 +81,32 @@ final class EngineMonitor {
                 "halyard_replica_takeover_at_risk",
                 "1 while it lags so far that its takeover might need over 2 seconds.",
                 each(seen, state -> isAtRisk(state) ? 1 : 0));
+        metrics.gauge(
+                "halyard_disk_size_bytes",
+                "The size of the disk that a folder is on.",
+                eachDisk((use, disk) -> disk.sizeBytes()));
+        metrics.gauge("halyard_disk_free_bytes", "The free space there.", eachDisk((use, disk) -> disk.freeBytes()));
+        metrics.gauge(
+                "halyard_disk_time_left_seconds",
+                "Until it has no room, at the pace of the last 15 minutes.",
+                eachDisk((use, disk) -> disk.secondsToFill(roomOn(use, disk, seen))));
         return metrics.toReply();
+    }
+
+    /** Orders are refused long before the data disk is quite full. */
+    private static long roomOn(String use, DiskWatch.Reading disk, List<Sighting> seen) {
+        return seen.stream()
+                .filter(replica -> use.equals("data") && replica.state().phase() != Standing.UNREACHABLE)
+                .mapToLong(replica -> replica.state().diskRoomBytes())
+                .min()
+                .orElse(disk.freeBytes());
+    }
+
+    private Consumer<ObjDoubleConsumer<Labels>> eachDisk(ToDoubleBiFunction<String, DiskWatch.Reading> value) {
+        return point -> disks.forEach(disk -> disk.latest()
+                .ifPresent(reading -> point.accept(
+                        Labels.of("node", node.name(), "site", node.site().toString(), "folder", disk.use),
+                        value.applyAsDouble(disk.use, reading))));
     }
 
     /** A replica that doesn't answer has no numbers, rather than zeros. */

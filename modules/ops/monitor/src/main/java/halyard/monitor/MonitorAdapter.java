@@ -25,7 +25,8 @@ public final class MonitorAdapter implements Adapter {
             ReplicaWatch watch = host.venue().current().engines().stream()
                     .filter(engine -> engine.name().equals(host.name()))
                     .findAny()
-                    .map(engine -> EngineMonitor.serve(host.venue().current(), engine, loop, routes))
+                    .map(engine -> EngineMonitor.serve(
+                            host.venue().current(), engine, DiskWatch.start(host.folders()), loop, routes))
                     .orElseGet(() -> GatewayMonitor.serve(host, loop, routes));
             loop.sockets().listenForClients(address, new HttpServer(routes, loop)::accept);
             return watch;

@@ -17,9 +17,13 @@ class EngineMonitorTest {
     private final FakeShard shard = new FakeShard();
     private final Routes routes = new Routes("the-key"::equals);
 
+    private final DiskWatch data = new DiskWatch("data");
+    private final DiskWatch archive = new DiskWatch("archive");
+
     EngineMonitorTest() {
         shard.newLoop(Site.SOUTH)
-                .start(loop -> EngineMonitor.serve(VENUE, VENUE.engines().get(1), loop, routes));
+                .start(loop ->
+                        EngineMonitor.serve(VENUE, VENUE.engines().get(1), List.of(data, archive), loop, routes));
     }
 
     @Test
@@ -47,6 +51,29 @@ class EngineMonitorTest {
                 .contains(
                         "halyard_replica_order_capacity{shard=\"0\",site=\"south\"} 8.0",
                         "halyard_replica_disk_room_bytes{shard=\"0\",site=\"south\"} -100.0");
+    }
+
+    @Test
+    void theTimeLeftFollowsTheLatestPaceAndEndsAtTheDataDisksReserve() {
+        shard.startScriptedBackup(Site.SOUTH);
+        String labels = "{folder=\"archive\",node=\"" + VENUE.engines().get(1).name() + "\",site=\"south\"} ";
+        long minuteNs = 60_000 * MS;
+        assertThat(get("/metrics")).doesNotContain("halyard_disk_free_bytes{");
+
+        data.add(0, 90_000, 80_000);
+        archive.add(0, 90_000, 80_000);
+        archive.add(10 * minuteNs, 90_000, 80_000);
+        assertThat(get("/metrics"))
+                .contains(
+                        "halyard_disk_time_left_seconds" + labels + "+Inf",
+                        "halyard_disk_time_left_seconds" + labels.replace("archive", "data") + "0.0");
+
+        archive.add(20 * minuteNs, 90_000, 74_000);
+        assertThat(get("/metrics"))
+                .contains(
+                        "halyard_disk_size_bytes" + labels + "90000.0",
+                        "halyard_disk_free_bytes" + labels + "74000.0",
+                        "halyard_disk_time_left_seconds" + labels + "7400.0");
     }
 
     @Test

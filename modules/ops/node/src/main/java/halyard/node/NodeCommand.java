@@ -73,7 +73,8 @@ public class NodeCommand implements Runnable {
                 WarmUp.startBeside(venue, NodeKind.ENGINE, securityOf(watch));
                 // A shard needs this replica more than anyone needs its metrics.
                 startServices(
-                        new Host(name, engine.site(), watch, failure -> log("has stopped a service: " + failure)),
+                        new Host(name, engine.site(), watch, failure -> log("has stopped a service: " + failure))
+                                .withFolders(Map.of("data", folder)),
                         engine.services());
                 EngineProcess.run(venue, engine, folder);
             }));

@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             JournalBookCommand.class,
             JournalTraceCommand.class,
             JournalTradesCommand.class,
+            JournalControlsCommand.class,
             JournalBackupCommand.class,
         })
 public final class JournalCommand {

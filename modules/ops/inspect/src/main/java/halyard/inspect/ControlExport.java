@@ -1,0 +1,127 @@
+package halyard.inspect;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Control;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.venue.Instrument;
+import halyard.venue.Step;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Writes what operators changed as CSV, one shard after another, each in the order in which it took effect. */
+public final class ControlExport {
+    private static final String HEADER = "time,operator,change,subject,detail,shard,epoch,position";
+    private static final String NONE = "none";
+
+    private record Change(String kind, String subject, String detail) {}
+
+    private final Names names;
+    private final CsvWriter csv;
+    private final Consumer<String> notes;
+    private final EventReader event = new EventReader();
+
+    private String operator = "";
+    private int signedSettings;
+    private long count;
+
+    public ControlExport(Names names, Writer out, Consumer<String> notes) {
+        this.names = names;
+        this.notes = notes;
+        csv = Cells.writer(out, HEADER);
+    }
+
+    public long count() {
+        return count;
+    }
+
+    /** Writes the changes that are stamped from {@code fromMicros} and before {@code toMicros}. */
+    public void write(Replica replica, long fromMicros, long toMicros) throws IOException {
+        try (var blocks = Blocks.near(replica, 1, notes)) {
+            while (blocks.next()) {
+                event.wrapBlock(blocks.buffer(), blocks.block());
+                boolean wanted = event.timeMicros >= fromMicros && event.timeMicros < toMicros;
+                while (event.next()) {
+                    if (event.kind == EventKind.EPOCH_START) {
+                        signedSettings = 0;
+                    } else if (event.kind == EventKind.CONTROL) {
+                        onControl(Objects.requireNonNull(event.control), replica.shard(), wanted);
+                    }
+                }
+            }
+        } finally {
+            csv.flush();
+        }
+    }
+
+    private void onControl(Control control, int shard, boolean wanted) {
+        if (control instanceof Control.Signature signature) {
+            operator = signature.operator();
+            signedSettings = signature.settings();
+        } else if (control instanceof Setting setting && !(setting instanceof Setting.Guard)) {
+            boolean signed = signedSettings > 0;
+            signedSettings -= signed ? 1 : 0;
+            // Unsigned definitions come from a venue file. Other unsigned settings are those that 0.1.0 stored.
+            if (wanted && (signed || !(setting instanceof Setting.Definition))) {
+                writeRow(signed ? operator : "", describe(setting), shard);
+            }
+        }
+    }
+
+    private void writeRow(String who, Change change, int shard) {
+        csv.writeRecord(
+                Cells.time(event.timeMicros),
+                Cells.text(who),
+                change.kind,
+                change.subject,
+                change.detail,
+                Integer.toString(shard),
+                Integer.toString(event.epoch),
+                Long.toString(event.position));
+        count++;
+    }
+
+    private Change describe(Setting setting) {
+        if (setting instanceof Setting.Trading trading) {
+            return new Change(Cells.word(trading.state()), symbolOf(setting), "");
+        }
+        if (setting instanceof Setting.Limits limits) {
+            return new Change("limits", symbolOf(setting), describeLimits(limits));
+        }
+        if (setting instanceof Setting.Block block) {
+            return new Change(block.blocked() ? "blocked" : "unblocked", firmOf(setting), "");
+        }
+        if (setting instanceof Setting.Rate rate) {
+            return new Change("rate", firmOf(setting), "per-second=" + (rate.isDefault() ? NONE : rate.perSecond()));
+        }
+        if (setting instanceof Setting.Listing listing) {
+            return new Change(
+                    "listed", Cells.text(listing.symbol()), "tick=" + listing.tick() + " lot=" + listing.lot());
+        }
+        return new Change("other", "", Cells.text(setting));
+    }
+
+    private String describeLimits(Setting.Limits limits) {
+        Instrument instrument = names.instrument(limits.instrument());
+        Setting.Limits widest = Setting.Limits.widest(limits.instrument());
+        return "max-quantity=" + format(instrument.lot(), limits.maxQuantity(), widest.maxQuantity())
+                + " min-price=" + format(instrument.tick(), limits.minPrice(), widest.minPrice())
+                + " max-price=" + format(instrument.tick(), limits.maxPrice(), widest.maxPrice());
+    }
+
+    private static String format(Step step, long steps, long widest) {
+        return steps == widest ? NONE : step.format(steps);
+    }
+
+    private String symbolOf(Setting setting) {
+        return Cells.text(names.instrument(setting.subject()).symbol());
+    }
+
+    private String firmOf(Setting setting) {
+        return names.firmOf(SessionKey.of(setting.subject(), 0));
+    }
+}
