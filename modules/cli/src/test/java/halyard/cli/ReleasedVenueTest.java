@@ -1,0 +1,116 @@
+package halyard.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.client.HalyardClient;
+import halyard.client.Request;
+import halyard.orders.Outcome;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.testbed.ClusterPlan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Upgrades a venue that a release's own processes wrote, and whose engines were killed under load. */
+@Timeout(300)
+class ReleasedVenueTest {
+    private static final Pattern STORED_PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:|\"port\" : )636(\\d\\d)");
+
+    @TempDir
+    Path folder = Path.of("");
+
+    @AfterEach
+    void stop() {
+        run("down");
+    }
+
+    @Test
+    void theFirstReleasesVenueOpensWhole() throws IOException, InterruptedException {
+        unzip(Path.of("src/test/releases/0.1.0.zip"));
+        moveToFreePorts();
+        List<String> expected = Files.readAllLines(folder.resolve("expected.txt"));
+        assertThat(expected.stream().map(line -> line.split(" ")[0]))
+                .contains("book", "update", "reports", "fill", "cancelled", "open", "outcome");
+
+        run("up").succeeds();
+
+        for (Site site : Site.values()) {
+            assertThat(new StoredVenue(folder, site).describe())
+                    .as("from " + site)
+                    .isEqualTo(expected);
+            assertThat(Files.readString(folder.resolve("logs/" + site + "-engine.log")))
+                    .containsPattern("shard-0 starts at position [1-9]")
+                    .doesNotContainPattern("damaged|ignores|copies");
+        }
+        assertThat(run("firm show").succeeds())
+                .containsPattern("firm-2 .* blocked")
+                .containsPattern("firm-4 .* 5,?000/s");
+        assertThat(run("instrument show ACME I0002 I0003").succeeds())
+                .containsPattern("ACME .* 0.05 +10 +open")
+                .containsPattern("I0002 .* open +25 +0.95 +1.05")
+                .containsPattern("I0003 .* halted")
+                .contains("--renew");
+        run("instrument limits --all --renew").succeeds();
+        assertThat(run("instrument show I0002").succeeds())
+                .containsPattern("25 +0.95 +1.05")
+                .doesNotContain("--renew");
+        try (HalyardClient client =
+                new StoredVenue(folder, Site.NORTH).builder(1).connect()) {
+            assertThat(client.submit(Request.limit(1, "ACME", "after", Side.BUY, 1, 1))
+                            .join()
+                            .outcome())
+                    .isEqualTo(Outcome.RESTED);
+        }
+        assertThat(JournalCommandTest.journal("controls", "--dir", folder).succeeds())
+                .contains("Z,,halted,I0003,", "Z,operator,limits,I0002,");
+        run("down").succeeds();
+        JournalCommandTest.journal("verify", "--dir", folder).succeeds();
+        JournalCommandTest.journal("compare", "--dir", folder).succeeds();
+    }
+
+    /** Credentials name their node's address, so {@code up} is left to make new ones. */
+    private void moveToFreePorts() throws IOException {
+        int base = Objects.requireNonNull(
+                new ClusterPlan(4, null, null, null).onFreePorts().basePort());
+        for (Path file : List.of(folder.resolve("venue.toml"), folder.resolve("links.json"))) {
+            String text = Files.readString(file).replaceFirst("(?s)\\[credentials].*?\n\n", "");
+            Files.writeString(
+                    file,
+                    STORED_PORT
+                            .matcher(text)
+                            .replaceAll(port -> Integer.toString(base + Integer.parseInt(port.group(1)))));
+        }
+    }
+
+    private void unzip(Path archive) throws IOException {
+        try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Path path = folder.resolve(entry.getName());
+                if (entry.isDirectory()) {
+                    Files.createDirectories(path);
+                } else {
+                    Files.copy(zip, path);
+                    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-------"));
+                }
+            }
+        }
+    }
+
+    private Run run(String words) {
+        return Run.of(Stream.concat(Arrays.stream(words.split(" ")), Stream.of("--dir", folder))
+                .toArray());
+    }
+}
