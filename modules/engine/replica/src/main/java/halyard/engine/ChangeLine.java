@@ -14,8 +14,8 @@ final class ChangeLine {
     static String of(String operator, List<Setting> settings) {
         Map<String, StringJoiner> subjects = new LinkedHashMap<>();
         for (Setting setting : settings) {
-            subjects.computeIfAbsent(describe(setting), change -> new StringJoiner(",", change + " ", ""))
-                    .add(Integer.toString(setting.subject()));
+            subjects.computeIfAbsent(describe(setting), change -> new StringJoiner(",", change, ""))
+                    .add(setting.subject() == 0 ? "" : Integer.toString(setting.subject()));
         }
         var line = new StringJoiner("; ", "journals for " + (operator.isEmpty() ? "an operator" : operator) + ": ", "");
         subjects.values().forEach(change -> line.add(change.toString()));
@@ -24,23 +24,23 @@ final class ChangeLine {
 
     private static String describe(Setting setting) {
         if (setting instanceof Setting.Trading trading) {
-            return trading.state().name().toLowerCase(Locale.ROOT).replace('_', '-') + " instrument";
+            return trading.state().name().toLowerCase(Locale.ROOT).replace('_', '-') + " instrument ";
         }
         if (setting instanceof Setting.Limits limits) {
             return limits.isDefault()
-                    ? "no limits on instrument"
+                    ? "no limits on instrument "
                     : "up to " + limits.maxQuantity() + " lots at " + limits.minPrice() + " to " + limits.maxPrice()
-                            + " ticks on instrument";
+                            + " ticks on instrument ";
         }
         if (setting instanceof Setting.Block block) {
-            return block.blocked() ? "blocked firm" : "unblocked firm";
+            return block.blocked() ? "blocked firm " : "unblocked firm ";
         }
         if (setting instanceof Setting.Rate rate) {
-            return (rate.isDefault() ? "no rate limit" : rate.perSecond() + " a second") + " for firm";
+            return (rate.isDefault() ? "no rate limit" : rate.perSecond() + " a second") + " for firm ";
         }
         if (setting instanceof Setting.Listing listing) {
-            return listing.symbol() + " listed as instrument";
+            return listing.symbol() + " listed as instrument ";
         }
-        return setting + " of";
+        return setting instanceof Setting.DayEnd end ? "the end of day " + end.day() : setting + " of ";
     }
 }

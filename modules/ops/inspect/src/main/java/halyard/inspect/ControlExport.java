@@ -102,6 +102,9 @@ public final class ControlExport {
             return new Change(
                     "listed", Cells.text(listing.symbol()), "tick=" + listing.tick() + " lot=" + listing.lot());
         }
+        if (setting instanceof Setting.DayEnd end) {
+            return new Change("end_of_day", "", "day=" + end.day());
+        }
         return new Change("other", "", Cells.text(setting));
     }
 
