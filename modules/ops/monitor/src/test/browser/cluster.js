@@ -44,7 +44,7 @@ export class Cluster {
    * @param {...string} options
    */
   async halyard(command, ...options) {
-    return (await run(HALYARD, [command, "--dir", this.folder, ...options])).stdout;
+    return (await run(HALYARD, [...command.split(" "), "--dir", this.folder, ...options])).stdout;
   }
 
   startLoad() {

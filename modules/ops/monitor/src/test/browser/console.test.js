@@ -112,6 +112,16 @@ test("an answer that comes after the symbol has changed is dropped", async () =>
   await seesTheBookMove();
 });
 
+test("halts show without a key, for as long as they last", async () => {
+  /** @param {...string} words */
+  const instrument = (...words) => cluster.halyard(`instrument ${words[0]}`, ...words.slice(1));
+  await instrument("halt", "--all");
+  await instrument("cancel-only", "I0002");
+  await sees("#halts", /^Halted: (I\d+, ){5}I\d+ and 2,393 more · Cancel-only: I0002$/);
+  await instrument("open", "--all");
+  await page.locator("#halts").waitFor({ state: "hidden" });
+});
+
 test("an operator sees the sites, the primaries and the traffic", async () => {
   const buffer = Buffer.from(`\ufeff${key}\r\n`);
   await page.setInputFiles("#key-file", { name: "operator.key", mimeType: "text/plain", buffer });

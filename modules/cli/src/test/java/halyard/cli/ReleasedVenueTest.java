@@ -42,7 +42,7 @@ class ReleasedVenueTest {
         unzip(Path.of("src/test/releases/0.1.0.zip"));
         moveToFreePorts();
         List<String> expected = Files.readAllLines(folder.resolve("expected.txt"));
-        assertThat(expected.stream().map(line -> line.split(" ")[0]))
+        assertThat(expected.stream().map(line -> line.substring(0, line.indexOf(' '))))
                 .contains("book", "update", "reports", "fill", "cancelled", "open", "outcome");
 
         run("up").succeeds();

@@ -13,6 +13,7 @@
  * @typedef {{id: number, epoch: number, primary: Site | null, replicas: Replica[]}} Shard
  * @typedef {{site: Site, shards: Shard[], roundTripMs: Partial<Record<Site, number>>}} View
  * @typedef {{instruments: {instrument: string}[]}} Instruments
+ * @typedef {{statuses: {instrument: string, state: string}[]}} Statuses
  * @typedef {{price: string, quantity: string, orders: number}} Level
  * @typedef {{sequence: string, bids: Level[], asks: Level[]}} Depth
  * @typedef {{sequence: string, time_micros: string, price: string, quantity: string, taker_side: string}} Trade

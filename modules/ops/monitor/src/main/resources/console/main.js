@@ -1,5 +1,6 @@
 import { AnyOf, PERIOD_MS, get, isWrongKey } from "./api.js";
 import { byId, typedById } from "./dom.js";
+import { showHalts } from "./halts.js";
 import { showMarket } from "./market.js";
 import { showVenue } from "./operator.js";
 
@@ -90,6 +91,7 @@ keyFile.addEventListener("change", async () => {
 });
 
 showMarket(addresses.markets.map(({ url, monitor }) => ({ url, monitor: monitor && reachable(monitor) })));
+showHalts(addresses.markets);
 const remembered = sessionStorage.getItem(KEY_ITEM);
 if (remembered !== null) {
   await signIn(remembered);

@@ -21,7 +21,8 @@ final class ConsoleFiles {
             "shards",
             "plot",
             "plots",
-            "market");
+            "market",
+            "halts");
 
     private ConsoleFiles() {}
 

@@ -74,7 +74,7 @@ public class NodeCommand implements Runnable {
                 // A shard needs this replica more than anyone needs its metrics.
                 startServices(
                         new Host(name, engine.site(), watch, failure -> log("has stopped a service: " + failure))
-                                .withFolders(Map.of("data", folder)),
+                                .withFolders(foldersOf(engine, folder)),
                         engine.services());
                 EngineProcess.run(venue, engine, folder);
             }));
@@ -92,6 +92,11 @@ public class NodeCommand implements Runnable {
             }));
         }
         return runners;
+    }
+
+    private static Map<String, Path> foldersOf(EngineNode engine, Path data) {
+        Path archive = engine.archive();
+        return archive == null ? Map.of("data", data) : Map.of("data", data, "archive", archive);
     }
 
     private Security securityOf(VenueWatch watch) {
