@@ -2,6 +2,7 @@ package halyard.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
 import halyard.fakeruntime.FakeLoop;
@@ -66,9 +67,17 @@ final class TradingShard implements LinkHandler {
         for (Site site : Site.values()) {
             world.newLoop(site.toString(), site.ordinal()).start(loop -> {
                 var log = new CommitLog(FileDisk.scratch(root.resolve(site.toString())), settings.journal(), 1);
+                var crew = new Crew(VENUE, site, loop);
                 replicas.add(new ShardReplica(
-                        VENUE, site, 0, loop, FileDisk.scratch(folder(site)), log, new AtomicLong(), settings));
-                return replicas.get(site.ordinal());
+                        VENUE,
+                        site,
+                        0,
+                        crew.loopOf(0),
+                        FileDisk.scratch(folder(site)),
+                        log,
+                        new AtomicLong(),
+                        settings));
+                return crew.start(List.of(replicas.get(site.ordinal())));
             });
         }
     }
