@@ -10,7 +10,7 @@ final class PlanOptions {
     @Nullable
     Integer shards;
 
-    @Option(names = "--base-port", paramLabel = "P", description = "The first of 10 ports, and 9 more a shard.")
+    @Option(names = "--base-port", paramLabel = "P", description = "The first of 40 ports, and 9 more a shard.")
     @Nullable
     Integer basePort;
 
