@@ -1,6 +1,6 @@
 # Design decisions
 
-Each page gives a problem, what was tried or only considered, and why the code is as it is. The manual is in [docs/](../README.md#documents).
+Each page gives a problem, what was tried or only considered, and why the code is as it is. The manual is in [docs/](../docs/README.md).
 
 | page | decision |
 | --- | --- |
@@ -35,6 +35,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [transport](transport.md) | Aeron and io_uring against epoll, acks from the primary, and a crowd of sessions. |
 | [events](events.md) | Storing events against making them again from the journal. |
 | [baseline](baseline.md) | The commit and figures that later versions are timed against. |
+| [earlier-figures](earlier-figures.md) | Runs on 0.1.0 and before it, with their methods. |
 | [room](room.md) | Refusing before memory or disks run out, and each firm's share. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [check](check.md) | Recording and checking what clients saw. |

@@ -1,6 +1,6 @@
 # Separate machines
 
-The figures and the machines are in [sizing](../docs/sizing.md). Each experiment here is one run.
+The machines and their figures have [a page of their own](earlier-figures.md#separate-machines). Each experiment here is one run.
 
 ## The event filter
 

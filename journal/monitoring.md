@@ -17,7 +17,7 @@ The library's thread metrics are left out, because their search for deadlocks ne
 ## The first look
 
 With a console open and every node scraped, p99 is within about 0.1 ms of an unwatched venue's
-([figures](../docs/monitoring.md#cost)). But the one run in which both began in mid-load had a p99 of 5.8 ms and a maximum of 38.
+([figures](earlier-figures.md#monitoring)). But the one run in which both began in mid-load had a p99 of 5.8 ms and a maximum of 38.
 We guessed that the first query or the first new class threw a node's compiled code away, and took the steps one at a time on a
 fresh cluster, each in the middle of its own 10 s at 40,000/s:
 

@@ -99,7 +99,7 @@ Access to direct pages is unchecked, so it is confined to `Slab` and `Memory`. D
 
 ## Where the target stands
 
-The rates are in [the manual](../docs/matching.md#benchmark). On 2,400 instruments the target is met when actions come in groups, as they do
+The rates are among [the earlier figures](earlier-figures.md#the-books). On 2,400 instruments the target is met when actions come in groups, as they do
 in an engine. **On one instrument the book is at 1.4 to 1.8 times the peer, short of twice.** Beside the peer's 69 ns an action, twice would be 34.
 
 | attempt, on one instrument | ns an action |
@@ -182,3 +182,19 @@ that replayed, so a mass cancel must never act in address order. It can walk boo
 side, price and time, which is the same everywhere, and remove each match with `withdraw` and `discard`, which keep views
 and the state hash right. If walking is too slow, a list of orders per account or session takes 8 bytes an order; its
 matches must then be sorted by instrument and order ID, or the loader must rebuild the lists in a set order.
+
+## What each part costs
+
+| what | cost |
+| --- | --- |
+| resting order | 104 bytes of direct memory, and 24 more if its ID packs to over 23 bytes (a UUID packs to 16) |
+| book | 192 bytes, from its first action |
+| price level | 38 bytes with dense prices, about 65 with scattered ones, and 128 at worst |
+| finding a level | two steps among dense prices, and at most 13 whatever their number and spread |
+| `fok` that lacks quantity | at most 512 levels or 200 totals are read, in a book of up to 9.2 million orders |
+| any other `fok` that can't fill | about 130 steps and one search of a tree. On a side that has had none lately, the first two walk as far as their obstacle. |
+| what those two leave behind | up to 45 bytes of heap for each order that they passed, and upkeep for changes among them |
+| growing a table | one 128 KB page at a time; 0.4 ms at worst on the way to 10 million orders |
+| orders in a shard | what the engines' [memory budget](../docs/sizing.md#memory) allows |
+
+Memory freed by one book is reused by any other in the shard, but isn't returned to the system.

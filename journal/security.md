@@ -42,7 +42,7 @@ that `halyard status` and `fault` now load Netty and BoringSSL.
 
 Handing a channel between loops in mid-TLS looked fragile, and with digests a handshake is short native work. Instead each port
 accepts at a fixed pace, and a process shakes hands with itself at start, so that no loop loads the classes. A takeover needs no
-handshake between nodes: gateways already hold links to all three replicas. [The figures](../docs/security.md#what-tls-costs)
+handshake between nodes: gateways already hold links to all three replicas. [The figures](earlier-figures.md#tls)
 show storms of handshakes adding 1 to 2 ms to p99. The pace doesn't bound a caller that opens 256 connections first and then
 sends all their hellos at once.
 

@@ -17,7 +17,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 
-/** Times the books alone. docs/matching.md has the command. */
+/** Times the books alone. docs/scenarios.md has the command. */
 public final class BookBenchmark {
     private static final FillListener IGNORE_FILLS = fill -> {};
     private static final int MILLION = 1_000_000;
@@ -43,7 +43,7 @@ public final class BookBenchmark {
                 case "deep" -> benchmark.deep();
                 case "start" -> benchmark.start();
                 case "levels" -> benchmark.levels();
-                default -> throw new IllegalArgumentException("docs/matching.md names the parts");
+                default -> throw new IllegalArgumentException("docs/scenarios.md names the parts");
             }
         }
     }

@@ -22,7 +22,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
-/** Times a history on the real loop and disk. docs/history.md has the command. */
+/** Times a history on the real loop and disk. docs/scenarios.md has the command. */
 public final class HistoryBenchmark {
     private static final int ACTIONS_PER_BLOCK = 32;
     private static final int BLOCKS_PER_TURN = 8;

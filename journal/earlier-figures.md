@@ -1,0 +1,306 @@
+# Figures of earlier builds
+
+These were measured on 0.1.0 or on the way to it, before the present [order path](order-path.md). [The manual](../docs/performance.md) has today's.
+
+## Separate machines
+
+Virtual machines (AMD EPYC, JDK 17, 4 GB a core), with TLS on every link. In the venue of twelve, each site had an engine, two gateways and one
+[client machine](../docs/load.md#several-machines).
+
+Their network is a tunnel in software, with packets of up to 60,000 bytes. It took 1 to 2 cores of each machine, and it is much of
+every latency below. An ack takes one round trip between sites and two within a site.
+
+The hosts varied. On the *slow* ones, some machines lost up to a core to other tenants.
+
+| round trip in the spike, ms | quiet hosts: p50, p99 | slow hosts: p50, p99 |
+| --- | --- | --- |
+| client to gateway | 1.0, 3.3 | 1.7, 5.0 |
+| gateway to engine | 1.8, 3.5 | 2.7, 6.0 |
+| North to South | 2.5, 6.0 | 5.2, 12.9 |
+| North to West | 70, 72 | not measured |
+
+To spare packets, the venue had two firms and `beat_micros = 300`, and the load had `--beat-micros 250 --threads 2`. Latencies are of
+North's and South's clients, from the scheduled time to the final ack. Runs marked † were made before the commit log and 0.1.0's rules for shedding.
+
+### Ack latency
+
+One run each. `check` passed on one instrument in 10.
+
+| load | hosts | p50 ms | p99 ms | p99.9 ms | rejected |
+| --- | --- | ---: | ---: | ---: | ---: |
+| `--profile spike`: 400,000/s for 90 s † | quiet | 7.3 | 20 | 83 | 0 |
+| `--profile surge` † | quiet | 9.4 | 128 | 341 | 0.23% |
+| `--profile spike` | slow | 16.4 | 95 | 293 | 0.56% |
+
+A `surge` on a third set of hosts had 0.45% rejected, and its median 100 ms mostly had a p99 of 130 to 190 ms.
+
+The hosts don't explain all of that. On one set, two builds took turns at 22 s of the spike, with one seed and no `check`:
+
+| build | p50 ms | p99 ms | rejected |
+| --- | --- | --- | --- |
+| † | 9.5, 10.0 | 38, 51 | 0, 0 |
+| the one in these tables | 8.9, 10.0 | 55, 470 | 0.36%, 1.4% |
+
+That build let only 32 KB wait for the matcher even when it was not shedding. Without that, slow single machines reject
+up to 0.025%. Separate machines have not been measured again.
+
+### Faults
+
+A power cut drops the writes that were not synced. The gap is the longest time that a shard acked nothing to one client machine.
+`check` passed in every run, on one instrument in 3 unless the table says otherwise. No answer came later than its limit of 2.5 s.
+
+| fault | load | ack gap | notes |
+| --- | --- | --- | --- |
+| North cut off for 5 s | 400,000/s | 0.72 s; 0.66 s † | The shards took over in 0.20 to 0.28 s, here and in the next two. |
+| power cut of South's engine | the same runs | 0.21 s; 0.27 s † | |
+| power cut of North | the same runs | 0.40 s; 0.37 s † | |
+| South 10 s behind on all shards, then North cut off | 400,000/s | 1.69, 1.77 and 1.82 s | About 4 million entries had to come from West. |
+| North destroyed and replaced at new addresses, with 0.1% of packets lost | 200,000/s | 0.39 s; 0.38 s † | The empty engine had copied over 40 million actions after 19 s; 30 s †. |
+| power cut of North and South, with West 1 s behind | 200,000/s | 8.9 s; 8.2 s † | All but the hot instruments were checked. |
+| power cut of all three, with West 1 s behind | the same runs | 11.3 s; 10.6 s † | The same. |
+| overload: 2 million/s for 9 s, no retries | | | One instrument in 10 was checked. |
+
+After the two large power cuts, the nodes were started again within 4 s. The rest of the gap is their start and warm-up.
+
+- **The lagging standby has little to spare.** The path from West carried 115 MB/s at most, so a larger backlog would take over 2 s.
+- **On slow hosts, faults at the peak left the hot shard overloaded.** In the run of three faults, 9% of rows were rejected at first, and retries took up to 34 s.
+  On quiet hosts † it was 0.2% and 1.2 s.
+- **In the overload,** 8.4 of 14.4 million rows were acked, with a p99 of 635 ms. 36,796 attempts ended in doubt, and the report stream settled all but 5,991.
+- With 0.1% loss and all sites up, the median 100 ms had a p99 of 13 to 21 ms. Without North it was 150 ms † and up to 320 ms.
+
+### Larger venues
+
+Machines of the same kind, with 8 cores each, TLS and one firm. Each line is one run of 90 s, with 2% of new orders on the hottest instrument.
+`check` passed on one instrument in 100.
+
+```sh
+halyard load --profile spike --rate RATE --hot-share 0.02 --sample 100 --no-whole-feed --beat-micros 1000 --threads 4 ...
+```
+
+| actions/s | machines: engines, gateways, clients | shards | gateways in North | `beat_micros` | for each engine or gateway machine | p50 ms | p99 ms | rejected | North to South, ms |
+| ---: | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1,300,000 | 6, 5, 5 | 8 | 6 | 1,000 | 118,000/s | 15 | 99 | 0.83% | 3.5 |
+| 2,000,000 | 12, 13, 5 | 16 | 10 | 1,500 | 80,000/s | 21 | 52 | 0.25% | 5.7 |
+| 3,000,000 | 24, 25, 10 | 32 | 10 | 2,000 | 61,000/s | 27 | 53 | 0.12% | 7.2 |
+
+The smallest had a load beat of 500. The last column is the median round trip under that load. Rejected rows were retried, and all were acked.
+
+With 20 gateways in each of North and South, the largest held 4 million a second for 14 s on quiet hosts: none rejected, a p50 of 33 ms and a p99 of 67.
+That run was not checked. It did not hold 5 million there, nor 4 million for 90 s on slow hosts.
+
+With North cut off from that venue at 3 million a second, its 16 shards took over side by side, in 206 to 432 ms by their logs. The longest gap
+that a client machine saw was 0.48 to 0.52 s on each of the 32 shards, and `check` passed. Over the run's 16 s, 2.3% of rows were rejected at first,
+some of them before the cut.
+
+The target of 10 million actions a second, with a million on one instrument and a p99 under 10 ms, is **not met**. Nor is 80% of the small venue's
+throughput for each machine: the largest has 52%. [The journal](machines.md#what-bounds-the-size) says what bounds it.
+
+### What the peak used
+
+| machine | in each site | cores | in use | sent |
+| --- | ---: | ---: | --- | ---: |
+| engine, with four replicas | 1 | 8 | 0.2 to 0.4 of a core for a backup, 0.4 to 0.5 for a primary, and 0.6 to 0.7 for the hot one | 40 to 60 MB/s |
+| gateway | 2 | 4 | 0.4 to 0.8 of its one thread | 12 to 20 MB/s, and 40 more for a whole-venue feed |
+
+## HTTP and WebSocket
+
+```sh
+./halyard load --via websocket --profile normal --rate 40000 --seconds 20 --no-warm-up --report report.json
+```
+
+The figures are for North's clients, from a 32-vCPU AMD EPYC virtual machine that ran four shards in three sites and the load,
+without TLS. There were 48 sessions; over HTTP each had a pool of 32 connections, taken in turn in the first run and
+last-used first in the second. For one gateway, the load's copy of the venue file had only one `http` address.
+Every action was acked, with no reject. The *warm* figures are of the report's 100 ms slices after
+the first 10 s (5 s of 15 for binary). Each cell has both runs, in ms.
+
+| load | interface | warm p50, median slice | warm p99, median slice | warm p99, worst slice | p99 of the whole run |
+| --- | --- | --- | --- | --- | --- |
+| 40,000/s over six gateways | binary | 2.8 / 2.8 | 3.1 / 3.1 | 3.7 / 4.5 | 3.7 / 3.4 |
+| | WebSocket | 2.9 / 2.9 | 3.7 / 3.8 | 9.3 / 12 | 25 / 7.1 |
+| | HTTP | 3.1 / 3.0 | 5.1 / 4.3 | 14 / 11 | 18 / 90 |
+| 100,000/s at one gateway | WebSocket | 4.7 / 4.5 | 9.3 / 8.8 | 17 / 25 | 78 / 111 |
+| 30,000/s at one gateway | HTTP | 3.9 / 3.4 | 8.6 / 6.9 | 33 / 36 | 45 / 83 |
+
+### Through the loss of a site
+
+North was lost in the middle of a 25 s load with `--record`, on the same machine while it was busy with other work. Every action
+was acked, and `halyard check --whole-history` verified each and found no violation. The WebSocket runs carried the reports
+and feeds too; the HTTP runs had binary feeds.
+
+| interface | fault | actions | longest ack gap | slowest action |
+| --- | --- | --- | --- | --- |
+| WebSocket | `kill north` | 1,000,000 | 159 ms | 350 ms |
+| HTTP | `kill north` | 1,000,000 | 195 ms | 391 ms |
+| WebSocket with TLS | `isolate north` | 500,000 | 207 ms | 1.0 s |
+| HTTP with TLS | `isolate north` | 250,000 | 199 ms | 1.1 s |
+
+## FIX
+
+One 32-vCPU virtual machine runs all three sites, with 4 shards and 48 sessions. Latency is open loop, from a row's scheduled time to its
+final ack, in milliseconds. Each FIX row follows an untimed run of about 5 s, because a gateway's warm-up doesn't cover FIX: in that first run
+at 40,000/s, p99 was 9 to 21 ms. The generator's own FIX code starts cold in every run.
+
+```sh
+./halyard load --via fix --profile normal --seconds 40
+./halyard load --via fix --profile normal --rate 100000 --seconds 12   # after `halyard fault kill` of all gateways but one
+```
+
+| load | runs | p50 | p99, North | p99, South |
+| --- | --- | --- | --- | --- |
+| 40,000/s over six gateways, FIX | 2 of 40 s | 2.9 | 3.8, 4.0 | 5.6, 6.3 |
+| the same, binary, between those two | 1 of 20 s | 2.9 | 3.5 | 3.5 |
+| 100,000/s through one gateway, FIX, with no reject | 2 of 12 s | 6.6, 17 | 114, 121 | 113, 122 |
+| the same, binary | 1 of 8 s | 3.2 | 4.5 | 4.5 |
+
+A gateway's FIX thread is full at 135,000 to 150,000 actions a second, so the profile's bursts queue at 100,000.
+
+With `--rate 100000 --seconds 20 --record R` over all gateways and `halyard fault kill north` in mid-run, all 2 million rows were acked, acks
+stopped for 198 ms, and `halyard check R` found no violation. North's rows had a p99 of 699 ms, and South's 114 ms.
+
+QuickFIX/J 2.3.1 with the published settings, sending 200 orders a second, had no report for 2.4 s when its site was killed, with and without TLS, and for
+5.6 s when the site was isolated (one run each, on a busy machine). Each of the 4,000 orders filled once, and a drop copy had the same 8,000 reports.
+
+## TLS
+
+One 32-vCPU machine ran a 4-shard local cluster and `halyard load --profile normal --rate N --seconds 14`, twice each way.
+`-Dhalyard.tls=always`, in `HALYARD_JAVA_OPTS` and `HALYARD_NODE_JAVA_OPTS`, encrypted every link on loopback. Latencies span both
+runs and both North's and South's clients. Cores are for all three engines, and all six gateways.
+
+| actions/s | TLS | ack p50, ms | ack p99, ms | engines' cores | gateways' cores |
+| ---: | --- | --- | --- | --- | --- |
+| 40,000 | off | 2.76 to 2.77 | 3.14 to 3.15 | 4.9 | 1.8 to 1.9 |
+| 40,000 | on | 2.76 to 2.82 | 3.22 to 3.25 | 5.3 to 5.4 | 2.2 |
+| 200,000 | off | 2.85 to 2.89 | 3.48 to 3.53 | 6.4 | 3.6 |
+| 200,000 | on | 2.93 to 2.99 | 3.96 to 4.10 | 6.7 to 6.9 | 4.0 to 4.1 |
+
+With BoringSSL, encryption makes no garbage. With the JDK's TLS it makes some for each record.
+
+At 40,000 actions a second, with TLS on:
+
+| event | result |
+| --- | --- |
+| North is killed (two runs each way) | Acks stop for 193 and 195 ms; without TLS, for 145 and 195 ms. |
+| 870 handshakes a second without credentials, on a primary's port (one run) | North's p99 is 4.1 ms, and nothing is rejected. |
+| 2,400 handshakes a second on a gateway's port (one run) | North's p99 is 5.3 ms, and nothing is rejected. |
+
+## Monitoring
+
+Measured on a 32-vCPU machine with four shards, by `halyard load --profile normal --seconds 12` (40,000 actions a second), from
+the scheduled send time. The ranges cover North and South. Chromium ran on the same machine.
+
+| who looks | runs | p50 ms | p99 ms | max ms | monitor's thread, % of a core |
+| --- | ---: | --- | --- | --- | --- |
+| nobody | 3 | 2.74 to 2.78 | 3.10 to 3.21 | 3.9 to 9.7 | under 0.01 |
+| a console, and a scrape of every node each 5 s | 2 | 2.77 to 2.80 | 3.21 to 3.23 | 6.9 to 8.9 | 0.6 in an engine, 0.3 to 1.7 in a gateway |
+| the same, starting in mid-run on nodes never asked before | 1 | 2.78 to 2.79 | 5.7 to 5.8 | 35 to 38 | up to 2.1 |
+
+## Mass cancels
+
+On one 32-vCPU machine with nothing else running, `halyard up --shards 1`, and Java clients in North. One firm rests a million orders on
+2,400 instruments and cancels them all, three times. Times are from the call to the answer.
+
+| measure | result |
+| --- | --- |
+| mass cancel of 10 orders on one instrument, beside the million (100 in turn, each round) | p50 5.0 to 5.5 ms, worst 8.6 ms |
+| the same on all instruments | p50 16 to 18 ms, worst 20 ms; on an empty shard 5.7 and 6.8 ms |
+| mass cancel of the million, each reported to its owner | 5.0 s, with no takeover |
+| another firm's acks meanwhile (2,000 a second, open loop) | p99 2.9 to 3.0 ms, worst 7.7 ms; just before, 2.7 to 2.8 and 7.9 ms |
+
+## The books
+
+[`BookBenchmark`](../docs/scenarios.md#the-books-and-the-history-alone) times the books alone: no ID lookup, journal or network. `one` and `many` play 45% new, 40% cancel, 10% move and 5%
+`ioc`, the flow on which exchange-core 0.5.3's book was timed.
+
+`sparse` and `many-sparse` are the same with prices 1,009 ticks apart. Each plays its flow one action at a time, and in groups of 32
+with the prefetch that an engine uses.
+
+These figures are from a 32-vCPU EPYC (Zen 5) virtual machine with JDK 17, with the two books running side by side. Halyard had an engine's collector,
+compiler flags and huge pages. The machine's speed varied by half from run to run, for both alike.
+
+| part | measures | Halyard | exchange-core |
+| --- | --- | --- | --- |
+| `one` | actions/s, 1 instrument, 10,000 resting; three runs | 13.8 to 16.2 million; 10 to 11 in groups | 8.0 to 10.1 million |
+| `many` | actions/s, 2,400 instruments, 242,000 resting; two runs | 1.8 to 2.0 million; 3.5 to 3.8 in groups | 0.8 to 1.0 million |
+| `deep` | bytes an order with 10 million resting, a quarter in one book | 107, with the 16 MB reserve | |
+| `deep` | restoring 2.5 million orders | 1.1 s | |
+| `deep` | one order filling 100,000 at one price | 33 ms | |
+| `levels` | one order filling a million neighbouring levels | 110 to 180 ms | |
+| `levels` | a failing `fok` against a million levels | under 0.2 ms | |
+
+## The history
+
+These figures of `HistoryBenchmark` are from a 32-vCPU Xeon virtual machine with JDK 17, **very busy** (load average
+37 to 57), with the files in the page cache. A quarter of the accounts use UUIDs.
+
+| | 36 million, `catch-up` | 120 million, `live` |
+| --- | --- | --- |
+| `prefetch` and `lookUp` of a new ID | | 545 to 591 ns, from first quarter to last |
+| `append`, for each action | 222 to 279 ns | 180 to 219 ns |
+| new IDs that went to disk | | 0.005 to 0.011% |
+| garbage on the loop's thread, for each action | 0.06 bytes | 0.02 bytes |
+| bytes an action: log, index, written in all | 31, 14, 57 | 32, 14, 69 |
+| memory outside the heap | 303 MB | 547 MB |
+| restart: first answer, filter loaded | 0.6 s, 2.5 s | not timed, 8.4 s |
+| rebuilding the index | 16 s | 57 s |
+| old IDs found each second | 38,000 | 24,000 |
+
+With a cap of 16 MB, memory outside the heap stayed at 10 MB. At 16 million actions the filter had 1 bit an ID, a tenth
+of what it needs: 64% of new IDs went to disk, and the replica took 60,000 actions a second.
+
+Scaled to 3.5 billion actions, loading the filter takes 4 minutes, and rebuilding the index 28.
+
+## `halyard journal`
+
+One run each of the whole command, on a 32-vCPU EPYC virtual machine with JDK 17 and the history in the page cache. The clusters had
+2 shards and were stopped. The large one is `halyard load --profile spike --rate 300000 --seconds 120`, with 2.2 million trades.
+
+| command | 10,000 actions | 36 million | grows with |
+| --- | --- | --- | --- |
+| `verify`, one site | 0.7 s | 2.7 s | the largest shard's history; replicas are read side by side |
+| `verify`, three sites | 0.7 s | 4.8 s | |
+| `compare` | 0.6 s | 2.7 s | the same |
+| `book`, from the last checkpoint on | 0.5 s | 0.8 s | the shard's open orders |
+| `book`, earlier (sequence 5 million of 6.4) | 0.5 s | 2.1 s | the shard's history up to that sequence number |
+| `trace` | 0.5 s | 0.8 s | how long the order was open |
+| `trades` | 0.6 s | 5.7 s | the history after the marks |
+| `trades --instrument` | 0.6 s | 1.6 s | that shard's history after its mark |
+| `backup` | 0.7 s | 5.6 s | the history |
+
+No run took over 300 MB of memory. Memory grows with the open orders, which a checkpoint holds, and not with the history.
+
+While that load ran, `verify`, `backup`, `trades` and `compare` each ran once on the same machine and disk. No action was
+rejected, and the run's p99 in North and South was 5.3 to 5.5 ms.
+
+## The load generator
+
+Measured for 5 s with 6 sending threads and 48 sessions, against stand-in gateways in another process that ack at once, with no
+record. The machine had 32 virtual cores and was busy (load average 35 to 40), which shows in the tail. One run each.
+
+| rate | cores used | send lag p50 | send lag p99 | garbage on the sending threads |
+| --- | --- | --- | --- | --- |
+| 400,000/s | 4.8 | 0.03 ms | 1.8 ms | 0.07 bytes a row |
+| 2,000,000/s | 7.0 | 0.08 ms | 5.1 ms | 0.03 bytes a row |
+
+The one thread that reads the flow took 435 ns a row at the higher rate, so it is the first limit.
+
+## The check
+
+These figures are from a 32-vCPU virtual machine that was busy with other work (load average 20 to 40). The large record
+came from a scripted venue that played the `spike` profile to 24 sessions and two whole feeds. Its checks were suspended for
+about a minute each, which the times leave out. These figures leave out the two notes that each submission adds.
+
+| what | cost |
+| --- | --- |
+| a record of 36 million actions | 2.4 GB, or 67 bytes an action |
+| recording, on the clients' threads | 0.55 µs a frame, at about four frames an action |
+| `halyard check` on that record | 56 s and 2.6 GB of memory, in one run |
+| the same with `-Xmx768m` | 123 s and 1.2 GB |
+| `halyard check` on 4 million actions of a real spike | 5 s and 2.1 GB |
+| recording and checking in memory, once warm | 0.05 ms when empty, and 0.8 ms for 200 scripted steps |
+
+## The audit
+
+On one 32-vCPU machine, `audit/run --background 400000 --seconds 100 --seed 299361` passes. It had six faults: South cut off, South's engine and North
+frozen, a gateway and an engine killed, and an old disk. The audit made 94,203 actions, beside 40 million of background load, of which 9.5% were
+rejected at first. The longest wait for an answer was 1.90 s, and the longest ack gap 0.27 s.
