@@ -67,6 +67,8 @@ rejects while there is no primary. Passing it costs only another logon. The repl
 
 A name needs a session number. A hash alone could give two names one stream of reports, and a table in the venue file would need the operator for each
 new session. So the name is journalled like a mark, under the first free number from its hash on.
+A numbered logon in that range claims its number too. At first the docs only advised against such numbers, but two SenderCompIDs that share marks
+confirm each other's reports, which are then never replayed.
 
 ## An ID under the wrong symbol
 

@@ -198,9 +198,8 @@ final class Connection extends ByteToMessageDecoder {
             logOut("no firm has this key");
         } else if (!server.admit(this, core)) {
             logOut("this gateway has all the FIX sessions it can take");
-        } else if (logon.session() == 0) {
-            claim = new NameClaim(
-                    server, this, core, login, logon.senderCompId(), found -> open(logon.withSession(found), core));
+        } else if (claim == null && NameClaim.isNeededFor(logon)) {
+            claim = new NameClaim(server, this, core, login, logon, found -> open(logon.withSession(found), core));
         } else {
             gate.setOwner(login.firm().id());
             session = new FixSession(server, this, core, login, logon);

@@ -38,9 +38,13 @@ final class MarkStore {
         this.seat = seat;
         this.session = session;
         Firm firm = seat.login().firm();
-        stem = "~fix." + firm.id() + (seat.logon().dropCopy() ? ".c" : ".")
-                + seat.logon().session() + ".";
+        stem = stemOf(firm, seat.logon().dropCopy(), seat.logon().session());
         action = blankNote(seat.server().venue(), firm, instrument);
+    }
+
+    /** A mark's ID is this and its number. */
+    static String stemOf(Firm firm, boolean dropCopy, int session) {
+        return "~fix." + firm.id() + (dropCopy ? ".c" : ".") + session + ".";
     }
 
     /** A cancel that lacks only its two IDs. */

@@ -15,37 +15,49 @@ import java.util.function.IntConsumer;
 /**
  * Finds the session's number for a SenderCompID that is a name. The name is journalled under the first free number from
  * its hash on, as a mark is. An ID keeps its first use, so every gateway finds the same number, and no two names share one.
+ * A SenderCompID that is one of those numbers claims it likewise, since two that shared marks would lose reports.
  */
 final class NameClaim extends QuietClient implements Lookup {
     static final int FIRST_NUMBER = 64_001;
     static final int NUMBERS = 1000;
 
+    private static final String PREFIX = "~n.";
+    private static final int KINDS_OF_SESSION = 2;
+
     private final FixServer server;
     private final Connection connection;
     private final GatewayCore core;
     private final Login login;
-    private final String name;
+    private final Logon logon;
     private final String text;
     private final IntConsumer onNumber;
     private final Session session;
     private final long startedNs;
     private int taken;
+    /** Of the number in hand. Its sessions for orders and for a drop copy each have marks of their own. */
+    private int kindsWithoutMarks;
+
+    private boolean hasMarks;
     private boolean asking;
     private boolean found;
     private boolean ended;
 
     NameClaim(
-            FixServer server, Connection connection, GatewayCore core, Login login, String name, IntConsumer onNumber) {
+            FixServer server, Connection connection, GatewayCore core, Login login, Logon logon, IntConsumer onNumber) {
         this.server = server;
         this.connection = connection;
         this.core = core;
         this.login = login;
-        this.name = name;
+        this.logon = logon;
         this.onNumber = onNumber;
-        text = "~n." + name;
+        text = PREFIX + (logon.session() == 0 ? logon.senderCompId() : Integer.toString(logon.session()));
         startedNs = core.awakeNs();
         session = core.open(login, 0, List.of(), this);
         server.stir(this::advance);
+    }
+
+    static boolean isNeededFor(Logon logon) {
+        return logon.session() == 0 || (logon.session() >= FIRST_NUMBER && logon.session() < FIRST_NUMBER + NUMBERS);
     }
 
     void close() {
@@ -64,6 +76,8 @@ final class NameClaim extends QuietClient implements Lookup {
     public void onFound(EventReader event) {
         found = text.equals(event.action.refId.toString());
         taken += found ? 0 : 1;
+        kindsWithoutMarks = 0;
+        hasMarks = false;
         asking = false;
         server.stir(this::advance);
     }
@@ -87,10 +101,14 @@ final class NameClaim extends QuietClient implements Lookup {
         if (ended) {
             return;
         }
-        int number = FIRST_NUMBER + Math.floorMod((long) name.hashCode() + taken, NUMBERS);
+        int number = logon.session() != 0
+                ? logon.session()
+                : FIRST_NUMBER + Math.floorMod((long) logon.senderCompId().hashCode() + taken, NUMBERS);
         if (found) {
             close();
             onNumber.accept(number);
+        } else if (taken > 0 && logon.session() != 0) {
+            connection.logOut("session " + number + " was given to a name; log on by that, or by another number");
         } else if (taken == NUMBERS) {
             connection.logOut("the firm has used " + NUMBERS + " names; use one of them, or a number");
         } else if (core.awakeNs() - startedNs > FixSession.LOGON_LIMIT_NS) {
@@ -107,13 +125,46 @@ final class NameClaim extends QuietClient implements Lookup {
                 shard++) {
             int instrument = core.definitionsOf(shard).firstInstrument();
             if (instrument != 0) {
-                Action note = MarkStore.blankNote(server.venue(), login.firm(), instrument);
-                note.clientId.setText("~fix." + login.firm().id() + ".n" + number);
-                note.refId.setText(text);
-                asking = true;
-                session.keep(note, this);
+                ask(MarkStore.blankNote(server.venue(), login.firm(), instrument), number);
                 return;
             }
+        }
+    }
+
+    /** Sessions of 0.1.0 have marks and no claim. A name that meets one makes that claim for it, and so moves on. */
+    private void ask(Action note, int number) {
+        asking = true;
+        note.refId.setText(hasMarks ? PREFIX + number : text);
+        if (logon.session() == 0 && !hasMarks && kindsWithoutMarks < KINDS_OF_SESSION) {
+            note.clientId.setText(MarkStore.stemOf(login.firm(), kindsWithoutMarks > 0, number) + 1);
+            session.lookUp(note, new FirstMark());
+        } else {
+            note.clientId.setText("~fix." + login.firm().id() + ".n" + number);
+            session.keep(note, this);
+        }
+    }
+
+    private final class FirstMark implements Lookup {
+        @Override
+        public void onFound(EventReader event) {
+            hasMarks = true;
+            goOn();
+        }
+
+        @Override
+        public void onMissing() {
+            kindsWithoutMarks++;
+            goOn();
+        }
+
+        @Override
+        public void onFailed(RejectCause cause) {
+            asking = false;
+        }
+
+        private void goOn() {
+            asking = false;
+            server.stir(NameClaim.this::advance);
         }
     }
 }

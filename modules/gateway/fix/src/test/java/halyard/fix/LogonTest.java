@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogonTest extends SharedVenue {
     @Test
@@ -94,6 +96,41 @@ class LogonTest extends SharedVenue {
             again.next().has("97=Y|17=" + ack.get(17));
             other.ask("35=q|11=m|530=7|20011=" + number).has("35=r|533=1");
         }
+    }
+
+    @Test
+    void aNameAndANumberNeverShareASession() {
+        String home = Integer.toString(homeOf("DESK"));
+        try (var numbered = RawClient.loggedOn(venue().address(NORTH), ACME_KEY, homeOf("DESK"));
+                var desk = named("DESK", NORTH)) {
+            String given = desk.logOn(ACME_KEY, "141=Y").has("35=A|20033=Y").get(20011);
+            assertThat(given).isNotEqualTo(home);
+
+            try (var late = named(given, NORTH)) {
+                late.logOn(ACME_KEY, "141=Y").has("35=5").says("was given to a name");
+            }
+            numbered.expectNothingMore();
+            desk.expectNothingMore();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OLD-ORDERS, ~fix.1.%d.1", "OLD-COPY, ~fix.1.c%d.1"})
+    void aNameIsNotGivenANumberThatTheFirstReleaseUsed(String name, String markId) {
+        venue().trader(NORTH).close(); // The venue is up.
+        venue().keepNote(markId.formatted(homeOf(name)), "~1.1.0.1");
+
+        try (var client = named(name, SOUTH);
+                var old = new RawClient(venue().address(SOUTH), homeOf(name))) {
+            assertThat(client.logOn(ACME_KEY, "141=Y").has("35=A").get(20011))
+                    .isNotEqualTo(Integer.toString(homeOf(name)));
+            old.logOn(ACME_KEY, "141=Y").has("35=A");
+        }
+    }
+
+    /** The number that a name tries first. */
+    private static int homeOf(String name) {
+        return NameClaim.FIRST_NUMBER + Math.floorMod(name.hashCode(), NameClaim.NUMBERS);
     }
 
     private RawClient named(String name, Site site) {

@@ -7,6 +7,9 @@ import halyard.admin.EndOfDayCommand;
 import halyard.admin.VenueOperator;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
+import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.GatewayCore;
+import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
@@ -123,6 +126,22 @@ final class TestVenue implements AutoCloseable {
         String file = folder.resolve("venue.toml").toString();
         assertThat(new CommandLine(new EndOfDayCommand()).execute("--venue", file))
                 .isZero();
+    }
+
+    /** Journals a note of the first firm on the first shard, as a gateway does a mark. */
+    void keepNote(String id, String text) {
+        Action note = MarkStore.blankNote(venue, venue.firms().get(0), 1);
+        note.clientId.setText(id);
+        note.refId.setText(text);
+        var kept = new CompletableFuture<Boolean>();
+        try (var loop = new NettyLoop("notes", 0, failures::add)) {
+            loop.start(started -> {
+                var core = new GatewayCore(venue, Site.NORTH, started, GatewaySettings.DEFAULT);
+                new NoteWriter(core, note, kept).start();
+                return core;
+            });
+            kept.orTimeout(20, TimeUnit.SECONDS).join();
+        }
     }
 
     int newSession() {

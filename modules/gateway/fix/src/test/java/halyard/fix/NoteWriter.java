@@ -1,0 +1,51 @@
+package halyard.fix;
+
+import halyard.adapter.QuietClient;
+import halyard.events.EventReader;
+import halyard.gateway.core.EndCause;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Lookup;
+import halyard.gateway.core.Session;
+import halyard.orders.Action;
+import halyard.orders.RejectCause;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends a note of the first firm at each tick, until the journal has it. */
+final class NoteWriter extends QuietClient implements Lookup {
+    private final Action note;
+    private final CompletableFuture<Boolean> kept;
+    private final Session session;
+
+    NoteWriter(GatewayCore core, Action note, CompletableFuture<Boolean> kept) {
+        this.note = note;
+        this.kept = kept;
+        session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.ACME_KEY)), 0, List.of(), this);
+    }
+
+    void start() {
+        session.keep(note, this);
+    }
+
+    @Override
+    public void onTick() {
+        start();
+    }
+
+    @Override
+    public void onFound(EventReader event) {
+        kept.complete(true);
+    }
+
+    @Override
+    public void onMissing() {}
+
+    @Override
+    public void onFailed(RejectCause cause) {}
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        kept.completeExceptionally(new IllegalStateException(reason));
+    }
+}
