@@ -79,6 +79,9 @@ The venue names an order by its first ID. Following the chain in the primary wou
 interface. The gateway looks the ID up instead, as it does for FIX, unless it has just sent a new with that ID. It remembers its other actions only for
 IDs that the primary doesn't have yet: a rejected replace's ID may since have been used for another order.
 
+Without a primary, a cancel of an ID that the nearest replica lacks is rejected, where 0.1.0 held it. Sent on unresolved, it could name a replace that this
+replica has yet to see, and be told "no open order" of a live one. Held for longer, it would hold up the session's other cancels.
+
 ## Pages of fills
 
 A page is a short-lived drop copy, so the gateway keeps nothing between pages and the replicas need no index by firm. The cursor counts fills within a

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.core.Cursor;
+import halyard.gateway.core.GatewayCore;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.SessionKey;
@@ -20,6 +21,8 @@ import halyard.venue.Venue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Scripted replicas of two shards, both led by North, and one real gateway. Odd instruments are on shard 0. */
 final class TestVenue {
@@ -69,6 +72,15 @@ final class TestVenue {
         }
         world.network().setDelay(CLIENT_ZONE, site.ordinal(), 25_000, 25_000);
         gateway = startGateway();
+    }
+
+    /** A core beside the gateway, as an adapter has, which has found the replicas. */
+    GatewayCore startCore() {
+        var made = new AtomicReference<GatewayCore>();
+        world.newLoop("adapter", node.site().ordinal())
+                .start(loop -> made.updateAndGet(none -> new GatewayCore(venue, node.site(), loop, settings)));
+        run(500);
+        return Objects.requireNonNull(made.get());
     }
 
     void restartGateway() {

@@ -2,13 +2,16 @@ package halyard.gateway.core;
 
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a shard's actions by their client IDs, and writes ones that belong to no session's reports. To a replica these
  * are resubmissions. Their numbers are negative, which tells their answers from those for the {@link Router}.
+ * Cancels may wait for them, so a firm may have only as many as places are still free.
  */
 final class Lookups {
     private static final long ANSWER_LIMIT_NS = 1_500_000_000;
@@ -18,6 +21,7 @@ final class Lookups {
     private final Context context;
     private final Replicas replicas;
     private final Map<Long, Asked> asked = new LinkedHashMap<>();
+    private final Int2IntCounterMap askedByFirm = new Int2IntCounterMap(0);
     private long lastNumber = -1;
 
     Lookups(Context context, Replicas replicas) {
@@ -44,7 +48,7 @@ final class Lookups {
     }
 
     void onRepeat(long number, RepeatedGroup group) {
-        Asked answered = asked.remove(number);
+        Asked answered = take(number);
         if (answered != null) {
             answered.listener.onFound(group.first());
         }
@@ -52,7 +56,7 @@ final class Lookups {
 
     /** A replica answers a lookup that misses with {@code NO_PRIMARY}. */
     void onReject(long number, RejectCause cause) {
-        Asked answered = asked.remove(number);
+        Asked answered = take(number);
         if (answered == null) {
             return;
         }
@@ -71,10 +75,23 @@ final class Lookups {
         }
     }
 
+    private @Nullable Asked take(long number) {
+        Asked answered = asked.remove(number);
+        if (answered != null) {
+            askedByFirm.decrementAndGet(firmOf(answered.attempt));
+        }
+        return answered;
+    }
+
+    private static int firmOf(Attempt attempt) {
+        return SessionKey.firm(attempt.action.session);
+    }
+
     private boolean failsNow(Asked waiting) {
         boolean lost = waiting.link.generation != waiting.generation || !waiting.link.isServing();
         boolean late = context.clock().busyNs() - waiting.attempt.arrivedNs > ANSWER_LIMIT_NS;
         if (lost || late) {
+            askedByFirm.decrementAndGet(firmOf(waiting.attempt));
             waiting.listener.onFailed(lost ? replicas.absenceCause() : RejectCause.OVERLOAD);
         }
         return lost || late;
@@ -94,12 +111,13 @@ final class Lookups {
             listener.onFailed(replicas.absenceCause());
             return false;
         }
-        if (asked.size() >= context.settings().queries()
+        if (askedByFirm.get(firmOf(attempt)) >= context.settings().queries() - asked.size()
                 || link.requests.backlog() > context.settings().replicaBacklogBytes()) {
             listener.onFailed(RejectCause.OVERLOAD);
             return false;
         }
         attempt.number = --lastNumber;
+        askedByFirm.incrementAndGet(firmOf(attempt));
         asked.put(attempt.number, new Asked(attempt, listener, link, link.generation));
         link.requests.submit(attempt, context.loop().nanoTime());
         return true;
