@@ -9,7 +9,6 @@ import halyard.orders.Fill;
 import halyard.orders.Result;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
-import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -93,24 +92,18 @@ public final class EventReader {
         return true;
     }
 
-    /**
-     * Passes over the next event if it is an action without fills, of a session that is not wanted. That takes half the
-     * time of {@link #next}, and leaves only its position, instrument and sequence to be read.
-     */
-    public boolean skim(IntPredicate wantedSessions) {
+    /** Passes over the next event if it is an action without fills, in half the time of {@link #next}. Only the position is read. */
+    public boolean skim() {
         if (!in.hasMore() || !Action.isTag(in.peekByte())) {
             return false;
         }
         int start = in.offset();
-        action.skimSession(in);
-        if (!wantedSessions.test(action.session)) {
-            action.skimRest(in);
-            if (result.skim(in)) {
-                in.readVarLong();
-                position += endsGroup ? 1 : 0;
-                endsGroup = true;
-                return true;
-            }
+        Action.skip(in);
+        if (Result.skipIfUnfilled(in)) {
+            in.readVarLong();
+            position += endsGroup ? 1 : 0;
+            endsGroup = true;
+            return true;
         }
         in.rewindTo(start);
         return false;

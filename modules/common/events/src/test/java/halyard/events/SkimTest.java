@@ -19,7 +19,7 @@ class SkimTest {
     private int skimmed;
 
     @Test
-    void aSkimPassesExactlyTheUnwantedActionsWithoutFills() {
+    void aSkimPassesExactlyTheActionsWithoutFills() {
         var writer = new EventWriter(this::compare);
         writer.begin(1, 1, 0);
         for (int i = 0; i < ACTIONS; i++) {
@@ -34,28 +34,22 @@ class SkimTest {
         writer.flush();
 
         assertThat(skimmer.position).isEqualTo(ACTIONS);
-        assertThat(skimmed).isBetween(ACTIONS / 4, ACTIONS / 2);
+        assertThat(skimmed).isBetween(ACTIONS / 2, ACTIONS * 7 / 8);
     }
 
     private void compare(DirectBuffer block, int length) {
         reader.wrapBlock(block, 0);
         skimmer.wrapBlock(block, 0);
         while (reader.next()) {
-            boolean passes = reader.kind == EventKind.ACTION && reader.endsGroup && !isWanted(reader.action.session);
-            assertThat(skimmer.skim(SkimTest::isWanted)).isEqualTo(passes);
+            boolean passes = reader.kind == EventKind.ACTION && reader.endsGroup;
+            assertThat(skimmer.skim()).isEqualTo(passes);
             assertThat(passes || skimmer.next()).isTrue();
             skimmed += passes ? 1 : 0;
 
             assertThat(skimmer.offset()).isEqualTo(reader.offset());
             assertThat(skimmer.position).isEqualTo(reader.position);
-            assertThat(skimmer.action.instrument).isEqualTo(reader.action.instrument);
-            assertThat(skimmer.result.sequence).isEqualTo(reader.result.sequence);
         }
-        assertThat(skimmer.skim(SkimTest::isWanted)).isFalse();
-    }
-
-    private static boolean isWanted(int session) {
-        return session % 2 == 0;
+        assertThat(skimmer.skim()).isFalse();
     }
 
     private Action anyAction() {

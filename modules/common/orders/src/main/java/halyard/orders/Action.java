@@ -141,24 +141,16 @@ public final class Action {
         quantity = hasQuantity() ? in.readVarLong() : 0;
     }
 
-    /** Reads only the kind and the session. {@link #skimRest} goes on from there. */
-    public void skimSession(ByteReader in) {
-        kind = KINDS[in.readByte() & 3];
-        session = in.readVarInt();
-    }
-
-    /** Passes over the rest, and reads only the instrument. */
-    public void skimRest(ByteReader in) {
-        in.skipVarLongs(1);
-        instrument = in.readVarInt();
+    /** Passes over what {@link #write} wrote. */
+    public static void skip(ByteReader in) {
+        ActionKind kind = KINDS[in.readByte() & 3];
+        in.skipVarLongs(3);
         ClientId.skip(in);
-        if (hasRef()) {
+        if (kind != ActionKind.NEW) {
             ClientId.skip(in);
         }
-        if (hasPrice()) {
-            in.skipVarLongs(2);
-        } else if (hasQuantity()) {
-            in.skipVarLongs(1);
+        if (kind != ActionKind.CANCEL) {
+            in.skipVarLongs(kind == ActionKind.REDUCE ? 1 : 2);
         }
     }
 

@@ -39,11 +39,10 @@ public final class Result {
         }
     }
 
-    /** Passes over a result, and reads only its sequence. If it has fills, it stops anywhere and returns false. */
-    public boolean skim(ByteReader in) {
+    /** Passes over a result. If it has fills, it stops anywhere and returns false. */
+    public static boolean skipIfUnfilled(ByteReader in) {
         in.skip(1);
-        sequence = in.readVarLong();
-        in.skipVarLongs(2);
+        in.skipVarLongs(3);
         boolean hasFills = (in.peekByte() & 1) != 0;
         in.skipVarLongs(1);
         return !hasFills;

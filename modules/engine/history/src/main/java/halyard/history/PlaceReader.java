@@ -46,7 +46,7 @@ final class PlaceReader {
             events.wrapEvents(
                     source.buffer(), block + from, length, events.position + Landmarks.groupsBefore(landmark));
         }
-        while (events.offset() <= start && (events.skim(session -> false) || events.next())) {
+        while (events.offset() <= start && (events.skim() || events.next())) {
             out.position = events.position;
         }
         out.epoch = events.epoch;

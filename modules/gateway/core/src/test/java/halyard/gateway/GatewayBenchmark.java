@@ -20,6 +20,7 @@ import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Worker;
 import halyard.shardprotocol.sbe.EventsEncoder;
+import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
@@ -134,13 +135,21 @@ final class GatewayBenchmark implements Loop {
                 client.hear(frame, subscribe.limit());
             }
         }
+        gateway.work(0);
+        // The first version had no topics, and the second has all of these.
+        primary.hear(
+                frame,
+                new FilteredEncoder()
+                        .wrapAndApplyHeader(frame, 0, shardHeader)
+                        .version(2)
+                        .limit());
         Arrays.setAll(submits, i -> new UnsafeBuffer(ByteBuffer.allocateDirect(128)));
         id.putStringWithoutLengthAscii(0, "a-");
         result.change = BookChange.ADDED;
     }
 
     public static void main(String[] arguments) {
-        for (int[] shape : new int[][] {{1000, 1, 0}, {1000, 9, 0}, {5000, 9, 0}, {1000, 1, 1}, {1000, 1, 10}}) {
+        for (int[] shape : new int[][] {{10, 0, 0}, {1000, 0, 0}, {5000, 0, 0}, {1000, 1, 1}, {1000, 1, 10}}) {
             var benchmark = new GatewayBenchmark(shape[0], shape[1], shape[2]);
             benchmark.run(10_000);
             Cost cost = benchmark.run(20_000);

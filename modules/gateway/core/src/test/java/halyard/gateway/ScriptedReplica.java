@@ -21,6 +21,8 @@ import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
+import halyard.shardprotocol.sbe.FilterDecoder;
+import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
@@ -186,6 +188,15 @@ final class ScriptedReplica implements Duty {
                     }
                 }
                 case UnfollowDecoder.TEMPLATE_ID -> following = -1;
+                case FilterDecoder.TEMPLATE_ID -> {
+                    // It sends more than is asked for, as a replica may.
+                    long version =
+                            new FilterDecoder().wrapAndApplyHeader(frame, 0, in).version();
+                    send(echo -> new FilteredEncoder()
+                            .wrapAndApplyHeader(echo, 0, out)
+                            .version(version)
+                            .limit());
+                }
                 case SubmitsDecoder.TEMPLATE_ID -> take(new SubmitsDecoder().wrapAndApplyHeader(frame, 0, in));
                 case ReadHistoryDecoder.TEMPLATE_ID -> read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in));
                 case QueryFreshDecoder.TEMPLATE_ID ->

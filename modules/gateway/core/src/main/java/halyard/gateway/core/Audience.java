@@ -66,11 +66,6 @@ final class Audience {
                 : copiesByFirm.getOrDefault(SessionKey.firm(session), NOBODY);
     }
 
-    /** Whether an action without fills concerns its own session alone. */
-    boolean wantsOnlyOwnReports() {
-        return copiesByFirm.isEmpty() && wholeFeeds.isEmpty() && feedsByInstrument.isEmpty();
-    }
-
     List<Reader> wholeFeeds() {
         return wholeFeeds;
     }

@@ -11,8 +11,6 @@ import org.agrona.collections.IntHashSet;
  * which the replica echoes at the point of the stream from which it holds.
  */
 final class Interests {
-    /** Up to this many gateways in a site, sending each the whole stream costs a replica less than sorting it. */
-    private static final int MAX_UNFILTERED_GATEWAYS = 2;
 
     private static final class Wish {
         /** The first version that has the topic. */
@@ -25,7 +23,6 @@ final class Interests {
         }
     }
 
-    private final boolean filters;
     private final Int2ObjectHashMap<Wish> wishes = new Int2ObjectHashMap<>();
     private final IntArrayList added = new IntArrayList();
     private final IntHashSet unwanted = new IntHashSet();
@@ -36,16 +33,9 @@ final class Interests {
 
     private long covered;
 
-    Interests(Context context) {
-        filters = context.venue().gateways().stream()
-                        .filter(node -> node.site() == context.site())
-                        .count()
-                > MAX_UNFILTERED_GATEWAYS;
-    }
-
     /** Has the stream cover a reader soon, if it doesn't at {@code live}. */
     void add(Reader reader, Scan live) {
-        if (!filters || reader.version != 0) {
+        if (reader.version != 0) {
             return;
         }
         reader.version = 1;
@@ -86,13 +76,11 @@ final class Interests {
 
     /** Tells a new source all the topics. Call it just before asking it to follow. */
     void sendAll(ReplicaRequests source) {
-        if (filters) {
-            forgetUnwanted();
-            added.clear();
-            wishes.forEachInt((topic, wish) -> added.addInt(topic));
-            send(source, new IntArrayList());
-            followed = sent;
-        }
+        forgetUnwanted();
+        added.clear();
+        wishes.forEachInt((topic, wish) -> added.addInt(topic));
+        send(source, new IntArrayList());
+        followed = sent;
     }
 
     void sendChanges(ReplicaRequests source) {

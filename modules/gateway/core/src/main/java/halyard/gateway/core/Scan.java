@@ -8,7 +8,6 @@ import halyard.orders.StatusChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +19,6 @@ final class Scan {
     /** Hears each action, fill and control, which lies in the buffer from {@code start}, after its reports have gone. */
     interface Observer {
         void onEvent(EventReader event, DirectBuffer buffer, int start);
-
-        /** The actions of other sessions may be only {@linkplain EventReader#skim skimmed}, unless a reader wants them. */
-        default boolean watches(int session) {
-            return false;
-        }
-
-        default void onSkimmed(int instrument, long sequence) {}
     }
 
     private final Audience audience = new Audience();
@@ -35,7 +27,7 @@ final class Scan {
     private final FeedUpdate update;
     private final ShardRules rules;
     private final Observer observer;
-    private final IntPredicate wantedSessions;
+
     private final Consumer<Reader> onBackedUp;
     private final List<Reader> backedUp = new ArrayList<>();
     private long position = Session.NO_POSITION;
@@ -50,7 +42,7 @@ final class Scan {
         this.update = update;
         this.rules = rules;
         this.observer = observer;
-        wantedSessions = session -> observer.watches(session) || audience.reportsOf(session) != null;
+
         this.onBackedUp = onBackedUp;
     }
 
@@ -137,10 +129,7 @@ final class Scan {
 
     private int nextStart() {
         event.skipOmitted();
-        while (audience.wantsOnlyOwnReports() && event.skim(wantedSessions)) {
-            observer.onSkimmed(event.action.instrument, event.result.sequence);
-            event.skipOmitted();
-        }
+
         return event.offset();
     }
 

@@ -23,7 +23,7 @@ final class Shard implements Scan.Observer {
     final CursorCheck cursors;
 
     private final Context context;
-    private final Int2ObjectHashMap<Session> sessions;
+
     private final EventBlock blocks = new EventBlock();
     private int era;
     private int latestEra;
@@ -31,11 +31,11 @@ final class Shard implements Scan.Observer {
     /** Replicas in an era before {@code era} are not believed. */
     Shard(Context context, int index, int era, Int2ObjectHashMap<Session> sessions, FeedUpdate update) {
         this.context = context;
-        this.sessions = sessions;
+
         this.index = index;
         this.era = era;
         latestEra = era;
-        interests = new Interests(context);
+        interests = new Interests();
         replicas = new Replicas(context, this);
         queries = new Queries(context, index, replicas);
         rules = new ShardRules(context, index);
@@ -151,16 +151,6 @@ final class Shard implements Scan.Observer {
 
     void log(String line) {
         context.loop().log("shard " + index + ": " + line);
-    }
-
-    @Override
-    public boolean watches(int session) {
-        return sessions.containsKey(session);
-    }
-
-    @Override
-    public void onSkimmed(int instrument, long sequence) {
-        sequences.onSequenced(instrument, sequence);
     }
 
     @Override
