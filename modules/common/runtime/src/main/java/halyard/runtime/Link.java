@@ -46,6 +46,6 @@ public interface Link {
     /** One owner's accepted links share the loop's reading, as if they were one. */
     default void setOwner(int owner) {}
 
-    /** Has each turn read far more of a client's link than usual, or ends that. For input that costs little. */
-    default void setHurried(boolean hurried) {}
+    /** Sets about how much of an open link a turn reads; 0 means the least. It should be little where each byte makes much work. */
+default void setReadPerTurn(int bytes) {}
 }

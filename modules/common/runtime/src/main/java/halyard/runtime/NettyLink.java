@@ -20,7 +20,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     /** What a gateway hasn't read costs it nothing, and what it has read stays in its cache only if that is little. */
     private static final int CLIENT_READ_PER_TURN = InputClock.LITTLE_BYTES;
 
-    private static final int HURRIED_READS_PER_TURN = 16;
+    
     /** A link that is made for large frames carries a stream, which must keep up however long the turns are. */
     private static final int TURNS_FOR_LARGEST_FRAME = 16;
 
@@ -73,12 +73,11 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     }
 
     @Override
-    public void setHurried(boolean hurried) {
-        channel()
-                .config()
-                .<FixedRecvByteBufAllocator>getRecvByteBufAllocator()
-                .maxMessagesPerRead(hurried ? HURRIED_READS_PER_TURN : 1);
-    }
+    public void setReadPerTurn(int bytes) {
+ channel().config().<FixedRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(Math.max(1, bytes / bytesARead()));
+}
+
+private int bytesARead() { return Math.min(maxReadPerTurn, FrameWriter.BUFFER_SIZE); }
 
     @Override
     public void setOwner(int owner) {
@@ -102,7 +101,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     void attach(SocketChannel socket) {
         channel = socket;
-        int readBytes = Math.min(maxReadPerTurn, FrameWriter.BUFFER_SIZE);
+        int readBytes = bytesARead();
         socket.config()
                 .setWriteBufferWaterMark(UNTIL_DRAINED)
                 .setRecvByteBufAllocator(

@@ -91,8 +91,10 @@ final class Strand implements Link {
         }
     }
 
-    @Override
-    public void flush() {
+    /** It holds for the whole trunk, whose strands are all of a kind. */
+@Override public void setReadPerTurn(int bytes) { trunk().link().setReadPerTurn(bytes); }
+
+@Override public void flush() {
         if (isOpen()) {
             trunk().flushIfWorthAPacket();
         }

@@ -29,7 +29,7 @@ public record Tuning(
 
     /** The least time between a busy loop's turns. West is 70 ms from any ack, so it can afford to save its cores. */
     public long beatNs(Site site) {
-        return Math.max(beatMicros * 1000L, site == Site.WEST ? 400_000 : 0);
+        return Math.max(beatMicros * 1000L, site == Site.WEST ? 1_000_000 : 0);
     }
 
     public long spinNs(Site site) {

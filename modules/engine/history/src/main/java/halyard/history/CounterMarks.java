@@ -61,14 +61,18 @@ final class CounterMarks {
         }
     }
 
-    boolean isAbove(int account, ClientId id) {
+    /** Part of {@link #isAbove}, for which the few bounds that it reads stay in the cache. */
+boolean isAboveItsStem(ClientId id) { return id.isCounter() && isAboveStem(id.counter(), id.stemHash(seed)); }
+
+private boolean isAboveStem(long counter, long stem) { return counter > bound(0, (int) stem, name(stem, 0)); }
+
+boolean isAbove(int account, ClientId id) {
         if (!id.isCounter()) {
             return false;
         }
         long stem = id.stemHash(seed);
         long counter = id.counter();
-        return counter > bound(0, (int) stem, name(stem, 0))
-                || counter > bound(pageOf(account), account, name(stem, account));
+        return isAboveStem(counter, stem) || counter > bound(pageOf(account), account, name(stem, account));
     }
 
     /** For the indexer's thread. It may not take effect until {@link #flush}. */

@@ -36,7 +36,10 @@ public final class IdScreen {
         return indexedEnd;
     }
 
-    public long hash(int account, int instrument, ClientId id) {
+    /** True means that at most the recent part has the ID. It costs no cache miss, and holds for most that count up. */
+public boolean isPlainlyRecent(ClientId id) { return complete && marks != null && marks.isAboveItsStem(id); }
+
+public long hash(int account, int instrument, ClientId id) {
         return hasher.hash(account, instrument, id);
     }
 

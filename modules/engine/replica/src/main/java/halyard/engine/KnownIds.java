@@ -20,7 +20,7 @@ final class KnownIds {
 
     private final SequencedIds latest;
     private final History history;
-    private final long[] screenHashes = new long[GROUP];
+    private final long[] screenHashes = new long[GROUP]; private final int[] screened = new int[GROUP];
     // Pairs, oldest first: all IDs before the number lie before the history offset.
     private final LongArrayList markOffsets = new LongArrayList();
     private final LongArrayList markNumbers = new LongArrayList();
@@ -162,20 +162,23 @@ final class KnownIds {
         IdScreen screen = history.screen();
         long screenedUpTo = numberBefore(screen.recentFrom());
         boolean withRecent = screenedUpTo < latest.next() + GROUP * SequencedIds.PLACES_AN_ACTION - latest.capacity();
-        for (int i = 0; i < count; i++) {
-            Action action = group[i].action;
-            screenHashes[i] = screen.hash(action.account, action.instrument, action.clientId);
-        }
-        loaded += screen.warm(screenHashes, count, withRecent);
-        for (int i = 0; i < count; i++) {
-            Action action = group[i].action;
-            // A mass cancel is in no index until its sweep has ended.
-            boolean mayBeOld = screen.mayHold(screenHashes[i], action.account, action.clientId, withRecent)
-                    || MassCancel.isStandIn(action);
-            group[i].ownInHistory = mayBeOld ? IdState.PENDING : IdState.ABSENT;
-            group[i].historyReaches = withRecent ? firstUnmatched : screenedUpTo;
-        }
-        return history.isCurrent(screen);
+        int doubts = 0;
+for (int i = 0; i < count; i++) {
+ Action action = group[i].action;
+ // A mass cancel is in no index until its sweep has ended.
+ group[i].ownInHistory = MassCancel.isStandIn(action) ? IdState.PENDING : IdState.ABSENT;
+ group[i].historyReaches = withRecent ? firstUnmatched : screenedUpTo;
+ if (withRecent || !screen.isPlainlyRecent(action.clientId)) {
+  screenHashes[doubts] = screen.hash(action.account, action.instrument, action.clientId);
+  screened[doubts++] = i;
+ }
+}
+loaded += screen.warm(screenHashes, doubts, withRecent);
+for (int i = 0; i < doubts; i++) {
+ Attempt attempt = group[screened[i]];
+ if (screen.mayHold(screenHashes[i], attempt.action.account, attempt.action.clientId, withRecent)) { attempt.ownInHistory = IdState.PENDING; }
+}
+return history.isCurrent(screen);
     }
 
     /** A number before which every ID lies before the history offset, or the least long if none is known. */

@@ -11,7 +11,7 @@ final class Outbox {
     private static final long BACKLOG_RETRY_NS = 500_000;
     private static final long MAX_TAIL_BYTES = 1 << 20;
     /** A peer that finality isn't waiting for gets fewer, larger writes. */
-    private static final long SPARED_SEND_INTERVAL_NS = 400_000;
+    private static final long SPARED_SEND_INTERVAL_NS = 1_000_000;
 
     private final Standing self;
     private final Peer[] peers;

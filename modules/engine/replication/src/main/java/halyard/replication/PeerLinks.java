@@ -28,7 +28,10 @@ final class PeerLinks {
         void onLinkChanged(Peer peer);
     }
 
-    private final Venue venue;
+    /** Acks wait for what a peer sends, and taking it is cheap. So it must never queue, however long the turns are. */
+private static final int READ_PER_TURN = 1 << 20;
+
+private final Venue venue;
     private final Site site;
     private final int shard;
     private final Loop loop;
@@ -127,6 +130,7 @@ final class PeerLinks {
             peer.lanes.close();
             peer.lanes = new Lanes();
             peer.link = link;
+if (link != null) { link.setReadPerTurn(READ_PER_TURN); }
             order = newOrder();
             nonce = linkNonce;
             activeNs = loop.nanoTime();

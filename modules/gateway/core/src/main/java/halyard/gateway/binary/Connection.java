@@ -36,7 +36,10 @@ final class Connection implements LinkHandler, Client {
     /** A client pings at least once a second. */
     private static final long RESPONSIVE_NS = 1_500_000_000;
 
-    private final BinaryServer server;
+    /** Rejects are cheap, and a connection's cancels wait behind them. */
+private static final int SHEDDING_READ_BYTES = 256 << 10;
+
+private final BinaryServer server;
     private final Link link;
     private final SocketQueue queue = new SocketQueue();
     private @Nullable Session session;
@@ -60,7 +63,7 @@ final class Connection implements LinkHandler, Client {
     boolean sheds() {
         if (shedding != queue.sheds(link.inputSinceNs(), server.core.awakeNs())) {
             shedding = !shedding;
-            link.setHurried(shedding); // Rejects are cheap, and its cancels wait behind them.
+            link.setReadPerTurn(shedding ? SHEDDING_READ_BYTES : 0);
         }
         return shedding;
     }
