@@ -47,5 +47,5 @@ public interface Link {
     default void setOwner(int owner) {}
 
     /** Sets about how much of an open link a turn reads; 0 means the least. It should be little where each byte makes much work. */
-default void setReadPerTurn(int bytes) {}
+    default void setReadPerTurn(int bytes) {}
 }

@@ -20,7 +20,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     /** What a gateway hasn't read costs it nothing, and what it has read stays in its cache only if that is little. */
     private static final int CLIENT_READ_PER_TURN = InputClock.LITTLE_BYTES;
 
-    
     /** A link that is made for large frames carries a stream, which must keep up however long the turns are. */
     private static final int TURNS_FOR_LARGEST_FRAME = 16;
 
@@ -74,10 +73,15 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     @Override
     public void setReadPerTurn(int bytes) {
- channel().config().<FixedRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(Math.max(1, bytes / bytesARead()));
-}
+        channel()
+                .config()
+                .<FixedRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(Math.max(1, bytes / bytesARead()));
+    }
 
-private int bytesARead() { return Math.min(maxReadPerTurn, FrameWriter.BUFFER_SIZE); }
+    private int bytesARead() {
+        return Math.min(maxReadPerTurn, FrameWriter.BUFFER_SIZE);
+    }
 
     @Override
     public void setOwner(int owner) {

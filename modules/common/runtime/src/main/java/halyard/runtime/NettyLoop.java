@@ -210,7 +210,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public Loop spawn(String spawnedName, Function<Loop, Duty> dutyFactory) {
-        var second = new NettyLoop(spawnedName, spinNs, this::fail);
+        var second = new NettyLoop(spawnedName, 0, this::fail);
         second.logName = logName;
         second.muted = muted;
         second.logsLongTurns = logsLongTurns;
@@ -246,11 +246,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
         this.beatNs = beatNs;
     }
 
-    /** Spares a loop on the path of an ack the wait for a core when it wakes. One that polls must give way instead. */
+    /** Spares a loop on the path of an ack the wait for a core when it wakes. */
     public void wakePromptly() {
-        if (spinNs == 0) {
-            execute(Scheduler::wakePromptly);
-        }
+        execute(Scheduler::wakePromptly);
     }
 
     /** Gives the loop its credentials. Failed handshakes go to its log. Call it before {@link #start}. */

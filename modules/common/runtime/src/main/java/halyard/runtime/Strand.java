@@ -92,9 +92,13 @@ final class Strand implements Link {
     }
 
     /** It holds for the whole trunk, whose strands are all of a kind. */
-@Override public void setReadPerTurn(int bytes) { trunk().link().setReadPerTurn(bytes); }
+    @Override
+    public void setReadPerTurn(int bytes) {
+        trunk().link().setReadPerTurn(bytes);
+    }
 
-@Override public void flush() {
+    @Override
+    public void flush() {
         if (isOpen()) {
             trunk().flushIfWorthAPacket();
         }

@@ -5,7 +5,6 @@ import halyard.runtime.Address;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +19,6 @@ public record EngineNode(
         List<Integer> shards,
         Map<Service, Address> services,
         @Nullable Path archive) {
-    /** One sequencer keeps up with about so many matchers. */
-    private static final int MAX_CREW = 4;
 
     public EngineNode(String name, Site site, Address address, List<Integer> shards, Map<Service, Address> services) {
         this(name, site, address, shards, services, null);
@@ -29,14 +26,6 @@ public record EngineNode(
 
     public EngineNode(String name, Site site, Address address, List<Integer> shards) {
         this(name, site, address, shards, Map.of());
-    }
-
-    /** The shards that share each sequencer thread. */
-    public List<List<Integer>> crews() {
-        int count = (shards.size() + MAX_CREW - 1) / MAX_CREW;
-        return IntStream.range(0, count)
-                .mapToObj(crew -> shards.subList(crew * shards.size() / count, (crew + 1) * shards.size() / count))
-                .toList();
     }
 
     public Address addressOf(int shard) {

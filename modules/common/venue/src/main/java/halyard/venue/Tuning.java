@@ -6,7 +6,7 @@ import halyard.orders.Site;
  * The few settings that depend on the machines.
  *
  * @param takeoverTimeoutMs the silence after which a primary counts as lost; other timeouts are multiples of it
- * @param spinMicros how long a busy thread in North or South polls after its last work before it sleeps
+ * @param spinMicros how long a busy sequencer or gateway in North or South polls after its last work before it sleeps
  * @param idMemoryMb the cap on each replica's memory for client IDs
  * @param journalSegmentMb the size of a journal file
  * @param warmUpSeconds the longest that a starting node rehearses, to have its code compiled before the first order

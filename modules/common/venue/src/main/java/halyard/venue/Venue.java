@@ -2,6 +2,7 @@ package halyard.venue;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,9 @@ public record Venue(
         List<String> operatorKeyDigests,
         Credentials credentials,
         Source source) {
+
+    /** One sequencer keeps up with about so many matchers. */
+    private static final int MAX_CREW = 2;
 
     /** With no operator and no credentials, so it works only on loopback. */
     public Venue(
@@ -97,6 +101,23 @@ public record Venue(
     /** Where a shard's primary belongs while all is well. */
     public Site homeOf(int shard) {
         return shard % 2 == 0 ? Site.NORTH : Site.SOUTH;
+    }
+
+    /**
+     * The shards that share each of an engine's sequencer threads. They have one home, so that a backup's syncs, which acks wait
+     * for, don't queue behind a primary's burst.
+     */
+    public List<List<Integer>> crewsOf(EngineNode engine) {
+        var crews = new ArrayList<List<Integer>>();
+        for (Site home : Site.values()) {
+            List<Integer> alike = engine.shards().stream()
+                    .filter(shard -> homeOf(shard) == home)
+                    .toList();
+            for (int first = 0; first < alike.size(); first += MAX_CREW) {
+                crews.add(alike.subList(first, Math.min(alike.size(), first + MAX_CREW)));
+            }
+        }
+        return crews;
     }
 
     /** Where the replica of a shard in a site listens. */

@@ -51,7 +51,7 @@ public final class Ways {
         }
         List<Integer> crew = venue.credentials().followedLayoutOr(venue).engines().stream()
                 .filter(engine -> engine.site() == replica.site)
-                .flatMap(engine -> engine.crews().stream())
+                .flatMap(engine -> venue.crewsOf(engine).stream())
                 .filter(shards -> shards.contains(replica.shard))
                 .findFirst()
                 .orElseThrow();

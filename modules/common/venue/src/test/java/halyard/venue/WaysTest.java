@@ -21,7 +21,8 @@ class WaysTest {
         Venue venue = create(root, engine("north", Site.NORTH, 100, 0, SHARDS));
 
         assertThat(venue.waysOfGateway(Site.SOUTH).to(at(102))).isEqualTo(new Way(at(100), 2));
-        assertThat(venue.waysOfGateway(Site.SOUTH).to(at(304))).isEqualTo(new Way(at(303), 4));
+        assertThat(venue.waysOfGateway(Site.SOUTH).to(at(304))).isEqualTo(new Way(at(304), 4));
+        assertThat(venue.waysOfGateway(Site.SOUTH).to(at(303))).isEqualTo(new Way(at(301), 3));
         assertThat(venue.waysOfEngine(Site.NORTH).to(at(200))).isEqualTo(new Way(at(202), 0));
         assertThat(venue.waysOfEngine(Site.NORTH).to(at(300))).isNull();
     }
@@ -35,9 +36,9 @@ class WaysTest {
         started.credentials().follow(moved.credentials());
 
         // The roster redirects the first addresses.
-        assertThat(ways.to(at(101))).isEqualTo(new Way(at(100), 1));
+        assertThat(ways.to(at(101))).isEqualTo(new Way(at(101), 1));
         assertThat(ways.to(at(102))).isEqualTo(new Way(at(102), 2));
-        assertThat(ways.to(at(105))).isEqualTo(new Way(at(102), 5));
+        assertThat(ways.to(at(105))).isEqualTo(new Way(at(103), 5));
     }
 
     private static Venue create(Path root, EngineNode... north) {

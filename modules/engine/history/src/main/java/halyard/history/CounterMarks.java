@@ -62,11 +62,15 @@ final class CounterMarks {
     }
 
     /** Part of {@link #isAbove}, for which the few bounds that it reads stay in the cache. */
-boolean isAboveItsStem(ClientId id) { return id.isCounter() && isAboveStem(id.counter(), id.stemHash(seed)); }
+    boolean isAboveItsStem(ClientId id) {
+        return id.isCounter() && isAboveStem(id.counter(), id.stemHash(seed));
+    }
 
-private boolean isAboveStem(long counter, long stem) { return counter > bound(0, (int) stem, name(stem, 0)); }
+    private boolean isAboveStem(long counter, long stem) {
+        return counter > bound(0, (int) stem, name(stem, 0));
+    }
 
-boolean isAbove(int account, ClientId id) {
+    boolean isAbove(int account, ClientId id) {
         if (!id.isCounter()) {
             return false;
         }

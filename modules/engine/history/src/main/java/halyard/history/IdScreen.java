@@ -37,9 +37,11 @@ public final class IdScreen {
     }
 
     /** True means that at most the recent part has the ID. It costs no cache miss, and holds for most that count up. */
-public boolean isPlainlyRecent(ClientId id) { return complete && marks != null && marks.isAboveItsStem(id); }
+    public boolean isPlainlyRecent(ClientId id) {
+        return complete && marks != null && marks.isAboveItsStem(id);
+    }
 
-public long hash(int account, int instrument, ClientId id) {
+    public long hash(int account, int instrument, ClientId id) {
         return hasher.hash(account, instrument, id);
     }
 

@@ -180,8 +180,8 @@ final class Caller implements LinkHandler {
                             hello.venueId()));
         }
         // Finality needs several turns, so a burst should wait once, in the socket, and not in each of them.
-link.setReadPerTurn(0);
-relayed = desk.matcher.open(link);
+        link.setReadPerTurn(0);
+        relayed = desk.matcher.open(link);
         account = desk.credits.open(replies);
         statusDue = true;
     }

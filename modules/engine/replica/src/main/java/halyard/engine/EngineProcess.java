@@ -45,7 +45,7 @@ public final class EngineProcess {
             var log = new CommitLog(disk, settings.journal(), node.shards().size());
             Opener opener = (shard, loop) -> new ShardReplica(
                     venue, node.site(), shard, loop, disk.folder("shard-" + shard), log, ordersOnDisk, settings);
-            List<Running> running = node.crews().parallelStream()
+            List<Running> running = venue.crewsOf(node).parallelStream()
                     .flatMap(shards -> start(venue, node, shards, opener))
                     .toList();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {

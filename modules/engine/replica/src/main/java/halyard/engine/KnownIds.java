@@ -20,7 +20,8 @@ final class KnownIds {
 
     private final SequencedIds latest;
     private final History history;
-    private final long[] screenHashes = new long[GROUP]; private final int[] screened = new int[GROUP];
+    private final long[] screenHashes = new long[GROUP];
+    private final int[] screened = new int[GROUP];
     // Pairs, oldest first: all IDs before the number lie before the history offset.
     private final LongArrayList markOffsets = new LongArrayList();
     private final LongArrayList markNumbers = new LongArrayList();
@@ -163,22 +164,24 @@ final class KnownIds {
         long screenedUpTo = numberBefore(screen.recentFrom());
         boolean withRecent = screenedUpTo < latest.next() + GROUP * SequencedIds.PLACES_AN_ACTION - latest.capacity();
         int doubts = 0;
-for (int i = 0; i < count; i++) {
- Action action = group[i].action;
- // A mass cancel is in no index until its sweep has ended.
- group[i].ownInHistory = MassCancel.isStandIn(action) ? IdState.PENDING : IdState.ABSENT;
- group[i].historyReaches = withRecent ? firstUnmatched : screenedUpTo;
- if (withRecent || !screen.isPlainlyRecent(action.clientId)) {
-  screenHashes[doubts] = screen.hash(action.account, action.instrument, action.clientId);
-  screened[doubts++] = i;
- }
-}
-loaded += screen.warm(screenHashes, doubts, withRecent);
-for (int i = 0; i < doubts; i++) {
- Attempt attempt = group[screened[i]];
- if (screen.mayHold(screenHashes[i], attempt.action.account, attempt.action.clientId, withRecent)) { attempt.ownInHistory = IdState.PENDING; }
-}
-return history.isCurrent(screen);
+        for (int i = 0; i < count; i++) {
+            Action action = group[i].action;
+            // A mass cancel is in no index until its sweep has ended.
+            group[i].ownInHistory = MassCancel.isStandIn(action) ? IdState.PENDING : IdState.ABSENT;
+            group[i].historyReaches = withRecent ? firstUnmatched : screenedUpTo;
+            if (withRecent || !screen.isPlainlyRecent(action.clientId)) {
+                screenHashes[doubts] = screen.hash(action.account, action.instrument, action.clientId);
+                screened[doubts++] = i;
+            }
+        }
+        loaded += screen.warm(screenHashes, doubts, withRecent);
+        for (int i = 0; i < doubts; i++) {
+            Attempt attempt = group[screened[i]];
+            if (screen.mayHold(screenHashes[i], attempt.action.account, attempt.action.clientId, withRecent)) {
+                attempt.ownInHistory = IdState.PENDING;
+            }
+        }
+        return history.isCurrent(screen);
     }
 
     /** A number before which every ID lies before the history offset, or the least long if none is known. */

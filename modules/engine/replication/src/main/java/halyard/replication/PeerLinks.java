@@ -29,9 +29,9 @@ final class PeerLinks {
     }
 
     /** Acks wait for what a peer sends, and taking it is cheap. So it must never queue, however long the turns are. */
-private static final int READ_PER_TURN = 1 << 20;
+    private static final int READ_PER_TURN = 1 << 20;
 
-private final Venue venue;
+    private final Venue venue;
     private final Site site;
     private final int shard;
     private final Loop loop;
@@ -130,7 +130,9 @@ private final Venue venue;
             peer.lanes.close();
             peer.lanes = new Lanes();
             peer.link = link;
-if (link != null) { link.setReadPerTurn(READ_PER_TURN); }
+            if (link != null) {
+                link.setReadPerTurn(READ_PER_TURN);
+            }
             order = newOrder();
             nonce = linkNonce;
             activeNs = loop.nanoTime();

@@ -42,8 +42,9 @@ public final class Simulation {
         world = new FakeWorld(seed);
         random = world.random();
         boolean isLarge = random.nextInt(4) == 0;
-        int shards = (isLarge ? 2 : 1) + (sharesEngines() ? 1 : 0);
-        venue = new SimulatedVenue(world, shards, sharesEngines() ? shards : 1, filters() ? 3 : 1, settings(), log);
+        int shards = sharesEngines() ? 3 : isLarge ? 2 : 1;
+        venue = new SimulatedVenue(
+                world, shards, sharesEngines() ? shards : 1, hasManyGateways() ? 3 : 1, settings(), log);
         queries = new QueryAudit(venue);
         trading = new RandomTrading(venue, queries);
     }
@@ -59,12 +60,12 @@ public final class Simulation {
         return world.seed() % 5 == 0 ? tiny.keepingRecent(1 << random.nextInt(11, 15)) : tiny;
     }
 
-    /** With three gateways in a site, each gets only the events that it asks for. */
-    private boolean filters() {
+    /** With three in a site, some have no reader of the whole feed, and get only excerpts. */
+    private boolean hasManyGateways() {
         return world.seed() % 3 == 0;
     }
 
-    /** A site's shards are then one crew, on one disk. Otherwise each has a process and a machine of its own. */
+    /** A site's shards then share a thread and a disk, and two of them their trunks. Otherwise each has a process and a machine of its own. */
     private boolean sharesEngines() {
         return Math.floorMod(world.seed(), 11) < 4;
     }
@@ -74,7 +75,7 @@ public final class Simulation {
         for (Site site : Site.values()) {
             venue.newClient(site, Retries.ALL).subscribe(Subscription.WHOLE_VENUE);
         }
-        if (filters()) {
+        if (hasManyGateways()) {
             for (Site site : Site.values()) {
                 venue.newClient(site, Retries.ALL)
                         .subscribe(new Subscription(List.of(1 + site.ordinal()), true, Cursors.NONE));

@@ -8,6 +8,11 @@ import java.lang.management.ManagementFactory;
 
 /** What this process may use, and the sizes of a whole three-site cluster that fit it. */
 public record Machine(int cores, long memoryMb) {
+    /** With fewer, the four sequencers and four gateways that would poll take cores that others need. */
+    private static final int CORES_TO_SPIN = 24;
+
+    private static final int SPIN_MICROS = 300;
+
     public static Machine here() {
         long bytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -28,7 +33,7 @@ public record Machine(int cores, long memoryMb) {
         long idShareMb = memoryMb / 4 / (Site.COUNT * (long) shards);
         return new Tuning(
                 isSmall() ? 400 : usual.takeoverTimeoutMs(),
-                usual.spinMicros(),
+                cores < CORES_TO_SPIN ? usual.spinMicros() : SPIN_MICROS,
                 (int) Math.max(16, Math.min(usual.idMemoryMb(), idShareMb)),
                 isSmall() ? 8 : usual.journalSegmentMb(),
                 cores < 16 ? 0 : usual.warmUpSeconds());

@@ -37,9 +37,9 @@ final class Connection implements LinkHandler, Client {
     private static final long RESPONSIVE_NS = 1_500_000_000;
 
     /** Rejects are cheap, and a connection's cancels wait behind them. */
-private static final int SHEDDING_READ_BYTES = 256 << 10;
+    private static final int SHEDDING_READ_BYTES = 256 << 10;
 
-private final BinaryServer server;
+    private final BinaryServer server;
     private final Link link;
     private final SocketQueue queue = new SocketQueue();
     private @Nullable Session session;
