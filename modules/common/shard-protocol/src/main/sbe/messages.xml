@@ -132,6 +132,7 @@
     <field name="openOrders" id="6" type="int64"/>
     <field name="orderCapacity" id="20" type="int64" sinceVersion="2" description="The resting orders that all three replicas have memory for."/>
     <field name="diskRoomBytes" id="21" type="int64" sinceVersion="2" description="How much more its disk may take before it is nearly full."/>
+    <field name="handedOver" id="22" type="Bool" sinceVersion="2" description="It led this epoch and has named a successor, which is only moments away."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

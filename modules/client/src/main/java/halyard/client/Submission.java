@@ -49,7 +49,7 @@ final class Submission {
     /** What its caller hears if it ends now and is not in doubt. */
     Failure lastReject = Failure.NO_GATEWAY;
 
-    /** In the table's bucket. */
+    /** In the table's chain. */
     @Nullable
     Submission next;
 

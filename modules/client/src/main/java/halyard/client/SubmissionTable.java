@@ -1,6 +1,7 @@
 package halyard.client;
 
 import halyard.orders.Action;
+import halyard.runtime.ChainHeads;
 import halyard.runtime.Slots;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ final class SubmissionTable {
     private final List<Submission> slots = new ArrayList<>();
     private final Slots places = new Slots();
 
-    private @Nullable Submission[] buckets = new Submission[16];
+    private final ChainHeads heads = new ChainHeads();
     private @Nullable Submission oldest;
     private @Nullable Submission newest;
     private int size;
@@ -46,16 +47,14 @@ final class SubmissionTable {
         submission.action.set(action);
         submission.hash = action.clientId.quickHash(seed, action.account, action.instrument);
         submission.reused = false;
-        if (++size > buckets.length / 2) {
-            grow();
-        }
-        for (Submission other = buckets[bucketOf(submission.hash)]; other != null; other = other.next) {
+        size++;
+        submission.next = at(heads.put((int) submission.hash, slot));
+        for (Submission other = submission.next; other != null; other = other.next) {
             if (other.hasId(submission.hash, action.account, action.instrument, action.clientId)) {
                 other.reused = true;
                 submission.reused = true;
             }
         }
-        link(submission);
         submission.older = newest;
         submission.newer = null;
         if (newest == null) {
@@ -72,7 +71,7 @@ final class SubmissionTable {
     Submission answeredBy(Ack ack, long lastSerial) {
         long hash = ack.clientId.quickHash(seed, ack.account, ack.instrument);
         Submission first = null;
-        for (Submission other = buckets[bucketOf(hash)]; other != null; other = other.next) {
+        for (Submission other = at(heads.get((int) hash)); other != null; other = other.next) {
             if (other.wasSent
                     && other.serial <= (first == null ? lastSerial : first.serial)
                     && other.hasId(hash, ack.account, ack.instrument, ack.clientId)) {
@@ -113,10 +112,12 @@ final class SubmissionTable {
     }
 
     void close(Submission submission) {
-        int bucket = bucketOf(submission.hash);
-        Submission before = Objects.requireNonNull(buckets[bucket]);
-        if (before == submission) {
-            buckets[bucket] = submission.next;
+        int hash = (int) submission.hash;
+        Submission before = slots.get(heads.get(hash));
+        if (before == submission && submission.next == null) {
+            heads.remove(hash);
+        } else if (before == submission) {
+            heads.put(hash, submission.next.slot);
         } else {
             while (before.next != submission) {
                 before = Objects.requireNonNull(before.next);
@@ -142,24 +143,7 @@ final class SubmissionTable {
         places.free(submission.slot);
     }
 
-    private int bucketOf(long hash) {
-        return (int) hash & (buckets.length - 1);
-    }
-
-    private void link(Submission submission) {
-        int bucket = bucketOf(submission.hash);
-        submission.next = buckets[bucket];
-        buckets[bucket] = submission;
-    }
-
-    private void grow() {
-        @Nullable Submission[] old = buckets;
-        buckets = new Submission[old.length * 4];
-        for (Submission first : old) {
-            for (Submission submission = first, next; submission != null; submission = next) {
-                next = submission.next;
-                link(submission);
-            }
-        }
+    private @Nullable Submission at(int slot) {
+        return slot == ChainHeads.NONE ? null : slots.get(slot);
     }
 }

@@ -13,6 +13,11 @@ public interface ForwardingLoop extends Loop {
     }
 
     @Override
+    default long recentNanoTime() {
+        return loop().recentNanoTime();
+    }
+
+    @Override
     default long wallMicros() {
         return loop().wallMicros();
     }

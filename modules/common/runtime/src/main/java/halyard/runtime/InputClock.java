@@ -54,6 +54,7 @@ public final class InputClock extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object input) {
+        loop.noteTime();
         if (readInPoll != loop.polls()) {
             readInPoll = loop.polls();
             bytesThisPoll = 0;

@@ -15,6 +15,11 @@ public interface Loop {
     /** Monotonic, never negative, and only comparable within this loop. */
     long nanoTime();
 
+    /** As of the latest read from a socket, or later. For what is done for each action, where the clock is too dear. */
+    default long recentNanoTime() {
+        return nanoTime();
+    }
+
     /** Wall-clock microseconds since 1970. It may jump. */
     long wallMicros();
 

@@ -212,6 +212,9 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf input = (ByteBuf) message;
+        if (inputClock == null) {
+            loop.noteTime();
+        }
         try {
             reader.read(input);
         } catch (Throwable failure) {

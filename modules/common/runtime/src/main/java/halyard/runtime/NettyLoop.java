@@ -61,6 +61,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private long beatNs;
     private long polls;
     private long pollNs;
+    private long recentNs;
     private long previousPollNs;
     private long periodEndNs;
     private int busyTurns;
@@ -150,6 +151,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public long nanoTime() {
         return System.nanoTime() - ORIGIN_NS;
+    }
+
+    @Override
+    public long recentNanoTime() {
+        return recentNs;
+    }
+
+    void noteTime() {
+        recentNs = nanoTime();
     }
 
     @Override
@@ -343,7 +353,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
             int handled = hurries ? events.runNow() : events.run(Math.min(deadlineNs - nowNs, MAX_SLEEP_NS));
             boolean hasWork = (woken.get() && woken.getAndSet(false)) || handled > 0;
             if (hasWork || nanoTime() >= deadlineNs) {
-                long beganNs = nanoTime();
+                noteTime();
+                long beganNs = recentNs;
                 deadlineNs = finishTurn(duty);
                 long tookNs = nanoTime() - (hurries ? nowNs : beganNs);
                 if (tookNs > LONG_TURN_NS && logsLongTurns) {

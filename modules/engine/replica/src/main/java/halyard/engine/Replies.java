@@ -139,6 +139,7 @@ final class Replies {
                 .openOrders(openOrders)
                 .orderCapacity(replication.capacities().ordersOfShard())
                 .diskRoomBytes(replication.capacities().orderRoomBytes())
+                .handedOver(replication.hasHandedOver() ? Bool.YES : Bool.NO)
                 .note(note);
         link.commit(status.limit());
     }

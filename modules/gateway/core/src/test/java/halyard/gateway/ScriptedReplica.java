@@ -97,6 +97,7 @@ final class ScriptedReplica implements Duty {
     private final ExpandableArrayBuffer scratch = new ExpandableArrayBuffer();
     private Phase phase = Phase.BACKUP;
     private int epoch;
+    private boolean handedOver;
     private int matchedLength;
     private long matchedPosition;
     private long statusDueNs;
@@ -111,7 +112,13 @@ final class ScriptedReplica implements Duty {
         });
     }
 
+    void handOver() {
+        become(Phase.SEEKING, epoch);
+        handedOver = true;
+    }
+
     void become(Phase newPhase, int newEpoch) {
+        handedOver = false;
         phase = newPhase;
         epoch = newEpoch;
         statusDueNs = 0;
@@ -234,6 +241,7 @@ final class ScriptedReplica implements Duty {
                     .epoch(epoch)
                     .position(matchedPosition)
                     .historyOffset(matchedLength)
+                    .handedOver(handedOver ? Bool.YES : Bool.NO)
                     .note("")
                     .limit());
         }

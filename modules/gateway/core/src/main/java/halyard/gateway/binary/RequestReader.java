@@ -155,6 +155,12 @@ final class RequestReader {
             return;
         }
         action.kind = KINDS[submit.kindRaw()];
+        boolean resubmission = submit.resubmission() == Bool.YES;
+        boolean sheds = connection.sheds();
+        if (sheds && !resubmission && !action.kind.isUrgent()) {
+            session.shed(submit.request());
+            return;
+        }
         boolean isNew = action.kind == ActionKind.NEW;
         action.side = isNew ? SIDES[submit.sideRaw()] : Side.BUY;
         action.timeInForce = isNew ? TIMES_IN_FORCE[submit.timeInForceRaw()] : TimeInForce.GTC;
@@ -168,11 +174,7 @@ final class RequestReader {
         }
         long deadlineNs = hasDeadlines() ? submit.deadlineNs() : 0;
         long expiresNs = deadlineNs == 0 ? connection.defaultExpiryNs() : Math.max(0, deadlineNs);
-        session.submit(
-                submit.request(),
-                action,
-                submit.resubmission() == Bool.YES,
-                connection.sheds() ? Expiry.SHED : expiresNs);
+        session.submit(submit.request(), action, resubmission, sheds ? Expiry.SHED : expiresNs);
     }
 
     private void massCancel(Session session, Connection connection) {

@@ -12,6 +12,9 @@ final class Attempt {
     /** In place of an epoch: not sent, and waiting in the {@link Backlog}. */
     static final int HELD = -1;
 
+    /** In place of an epoch: not sent, or sent in vain, and waiting for a {@link Handover} to end. */
+    static final int PARKED = -2;
+
     final Action action = new Action();
     /** Unique to each sending. The low bits are the attempt's slot. */
     long number;
@@ -50,10 +53,10 @@ final class Attempt {
     boolean isHeldCancel;
 
     // For the AttemptTable.
-    int bucket;
+    int hash;
 
     @Nullable
-    Attempt nextInBucket;
+    Attempt nextAlike;
 
     @Nullable
     Attempt older;

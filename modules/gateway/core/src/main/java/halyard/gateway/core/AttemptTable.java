@@ -2,11 +2,10 @@ package halyard.gateway.core;
 
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
+import halyard.runtime.ChainHeads;
 import halyard.runtime.Slots;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.agrona.BitUtil;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class AttemptTable {
     private static final int SLOT_BITS = 24;
     private static final int QUIET_PENDING = 32;
-    private static final int FEWEST_BUCKETS = 2048;
-    private static final int RESIZE_FACTOR = 4;
+
     private static final int ATTEMPTS_MADE_TOGETHER = 256;
 
     /** Pending attempts by kind, of one firm or of all. */
@@ -38,9 +36,7 @@ final class AttemptTable {
     private final int shard;
     private final int capacity;
     private final long seed;
-    private final @Nullable Attempt[] buckets;
-    /** Only so many buckets are in use as the pending attempts need, so that they stay in the cache. */
-    private int bucketCount;
+    private final ChainHeads heads = new ChainHeads();
 
     private final List<Attempt> slots = new ArrayList<>();
     private final Slots places = new Slots();
@@ -54,8 +50,6 @@ final class AttemptTable {
         this.shard = shard;
         this.capacity = capacity;
         this.seed = seed;
-        buckets = new Attempt[BitUtil.findNextPositivePowerOfTwo(capacity / 4)];
-        bucketCount = Math.min(FEWEST_BUCKETS, buckets.length);
     }
 
     /**
@@ -80,7 +74,6 @@ final class AttemptTable {
     }
 
     Attempt add(Session session, Action action) {
-        fitBuckets();
         int slot = places.take();
         if (slot == slots.size()) {
             // Many at once lie side by side.
@@ -94,7 +87,8 @@ final class AttemptTable {
         shareOf(session).count(action, 1);
         all.count(action, 1);
         attempt.action.set(action);
-        link(attempt);
+        attempt.hash = hashOf(action);
+        attempt.nextAlike = at(heads.put(attempt.hash, slot));
         attempt.older = newest;
         attempt.newer = null;
         if (newest == null) {
@@ -120,7 +114,7 @@ final class AttemptTable {
     /** The start of a chain, newest first, that holds all attempts at this action among others. */
     @Nullable
     Attempt candidatesFor(Action action) {
-        return buckets[bucketOf(action)];
+        return at(heads.get(hashOf(action)));
     }
 
     @Nullable
@@ -130,13 +124,15 @@ final class AttemptTable {
 
     void remove(Attempt attempt) {
         Attempt before = null;
-        for (Attempt at = buckets[attempt.bucket]; at != null && !at.equals(attempt); at = at.nextInBucket) {
+        for (Attempt at = at(heads.get(attempt.hash)); at != null && !at.equals(attempt); at = at.nextAlike) {
             before = at;
         }
-        if (before == null) {
-            buckets[attempt.bucket] = attempt.nextInBucket;
+        if (before != null) {
+            before.nextAlike = attempt.nextAlike;
+        } else if (attempt.nextAlike != null) {
+            heads.put(attempt.hash, slotOf(attempt.nextAlike.number));
         } else {
-            before.nextInBucket = attempt.nextInBucket;
+            heads.remove(attempt.hash);
         }
         if (attempt.older == null) {
             oldest = attempt.newer;
@@ -159,7 +155,7 @@ final class AttemptTable {
     /** Whether so many attempts at this very action are pending that more would only lengthen their chain. */
     boolean isCrowded(Action action, int limit) {
         int count = 0;
-        for (Attempt at = candidatesFor(action); at != null; at = at.nextInBucket) {
+        for (Attempt at = candidatesFor(action); at != null; at = at.nextAlike) {
             count += at.isFor(action) ? 1 : 0;
         }
         return count >= limit;
@@ -169,27 +165,8 @@ final class AttemptTable {
         return (int) number & ((1 << SLOT_BITS) - 1);
     }
 
-    private void fitBuckets() {
-        int size = all.orders + all.urgent;
-        if (size > bucketCount && bucketCount < buckets.length) {
-            useBuckets(Math.min(buckets.length, bucketCount * RESIZE_FACTOR));
-        } else if (bucketCount > FEWEST_BUCKETS && size < bucketCount / RESIZE_FACTOR / RESIZE_FACTOR) {
-            useBuckets(Math.max(FEWEST_BUCKETS, bucketCount / RESIZE_FACTOR));
-        }
-    }
-
-    private void useBuckets(int count) {
-        Arrays.fill(buckets, 0, bucketCount, null);
-        bucketCount = count;
-        for (Attempt attempt = oldest; attempt != null; attempt = attempt.newer) {
-            link(attempt);
-        }
-    }
-
-    private void link(Attempt attempt) {
-        attempt.bucket = bucketOf(attempt.action);
-        attempt.nextInBucket = buckets[attempt.bucket];
-        buckets[attempt.bucket] = attempt;
+    private @Nullable Attempt at(int slot) {
+        return slot == ChainHeads.NONE ? null : slots.get(slot);
     }
 
     private Share shareOf(Session session) {
@@ -201,8 +178,7 @@ final class AttemptTable {
         return share;
     }
 
-    private int bucketOf(Action action) {
-        return (int) action.clientId.quickHash(seed + action.session, action.account, action.instrument)
-                & (bucketCount - 1);
+    private int hashOf(Action action) {
+        return (int) action.clientId.quickHash(seed + action.session, action.account, action.instrument);
     }
 }

@@ -11,6 +11,7 @@ import halyard.runtime.Dials;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ReplicaFrames;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
@@ -45,6 +46,8 @@ final class ReplicaLink implements LinkHandler {
     long filterVersion;
     /** It has turned an attempt away since it last said that it leads. */
     boolean refusing;
+    /** It led its epoch, and has named a successor. */
+    boolean hasHandedOver;
     /** Counts the links that have ended. What was asked on one is never answered on the next. */
     int generation;
 
@@ -223,6 +226,7 @@ final class ReplicaLink implements LinkHandler {
         historyOffset = status.historyOffset();
         statusNs = clock.nowNs();
         refusing = false;
+        hasHandedOver = status.handedOver() == Bool.YES && site == Site.owning(epoch);
         lastTrouble = isAbsence(lastTrouble) ? "" : lastTrouble;
         if (isInServingPhase()) {
             shard.onEpoch(epoch);

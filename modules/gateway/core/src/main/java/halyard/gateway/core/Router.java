@@ -27,6 +27,7 @@ final class Router {
     private final AttemptTable table;
     private final ShardRules rules;
     private final Backlog backlog;
+    private final Handover handover;
     private final Lane.Exit sendWaiting = this::sendWaiting;
     private final Lane.Exit shedOrder = this::shedOrder;
     /** The numbers of attempts that get a copy of the group now being read. */
@@ -43,6 +44,7 @@ final class Router {
         this.replicas = replicas;
         this.sessions = sessions;
         backlog = new Backlog(context.clock(), shard);
+        handover = new Handover(context.clock());
         table = new AttemptTable(
                 shard,
                 context.settings().pendingAttempts(),
@@ -50,14 +52,18 @@ final class Router {
     }
 
     void submit(Session session, long request, Action action, boolean resubmission, long expiresNs) {
-        long nowNs = context.loop().nanoTime();
+        long nowNs = context.loop().recentNanoTime();
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
         boolean admitted =
                 withinRate && (urgent || isInTime(session, action, expiresNs - nowNs)) && table.admits(session, urgent);
         if (!(admitted || (resubmission && table.admitsLookup(session)))
                 || table.isCrowded(action, MAX_ATTEMPTS_AT_ONE_ACTION)) {
-            session.reject(request, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT, null);
+            if (withinRate && !urgent) {
+                session.shed(request);
+            } else {
+                session.reject(request, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT, null);
+            }
             return;
         }
         Attempt attempt = table.add(session, action);
@@ -70,7 +76,11 @@ final class Router {
         attempt.expiresNs = expiresNs;
 
         ReplicaLink primary = replicas.primary();
-        if (!admitted || primary == null) {
+        if (admitted && handover.isUnderWay() && action.kind != ActionKind.CANCEL) {
+            if (!parks(attempt)) {
+                turnAway(attempt, RejectCause.EPOCH_ENDED);
+            }
+        } else if (!admitted || primary == null) {
             turnAway(attempt, withinRate ? ownCause() : RejectCause.RATE_LIMIT);
         } else if (primary.requests.credit(urgent) > 0 && backlog.isClearFor(attempt)) {
             send(attempt, primary, primary.epoch, nowNs);
@@ -81,6 +91,7 @@ final class Router {
 
     /** A mass cancel may pass nothing of its own session's. What waits is rejected if it adds risk, and else sent. */
     void clearWayFor(Session session) {
+        endHandover(false);
         for (Attempt attempt = backlog.firstOf(session);
                 attempt != null && replicas.primary() != null;
                 attempt = backlog.firstOf(session)) {
@@ -108,7 +119,9 @@ final class Router {
                 from.refusing = true;
                 replicas.choose();
             }
-            holdOrReject(attempt, cause);
+            if (!parks(attempt)) {
+                holdOrReject(attempt, cause);
+            }
         } else {
             reject(attempt, cause);
         }
@@ -141,7 +154,7 @@ final class Router {
 
     /** A session that was behind has been sent this action's ack. */
     void onLateAck(Action action) {
-        for (Attempt attempt = table.candidatesFor(action); attempt != null; attempt = attempt.nextInBucket) {
+        for (Attempt attempt = table.candidatesFor(action); attempt != null; attempt = attempt.nextAlike) {
             if (attempt.epoch == AWAITING_REPORT
                     && attempt.isFor(action)
                     && attempt.owner().isOpen()) {
@@ -157,14 +170,22 @@ final class Router {
             next = attempt.newer;
             attempt.doubtfulEpoch = attempt.doubtfulEpoch < epoch ? 0 : attempt.doubtfulEpoch;
             if (attempt.epoch > Attempt.LOOKUP && attempt.epoch < epoch) {
-                if (attempt.owner().isOpen()) {
-                    holdOrReject(attempt, RejectCause.EPOCH_ENDED);
-                } else {
+                if (!attempt.owner().isOpen()) {
                     forget(attempt);
+                } else if (!parks(attempt)) {
+                    holdOrReject(attempt, RejectCause.EPOCH_ENDED);
                 }
             }
         }
+        handover.onStreamEpoch(epoch);
         serveBacklog();
+    }
+
+    /** Too late once the successor may have been sent something, which nothing earlier may then follow. */
+    void onHandover(int endedEpoch) {
+        if (endedEpoch == newestEpoch) {
+            handover.begin(endedEpoch);
+        }
     }
 
     /** Sends what is waiting, as far as there is a primary and credit. Only cancels outlast a primary. */
@@ -183,6 +204,9 @@ final class Router {
 
             resendDoubtfulCancels(primary);
         }
+        if (handover.isCompletedBy(primary)) {
+            endHandover(true);
+        }
         backlog.serve(primary.requests, sendWaiting);
     }
 
@@ -197,6 +221,9 @@ final class Router {
                 attempt.owner().unknown(attempt.request);
                 forget(attempt);
             }
+        }
+        if (handover.isOverdue()) {
+            endHandover(false);
         }
         serveBacklog();
         backlog.forEachOverdue(context.clock().turnNs(), shedOrder);
@@ -224,7 +251,7 @@ final class Router {
     private void settle(Session session, EventReader event, Streams streams) {
         boolean reportIsAnswer = streams.sentLiveAck() || streams.reportsSoon(session.reports(shard), event);
         for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
-            next = attempt.nextInBucket;
+            next = attempt.nextAlike;
             if (!attempt.isFor(event.action)) {
                 continue;
             }
@@ -254,7 +281,7 @@ final class Router {
     }
 
     private void forgetAcked(Attempt attempt) {
-        context.meters().onAck(context.loop().nanoTime() - attempt.receivedNs);
+        context.meters().onAck(context.loop().recentNanoTime() - attempt.receivedNs);
         forget(attempt);
     }
 
@@ -304,8 +331,34 @@ final class Router {
             backlog.markAsHeld(attempt);
         } else {
             backlog.remove(attempt);
-            turnAway(attempt, ownCause());
+            if (!parks(attempt)) {
+                turnAway(attempt, ownCause());
+            }
         }
+    }
+
+    /** Cancels are held anyway. An order must not outlive a mass cancel that its session sent behind it. */
+    private boolean parks(Attempt attempt) {
+        boolean parks = handover.isUnderWay()
+                && attempt.action.kind != ActionKind.CANCEL
+                && attempt.owner().pendingMassCancels == 0;
+        if (parks) {
+            table.renumber(attempt);
+            attempt.epoch = Attempt.PARKED;
+        }
+        return parks;
+    }
+
+    private void endHandover(boolean completed) {
+        for (Attempt attempt = handover.isUnderWay() ? table.oldest() : null, next; attempt != null; attempt = next) {
+            next = attempt.newer;
+            if (attempt.epoch == Attempt.PARKED && completed) {
+                enqueue(attempt, false);
+            } else if (attempt.epoch == Attempt.PARKED) {
+                turnAway(attempt, replicas.primary() == null ? ownCause() : RejectCause.EPOCH_ENDED);
+            }
+        }
+        handover.end();
     }
 
     /** A resubmission is looked up all the same, so that it gets its first outcome if it has one. */

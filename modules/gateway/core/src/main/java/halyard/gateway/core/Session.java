@@ -22,6 +22,8 @@ public final class Session {
     public static final long NO_POSITION = -1;
 
     private static final long STALL_LIMIT_NS = 5_000_000_000L;
+    private static final int OVERLOAD_PAUSE_MS = 10;
+    private static final long MAX_SHED_PAUSE_NS = 250_000_000;
     private static final String NOT_OWNED = "the account is not the firm's";
     private static final String NOT_LISTED = "there is no such instrument";
 
@@ -54,6 +56,8 @@ public final class Session {
     private boolean overrun;
     private boolean firmConfirmed;
     private long hadRoomNs;
+    private long shedSinceNs;
+    private long lastShedNs = Long.MIN_VALUE / 2;
     private int countedBacklog;
 
     Session(GatewayCore core, Login login, int key, List<Cursor> cursors, Client client) {
@@ -295,14 +299,30 @@ public final class Session {
         return open && !overrun;
     }
 
+    /**
+     * Rejects a new order for want of time, so an adapter need not even read it. The longer that goes on, the later the client
+     * is asked back, or its retries would keep the overload going.
+     */
+    public void shed(long request) {
+        long nowNs = core.awakeNs();
+        shedSinceNs = nowNs - lastShedNs > MAX_SHED_PAUSE_NS ? nowNs : shedSinceNs;
+        lastShedNs = nowNs;
+        long pauseMs = Math.min(MAX_SHED_PAUSE_NS, (nowNs - shedSinceNs) / 2) / 1_000_000;
+        reject(request, RejectCause.OVERLOAD, (int) Math.max(OVERLOAD_PAUSE_MS, pauseMs), null);
+    }
+
     void reject(long request, RejectCause cause, @Nullable Site trySite) {
         int retryAfterMs = switch (cause) {
             case EPOCH_ENDED -> 1;
-            case OVERLOAD -> 10;
+            case OVERLOAD -> OVERLOAD_PAUSE_MS;
             case NO_PRIMARY, UNREACHABLE -> 20;
             case DISK_FULL, BOOK_FULL -> 1000;
             case RATE_LIMIT -> Math.max(1, rateWaitMs);
         };
+        reject(request, cause, retryAfterMs, trySite);
+    }
+
+    private void reject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
         if (open) {
             core.context.meters().onReject(cause);
             client.onReject(request, cause, retryAfterMs, trySite);

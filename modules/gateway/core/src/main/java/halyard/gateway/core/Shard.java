@@ -82,6 +82,9 @@ final class Shard implements Scan.Observer {
             streams.start(replica.position, replica.historyOffset);
             sequences.start(replica.position);
         }
+        if (replica.hasHandedOver) {
+            router.onHandover(replica.epoch);
+        }
         replicas.choose();
         router.serveBacklog();
     }

@@ -1,0 +1,65 @@
+package halyard.gateway;
+
+import static halyard.gateway.TestVenue.sell;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** What becomes of a South client's orders while North hands its shard over. */
+class HandoverTest {
+    private final TestVenue venue = new TestVenue(SOUTH);
+    private final ScriptedReplica north = venue.shard.in(NORTH);
+    private final RawClient client = venue.logOn(1);
+
+    @Test
+    void theyWaitForTheSuccessorAndKeepTheirOrder() {
+        north.swallowing = true;
+        client.submit(sell("lost", 1, 100));
+        venue.run(5);
+        north.swallowing = false;
+        client.submit(sell("refused", 1, 100));
+        north.handOver();
+        venue.run(5);
+        client.submit(sell("later", 1, 100));
+        venue.run(20);
+        assertThat(client.answers).isEmpty();
+
+        venue.shard.lead(SOUTH);
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("lost RESTED #1", "refused RESTED #2", "later RESTED #3");
+    }
+
+    @Test
+    void noneGoesToTheSuccessorBeforeTheStreamHasSettledTheEarlierOnes() {
+        north.swallowing = true;
+        client.submit(sell("lost", 1, 100));
+        venue.run(5);
+        north.handOver();
+        venue.run(5);
+        venue.shard.in(SOUTH).holdingEvents = true;
+        venue.shard.lead(SOUTH);
+        venue.run(5);
+        client.submit(sell("later", 1, 100));
+        venue.run(5);
+        venue.shard.in(SOUTH).holdingEvents = false;
+        venue.shard.in(SOUTH).wake();
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("lost RESTED #1", "later RESTED #2");
+    }
+
+    @Test
+    void theyAreRejectedSoonIfNoSuccessorComes() {
+        north.handOver();
+        venue.run(5);
+        client.submit(sell("waited", 1, 100));
+        venue.run(150);
+        client.submit(sell("later", 1, 100));
+        venue.run(1);
+
+        assertThat(client.answers).containsExactly("reject 1 NO_PRIMARY", "reject 2 NO_PRIMARY");
+    }
+}
