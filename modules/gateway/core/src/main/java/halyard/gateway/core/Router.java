@@ -59,11 +59,7 @@ final class Router {
                 withinRate && (urgent || isInTime(session, action, expiresNs - nowNs)) && table.admits(session, urgent);
         if (!(admitted || (resubmission && table.admitsLookup(session)))
                 || table.isCrowded(action, MAX_ATTEMPTS_AT_ONE_ACTION)) {
-            if (withinRate && !urgent) {
-                session.shed(request);
-            } else {
-                session.reject(request, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT, null);
-            }
+            reject(session, request, action, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
             return;
         }
         Attempt attempt = table.add(session, action);
@@ -398,8 +394,16 @@ final class Router {
     }
 
     private void reject(Attempt attempt, RejectCause cause) {
-        attempt.owner().reject(attempt.request, cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
+        reject(attempt.owner(), attempt.request, attempt.action, cause);
         forget(attempt);
+    }
+
+    private void reject(Session session, long request, Action action, RejectCause cause) {
+        if (cause == RejectCause.OVERLOAD && !action.kind.isUrgent()) {
+            session.shed(request);
+        } else {
+            session.reject(request, cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
+        }
     }
 
     /** Why this gateway itself did not send an attempt to be sequenced. */
