@@ -27,7 +27,7 @@ public record GatewaySettings(
         int queries) {
 
     public static final GatewaySettings DEFAULT =
-            new GatewaySettings(1 << 18, 4096, 4 << 20, 8 << 20, 1 << 20, 64 << 20, 512 << 20, 20_000, 4096, 16_384);
+            new GatewaySettings(1 << 18, 2048, 4 << 20, 8 << 20, 1 << 20, 64 << 20, 512 << 20, 20_000, 4096, 16_384);
 
     /** Small enough that a simulation reaches the limits. */
     public static final GatewaySettings TINY =

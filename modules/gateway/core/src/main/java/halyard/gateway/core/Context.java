@@ -16,8 +16,8 @@ record Context(
         Instruments instruments,
         RateLimits rates) {
 
-    /** The credit of this many gateways together is what a primary's matcher may have waiting. */
-    private static final int GATEWAYS_AT_FULL_CREDIT = 4;
+    /** From this many near gateways on, each has half the credit, since all of it may wait at one matcher. */
+    private static final int MANY_GATEWAYS = 8;
     /** Far credit spends nearly all its time on the way. */
     private static final int FAR_CREDIT_TIMES = 8;
 
@@ -26,7 +26,7 @@ record Context(
         long near = venue.gateways().stream()
                 .filter(node -> node.site() != Site.WEST)
                 .count();
-        int parts = (int) Math.min(GATEWAYS_AT_FULL_CREDIT, Math.max(1, near / GATEWAYS_AT_FULL_CREDIT));
+        int parts = near < MANY_GATEWAYS ? 1 : 2;
         return settings.credit() / parts * ((replica == Site.WEST) == (site == Site.WEST) ? 1 : FAR_CREDIT_TIMES);
     }
 }

@@ -7,7 +7,8 @@ package halyard.gateway.core;
 public final class SocketQueue {
     private static final long BURST_NS = 120_000_000;
     private static final long STANDING_LIMIT_NS = 5_000_000;
-    private static final long CALM_NS = 100_000_000;
+    /** It outlasts the pause that shed clients are given, or their return would count as a new burst. */
+    private static final long CALM_NS = 500_000_000;
 
     /** Text is slow to read, so a batch of this many requests is a burst however long it takes. */
     private static final int TEXT_BATCH = 1024;

@@ -20,7 +20,7 @@ class SocketQueueTest {
         assertThat(shedMsOfABacklog(150)).isEqualTo(30);
         assertThat(shedMsOfABacklog(15)).isEqualTo(10);
 
-        for (int i = 0; i < 20; i++) {
+        for (int i = 0; i < 85; i++) {
             assertThat(shedMsOfABacklog(5)).isZero();
         }
         assertThat(shedMsOfABacklog(120)).isZero();
