@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Where a history's older files are. It may be slow, full or away, so only threads that can wait for it use it. */
@@ -36,6 +38,7 @@ public final class Archive {
         if (linked && Files.readSymbolicLink(link).equals(folder)) {
             return;
         }
+        requireAllFiles(history, link, folder);
         boolean leavesFiles = holdsFiles(link) && !(linked && holdsFiles(folder));
         if (leavesFiles || (linked && !Files.isDirectory(folder))) {
             throw new IllegalArgumentException("the archive is in " + (linked ? Files.readSymbolicLink(link) : link)
@@ -50,6 +53,26 @@ public final class Archive {
         Files.deleteIfExists(draft);
         Files.move(Files.createSymbolicLink(draft, folder), link, StandardCopyOption.ATOMIC_MOVE);
         outer.syncFolder();
+    }
+
+    /** It goes by the history's own stubs, because the old place may be away. */
+    private static void requireAllFiles(Path history, Path link, Path folder) throws IOException {
+        List<Stub> archived = Segments.stubsIn(new FileDisk(history));
+        List<String> lacking = new ArrayList<>();
+        for (Stub stub : archived) {
+            Path old = link.resolve(stub.nameInArchive());
+            Path moved = folder.resolve(stub.nameInArchive());
+            if (!Files.isRegularFile(moved) || (Files.exists(old) && Files.size(moved) < Files.size(old))) {
+                lacking.add(stub.nameInArchive());
+            }
+        }
+        if (!lacking.isEmpty()) {
+            throw new IllegalArgumentException(folder + " lacks " + lacking.size() + " of the " + archived.size()
+                    + " archived files, such as " + lacking.get(0) + "; move them there from "
+                    + (Files.isSymbolicLink(link) ? Files.readSymbolicLink(link) : link)
+                    + ", or set 'archive' back in the venue file. If they are lost and another site has them, make "
+                    + link + " a link to the new folder");
+        }
     }
 
     private static boolean holdsFiles(Path folder) throws IOException {

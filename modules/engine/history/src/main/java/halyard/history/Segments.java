@@ -1,5 +1,6 @@
 package halyard.history;
 
+import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,8 +128,26 @@ final class Segments {
         starts = names().stream().mapToLong(Segments::startOf).toArray();
     }
 
+    /** The files that a history which is not open has in its archive. */
+    static List<Stub> stubsIn(Disk history) {
+        List<Stub> found = new ArrayList<>();
+        for (String name : namesIn(history)) {
+            try (DiskFile file = history.open(name)) {
+                Stub stub = Stubs.describedBy(FileHeader.read(file, name), startOf(name));
+                if (stub != null) {
+                    found.add(stub);
+                }
+            }
+        }
+        return found;
+    }
+
+    private static List<String> namesIn(Disk history) {
+        return history.list().stream().filter(NAME.asMatchPredicate()).toList();
+    }
+
     private List<String> names() {
-        return folder.disk.list().stream().filter(NAME.asMatchPredicate()).toList();
+        return namesIn(folder.disk);
     }
 
     private static long startOf(String name) {

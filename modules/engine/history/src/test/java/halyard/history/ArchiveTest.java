@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import halyard.fakeruntime.FakeDisk;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import halyard.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -205,6 +206,37 @@ final class ArchiveTest {
         Files.move(slow, root.resolve("unmounted"));
         Archive.place(history, slow);
         assertThat(slow).doesNotExist();
+    }
+
+    @Test
+    void anArchiveIsNotPlacedWhereAnyOfItsFilesIsMissingOrShort(@TempDir Path root) throws IOException {
+        Path history = root.resolve("history");
+        Path old = root.resolve("old");
+        Archive.place(history, old);
+        List<Stub> stubs = List.of(new Stub(0, 100, 1), new Stub(100, 200, 2));
+        for (Stub stub : stubs) {
+            try (DiskFile file = new FileDisk(history).open(Segments.name(stub.start()))) {
+                FileHeader.write(file, stub.start(), Stubs.ARCHIVED, stub.end(), stub.checksum());
+            }
+            Files.writeString(old.resolve(stub.nameInArchive()), "whole");
+        }
+        String first = stubs.get(0).nameInArchive();
+        String second = stubs.get(1).nameInArchive();
+        Path fresh = Files.createDirectory(root.resolve("fresh"));
+
+        Path unmounted = Files.move(old, root.resolve("unmounted"));
+        assertThatThrownBy(() -> Archive.place(history, fresh)).hasMessageContaining("lacks 2 of the 2");
+        Files.move(unmounted, old);
+
+        Files.move(old.resolve(first), fresh.resolve(first));
+        assertThatThrownBy(() -> Archive.place(history, fresh)).hasMessageContaining(second);
+        Files.writeString(fresh.resolve(second), "wh");
+        assertThatThrownBy(() -> Archive.place(history, fresh)).hasMessageContaining(second);
+
+        Files.writeString(fresh.resolve(second), "whole");
+        Files.move(old, unmounted);
+        Archive.place(history, fresh);
+        assertThat(Files.readSymbolicLink(history.resolve(Archive.PATH))).isEqualTo(fresh);
     }
 
     private static Replica archived(long seed) {
