@@ -62,4 +62,76 @@ class HandoverTest {
 
         assertThat(client.answers).containsExactly("reject 1 NO_PRIMARY", "reject 2 NO_PRIMARY");
     }
+
+    @Test
+    void aMassCancelRejectsThoseThatAreWaiting() {
+        north.handOver();
+        venue.run(5);
+        client.submit(sell("waiting", 1, 100));
+        client.cancelAll("all");
+        venue.run(5);
+        venue.shard.lead(SOUTH);
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("reject 1 NO_PRIMARY");
+        assertThat(venue.shard.in(SOUTH).attempts).isEmpty();
+    }
+
+    @Test
+    void noneWaitsOnEitherSideOfItsSessionsMassCancel() {
+        RawClient other = venue.logOn(2);
+        north.swallowing = true;
+        client.submit(sell("before", 1, 100));
+        client.cancelAll("all");
+        other.submit(sell("other", 1, 100));
+        venue.run(5);
+        north.handOver();
+        venue.run(5);
+        client.submit(sell("after", 1, 100));
+        venue.run(5);
+        venue.shard.lead(SOUTH);
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("reject 3 EPOCH_ENDED", "reject 1 EPOCH_ENDED");
+        assertThat(other.answers).containsExactly("other RESTED #1");
+    }
+
+    @Test
+    void oneThatWasLostWithALinkAndThenPassedIsRejected() {
+        north.swallowing = true;
+        client.submit(sell("lost", 1, 100));
+        venue.run(5);
+        north.swallowing = false;
+        venue.world.network().resetLinksOf(north.loop);
+        venue.run(400);
+        client.submit(sell("passed", 1, 100));
+        venue.run(5);
+        north.handOver();
+        venue.run(5);
+        venue.shard.lead(SOUTH);
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("passed RESTED #1", "reject 1 EPOCH_ENDED");
+    }
+
+    @Test
+    void oneThatWasLostInTheTakeoverBeforeAndThenPassedIsRejected() {
+        ScriptedReplica south = venue.shard.in(SOUTH);
+        north.swallowing = true;
+        client.submit(sell("lost", 1, 100));
+        venue.run(5);
+        north.swallowing = false;
+        venue.shard.replicas.forEach(replica -> replica.holdingEvents = true);
+        venue.shard.lead(SOUTH);
+        venue.run(5);
+        client.submit(sell("passed", 1, 100));
+        venue.run(5);
+        south.handOver();
+        venue.run(5);
+        venue.shard.replicas.forEach(replica -> replica.holdingEvents = false);
+        venue.shard.lead(NORTH);
+        venue.run(10);
+
+        assertThat(client.answers).containsExactly("reject 1 EPOCH_ENDED", "passed RESTED #1");
+    }
 }

@@ -17,6 +17,7 @@ import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
+import halyard.clientprotocol.sbe.MassCancelEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
@@ -25,6 +26,7 @@ import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestEncoder;
 import halyard.clientprotocol.sbe.PingEncoder;
 import halyard.clientprotocol.sbe.RejectDecoder;
+import halyard.clientprotocol.sbe.ScopeCode;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SiteCode;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
@@ -106,6 +108,17 @@ final class RawClient implements LinkHandler {
 
     void submit(Action action) {
         send(submission(action, false));
+    }
+
+    void cancelAll(String id) {
+        send(encode(frame -> new MassCancelEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(++request)
+                .target(0)
+                .instrument(0)
+                .scope(ScopeCode.FIRM)
+                .clientId(id)
+                .limit()));
     }
 
     void resubmit(Action action) {

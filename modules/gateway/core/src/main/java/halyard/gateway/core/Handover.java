@@ -10,6 +10,7 @@ final class Handover {
     private int fromEpoch;
     private int streamEpoch;
     private long beganNs;
+    private long passableUpToNs = -1;
 
     Handover(AwakeClock clock) {
         this.clock = clock;
@@ -26,6 +27,16 @@ final class Handover {
             fromEpoch = endedEpoch;
             beganNs = clock.nowNs();
         }
+    }
+
+    /** What comes from now on may be sequenced ahead of the attempts so far, which may have been lost. */
+    void onPassingPossible() {
+        passableUpToNs = clock.busyNs();
+    }
+
+    /** Not one that may have been passed, which would then be sequenced out of its session's order. */
+    boolean keeps(Attempt attempt) {
+        return underWay && attempt.arrivedNs > passableUpToNs;
     }
 
     void onStreamEpoch(int epoch) {

@@ -194,6 +194,9 @@ final class Router {
             }
             return;
         }
+        if ((!hadPrimary || primary.epoch > newestEpoch) && !handover.isUnderWay()) {
+            handover.onPassingPossible();
+        }
         hadPrimary = true;
         if (primary.epoch > newestEpoch) {
             newestEpoch = primary.epoch;
@@ -335,7 +338,7 @@ final class Router {
 
     /** Cancels are held anyway. An order must not outlive a mass cancel that its session sent behind it. */
     private boolean parks(Attempt attempt) {
-        boolean parks = handover.isUnderWay()
+        boolean parks = handover.keeps(attempt)
                 && attempt.action.kind != ActionKind.CANCEL
                 && attempt.owner().pendingMassCancels == 0;
         if (parks) {
@@ -353,6 +356,9 @@ final class Router {
             } else if (attempt.epoch == Attempt.PARKED) {
                 turnAway(attempt, replicas.primary() == null ? ownCause() : RejectCause.EPOCH_ENDED);
             }
+        }
+        if (handover.isUnderWay() && !completed) {
+            handover.onPassingPossible();
         }
         handover.end();
     }
