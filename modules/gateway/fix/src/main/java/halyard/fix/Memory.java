@@ -11,8 +11,6 @@ final class Memory {
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
 
-    final OpenIds openIds;
-
     private final long seed;
     /** The IDs of amendments and of finished orders. It only spares lookups: the history has them all. */
     private final Map<Name, Order> recent = new LinkedHashMap<>() {
@@ -26,7 +24,10 @@ final class Memory {
 
     Memory(long seed) {
         this.seed = seed;
-        openIds = new OpenIds(seed);
+    }
+
+    OpenIds newOpenIds() {
+        return new OpenIds(seed);
     }
 
     Name name(int account, int instrument, ClientId id) {

@@ -6,8 +6,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open orders of a gateway's FIX sessions by firm and ID alone. The venue's IDs belong to an account and a symbol,
- * but an order manager's don't, so it would take "no such order" under a wrong symbol for the end of a live one.
+ * A session's open orders by ID alone. The venue's IDs belong to an account and a symbol, but an order manager's belong
+ * to its session, so it would take "no such order" under a wrong symbol for the end of a live one.
  */
 final class OpenIds {
     /** One ID of one order, in a list of all with the same hash. */
@@ -30,8 +30,8 @@ final class OpenIds {
         this.seed = seed;
     }
 
-    Entry add(int firm, ClientId id, Order order) {
-        var entry = new Entry(id.hash(seed, firm, 0), order);
+    Entry add(ClientId id, Order order) {
+        var entry = new Entry(id.hash(seed, 0, 0), order);
         Entry older = newest.put(entry.key, entry);
         if (older != null) {
             older.newer = entry;
@@ -58,8 +58,8 @@ final class OpenIds {
 
     /** One that has this ID under another of the firm's accounts, or another instrument. */
     @Nullable
-    Order elsewhere(int firm, int account, int instrument, ClientId id) {
-        for (Entry entry = newest.get(id.hash(seed, firm, 0)); entry != null; entry = entry.older) {
+    Order elsewhere(int account, int instrument, ClientId id) {
+        for (Entry entry = newest.get(id.hash(seed, 0, 0)); entry != null; entry = entry.older) {
             if (entry.order.name.account != account || entry.order.name.instrument != instrument) {
                 return entry.order;
             }

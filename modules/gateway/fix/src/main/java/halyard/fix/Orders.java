@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class Orders {
     private final Seat seat;
     private final Memory memory;
-    private final int firm;
+    private final OpenIds openIds;
     private final List<Map<Name, Order>> byShard = new ArrayList<>();
 
     Orders(Seat seat) {
         this.seat = seat;
         memory = seat.server().memory;
-        firm = seat.login().firm().id();
+        openIds = memory.newOpenIds();
         for (int shard = 0; shard < seat.shardCount(); shard++) {
             byShard.add(new LinkedHashMap<>());
         }
@@ -45,14 +45,14 @@ final class Orders {
         }
         unlist(orders.put(order.name, order));
         memory.addOpenOrders(1);
-        order.byFirstId = memory.openIds.add(firm, order.name.id, order);
+        order.byFirstId = openIds.add(order.name.id, order);
     }
 
     /** For an open order whose latest ID has changed. */
     void rename(Order order) {
         memory.remember(memory.name(order.name.account, order.name.instrument, order.latestId), order);
-        memory.openIds.remove(order.byLatestId);
-        order.byLatestId = memory.openIds.add(firm, order.latestId, order);
+        openIds.remove(order.byLatestId);
+        order.byLatestId = openIds.add(order.latestId, order);
     }
 
     void finish(Order order) {
@@ -60,10 +60,10 @@ final class Orders {
         memory.remember(order.name, order);
     }
 
-    /** An open order of the firm that has this ID, though not under the account and instrument of the request. */
+    /** An open order of the session that has this ID, though not under the account and instrument of the request. */
     @Nullable
     Order elsewhere(Action request, ClientId id) {
-        return memory.openIds.elsewhere(firm, request.account, request.instrument, id);
+        return openIds.elsewhere(request.account, request.instrument, id);
     }
 
     long oldestPosition(int shard) {
@@ -81,8 +81,8 @@ final class Orders {
     private void unlist(@Nullable Order order) {
         if (order != null) {
             memory.addOpenOrders(-1);
-            memory.openIds.remove(order.byFirstId);
-            memory.openIds.remove(order.byLatestId);
+            openIds.remove(order.byFirstId);
+            openIds.remove(order.byLatestId);
             order.byFirstId = null;
             order.byLatestId = null;
         }

@@ -61,7 +61,6 @@ class InvalidRequestTest extends SharedVenue {
         String symbol = venue().newSymbol();
         String other = venue().newSymbol();
         try (var owner = venue().trader(NORTH);
-                var colleague = venue().trader(NORTH);
                 var rival = venue().rival(NORTH)) {
             owner.ask(order("live", 1, symbol, "buy", "10", "5"));
             owner.ask(amendment.formatted(1) + "|41=live|1=1|55=" + other).has("35=9|39=0|37=NONE");
@@ -70,13 +69,26 @@ class InvalidRequestTest extends SharedVenue {
             rival.next().has("150=F");
             owner.next().has("150=F");
 
-            colleague.ask(amendment.formatted(2) + "|41=moved|1=2|55=" + symbol).has("35=9|39=1");
+            owner.ask(amendment.formatted(2) + "|41=moved|1=2|55=" + symbol).has("35=9|39=1");
             owner.ask("35=H|11=live|54=1|1=1|55=" + other).has("35=j|380=0|39=").says("account 1 and " + symbol);
             rival.ask(amendment.formatted(3) + "|41=live|1=200|55=" + symbol).has("35=9|39=8");
 
             owner.ask("35=F|11=c|41=moved|1=1|55=" + symbol).has("150=4");
             owner.ask(amendment.formatted(4) + "|41=live|1=3|55=" + symbol).has("35=9|39=8");
             owner.ask(amendment.formatted(5) + "|41=moved|1=3|55=" + symbol).has("35=9|39=8");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"35=F|11=x", "35=G|11=x|38=9|44=5|40=2", "35=G|11=x|38=9|44=5.03|40=2"})
+    void anotherSessionsOrderWithTheSameIdDoesNotMakeALostOneLookLive(String amendment) {
+        String scope = "|1=1|55=" + venue().newSymbol();
+        try (var client = venue().trader(NORTH);
+                var colleague = venue().trader(NORTH)) {
+            colleague.ask(order("7", 1, venue().newSymbol(), "buy", "10", "5")).has("39=0");
+
+            client.ask(amendment + "|41=7" + scope).has("35=9|39=8|37=NONE");
+            client.ask("35=H|11=7|54=1" + scope).has("35=8|37=NONE");
         }
     }
 
