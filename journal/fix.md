@@ -68,14 +68,16 @@ rejects while there is no primary. Passing it costs only another logon. The repl
 A name needs a session number. A hash alone could give two names one stream of reports, and a table in the venue file would need the operator for each
 new session. So the name is journalled like a mark, under the first free number from its hash on.
 A numbered logon in that range claims its number too. At first the docs only advised against such numbers, but two SenderCompIDs that share marks
-confirm each other's reports, which are then never replayed.
+confirm each other's reports, which are then never replayed. The core makes the same claim for the other interfaces. Numbers of their own for names
+would need no claim, but a session's key has no bit to spare, and the binary protocol reports the number in 16.
 
 ## An ID under the wrong symbol
 
 A cancel with a live order's ID and another of the firm's symbols got OrdStatus 8, as FIX prescribes for an unknown order. An order manager that goes by ClOrdID
 would take the order for dead. Refusing it unsequenced would break firms that use one ID under several symbols, whose cancel must still reserve it. Answering every
 unknown order without a status would break 0.1.0's clients. So it is sequenced as before, and the answer has the live order's status. The history is indexed by account,
-symbol and ID together, so only orders that the gateway follows can be found.
+symbol and ID together, so only orders that the gateway follows can be found. At first any of the firm's counted, but a ClOrdID is unique only within a
+session: another session's order "7" made a lost "7" look live. So only the session's own count.
 
 ## What went wrong
 

@@ -79,6 +79,9 @@ The venue names an order by its first ID. Following the chain in the primary wou
 interface. The gateway looks the ID up instead, as it does for FIX, unless it has just sent a new with that ID. It remembers its other actions only for
 IDs that the primary doesn't have yet: a rejected replace's ID may since have been used for another order.
 
+The books are asked first, since a lookup reads the ID's first action, and an old open order's is in the archive. The cancel can't just be sent
+ahead of the answer: if it named a replace, its own ID would be spent on a refusal.
+
 Without a primary, a cancel of an ID that the nearest replica lacks is rejected, where 0.1.0 held it. Sent on unresolved, it could name a replace that this
 replica has yet to see, and be told "no open order" of a live one. Held for longer, it would hold up the session's other cancels.
 

@@ -13,7 +13,6 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,7 @@ final class Desk extends QuietClient {
         this.seat = seat;
         this.onTick = onTick;
         int number = seat.logon().dropCopy() ? 0 : seat.logon().session();
-        session = seat.core().open(seat.login(), number, List.of(), this);
+        session = seat.core().openClaimed(seat.login(), number, this);
         if (seat.logon().graceMs() > 0) {
             session.cancelOnDisconnect(seat.logon().graceMs());
         }

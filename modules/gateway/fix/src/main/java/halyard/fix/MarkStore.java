@@ -2,13 +2,12 @@ package halyard.fix;
 
 import halyard.events.EventReader;
 import halyard.gateway.core.Lookup;
+import halyard.gateway.core.Notes;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
-import halyard.orders.ActionKind;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.venue.Firm;
-import halyard.venue.Venue;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,23 +38,12 @@ final class MarkStore {
         this.session = session;
         Firm firm = seat.login().firm();
         stem = stemOf(firm, seat.logon().dropCopy(), seat.logon().session());
-        action = blankNote(seat.server().venue(), firm, instrument);
+        action = Notes.blank(seat.server().venue(), firm, instrument);
     }
 
     /** A mark's ID is this and its number. */
     static String stemOf(Firm firm, boolean dropCopy, int session) {
         return "~fix." + firm.id() + (dropCopy ? ".c" : ".") + session + ".";
-    }
-
-    /** A cancel that lacks only its two IDs. */
-    static Action blankNote(Venue venue, Firm firm, int instrument) {
-        var action = new Action();
-        action.kind = ActionKind.CANCEL;
-        action.instrument = instrument;
-        // An account that is nobody's keeps the marks out of every client's reach.
-        boolean taken = venue.firms().stream().anyMatch(any -> any.owns(Integer.MAX_VALUE));
-        action.account = taken ? firm.firstAccount() : Integer.MAX_VALUE;
-        return action;
     }
 
     /** Searches on if it must. Returns whether {@link #latest} is known, so that {@link #write} may be called. */

@@ -6,9 +6,11 @@ import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.gateway.core.Lookup;
+import halyard.gateway.core.Notes;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -18,10 +20,9 @@ import java.util.function.IntConsumer;
  * A SenderCompID that is one of those numbers claims it likewise, since two that shared marks would lose reports.
  */
 final class NameClaim extends QuietClient implements Lookup {
-    static final int FIRST_NUMBER = 64_001;
-    static final int NUMBERS = 1000;
+    static final int FIRST_NUMBER = SessionKey.FIRST_FOR_NAMES;
+    static final int NUMBERS = SessionKey.NUMBERS_FOR_NAMES;
 
-    private static final String PREFIX = "~n.";
     private static final int KINDS_OF_SESSION = 2;
 
     private final FixServer server;
@@ -29,7 +30,7 @@ final class NameClaim extends QuietClient implements Lookup {
     private final GatewayCore core;
     private final Login login;
     private final Logon logon;
-    private final String text;
+    private final String owner;
     private final IntConsumer onNumber;
     private final Session session;
     private final long startedNs;
@@ -50,14 +51,14 @@ final class NameClaim extends QuietClient implements Lookup {
         this.login = login;
         this.logon = logon;
         this.onNumber = onNumber;
-        text = PREFIX + (logon.session() == 0 ? logon.senderCompId() : Integer.toString(logon.session()));
+        owner = logon.session() == 0 ? logon.senderCompId() : Integer.toString(logon.session());
         startedNs = core.awakeNs();
         session = core.open(login, 0, List.of(), this);
         server.stir(this::advance);
     }
 
     static boolean isNeededFor(Logon logon) {
-        return logon.session() == 0 || (logon.session() >= FIRST_NUMBER && logon.session() < FIRST_NUMBER + NUMBERS);
+        return logon.session() == 0 || SessionKey.mayBeGivenToAName(logon.session());
     }
 
     void close() {
@@ -74,7 +75,7 @@ final class NameClaim extends QuietClient implements Lookup {
 
     @Override
     public void onFound(EventReader event) {
-        found = text.equals(event.action.refId.toString());
+        found = Notes.textOfClaim(owner).equals(event.action.refId.toString());
         taken += found ? 0 : 1;
         kindsWithoutMarks = 0;
         hasMarks = false;
@@ -108,7 +109,7 @@ final class NameClaim extends QuietClient implements Lookup {
             close();
             onNumber.accept(number);
         } else if (taken > 0 && logon.session() != 0) {
-            connection.logOut("session " + number + " was given to a name; log on by that, or by another number");
+            connection.logOut(Notes.refusalOf(number));
         } else if (taken == NUMBERS) {
             connection.logOut("the firm has used " + NUMBERS + " names; use one of them, or a number");
         } else if (core.awakeNs() - startedNs > FixSession.LOGON_LIMIT_NS) {
@@ -118,28 +119,18 @@ final class NameClaim extends QuietClient implements Lookup {
         }
     }
 
-    /** On the first shard that was seeded with an instrument. */
-    private void claim(int number) {
-        for (int shard = 0;
-                shard < server.venue().shardCount() && core.definitionsOf(shard).isSeeded();
-                shard++) {
-            int instrument = core.definitionsOf(shard).firstInstrument();
-            if (instrument != 0) {
-                ask(MarkStore.blankNote(server.venue(), login.firm(), instrument), number);
-                return;
-            }
-        }
-    }
-
     /** Sessions of 0.1.0 have marks and no claim. A name that meets one makes that claim for it, and so moves on. */
-    private void ask(Action note, int number) {
+    private void claim(int number) {
+        Action note =
+                Notes.claim(core, server.venue(), login.firm(), number, hasMarks ? Integer.toString(number) : owner);
+        if (note == null) {
+            return;
+        }
         asking = true;
-        note.refId.setText(hasMarks ? PREFIX + number : text);
         if (logon.session() == 0 && !hasMarks && kindsWithoutMarks < KINDS_OF_SESSION) {
             note.clientId.setText(MarkStore.stemOf(login.firm(), kindsWithoutMarks > 0, number) + 1);
             session.lookUp(note, new FirstMark());
         } else {
-            note.clientId.setText("~fix." + login.firm().id() + ".n" + number);
             session.keep(note, this);
         }
     }

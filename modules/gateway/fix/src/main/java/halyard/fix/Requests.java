@@ -273,7 +273,7 @@ final class Requests {
         probe.clientId.set(id);
         probe.refId.set(id);
         request.awaitsLookup = true;
-        session.lookUp(probe, new Lookup() {
+        var listener = new Lookup() {
             @Override
             public void onFound(EventReader event) {
                 if (event.action.hasRef() && request.namedId != null) {
@@ -303,7 +303,12 @@ final class Requests {
                 request.awaitsLookup = false;
                 seat.stir().run();
             }
-        });
+        };
+        if (seeksItself) {
+            session.lookUp(probe, listener);
+        } else {
+            session.lookUpOrder(probe, () -> listener.end(null), listener);
+        }
     }
 
     private void send(Request request) {

@@ -128,6 +128,30 @@ class LogonTest extends SharedVenue {
         }
     }
 
+    @Test
+    void aNameIsNotGivenANumberThatAnotherInterfaceHasUsed() {
+        venue().trader(NORTH).close(); // The venue is up.
+        assertThat(venue().sendOrderOutsideFix(homeOf("LATE"))).isEqualTo("acked");
+
+        try (var late = named("LATE", SOUTH)) {
+            assertThat(late.logOn(ACME_KEY, "141=Y").has("35=A").get(20011))
+                    .isNotEqualTo(Integer.toString(homeOf("LATE")));
+            assertThat(venue().sendOrderOutsideFix(homeOf("LATE"))).isEqualTo("acked");
+            late.expectNothingMore();
+        }
+    }
+
+    @Test
+    void anotherInterfaceIsRefusedTheNumberOfAName() {
+        try (var early = named("EARLY", NORTH)) {
+            int given =
+                    Integer.parseInt(early.logOn(ACME_KEY, "141=Y").has("35=A").get(20011));
+
+            assertThat(venue().sendOrderOutsideFix(given)).contains("was given to a name");
+            early.expectNothingMore();
+        }
+    }
+
     /** The number that a name tries first. */
     private static int homeOf(String name) {
         return NameClaim.FIRST_NUMBER + Math.floorMod(name.hashCode(), NameClaim.NUMBERS);

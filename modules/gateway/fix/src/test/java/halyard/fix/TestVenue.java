@@ -9,6 +9,7 @@ import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Notes;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -130,7 +131,7 @@ final class TestVenue implements AutoCloseable {
 
     /** Journals a note of the first firm on the first shard, as a gateway does a mark. */
     void keepNote(String id, String text) {
-        Action note = MarkStore.blankNote(venue, venue.firms().get(0), 1);
+        Action note = Notes.blank(venue, venue.firms().get(0), 1);
         note.clientId.setText(id);
         note.refId.setText(text);
         var kept = new CompletableFuture<Boolean>();
@@ -141,6 +142,19 @@ final class TestVenue implements AutoCloseable {
                 return core;
             });
             kept.orTimeout(20, TimeUnit.SECONDS).join();
+        }
+    }
+
+    /** In a session of the first firm, opened as the other interfaces do. Returns "acked", or why the session ended. */
+    String sendOrderOutsideFix(int session) {
+        var fate = new CompletableFuture<String>();
+        try (var loop = new NettyLoop("other", 0, failures::add)) {
+            loop.start(started -> {
+                var core = new GatewayCore(venue, Site.NORTH, started, GatewaySettings.DEFAULT);
+                new OrderSender(core, session, fate).onTick();
+                return core;
+            });
+            return fate.orTimeout(20, TimeUnit.SECONDS).join();
         }
     }
 

@@ -265,4 +265,12 @@ class HttpTest extends VenueTest {
             }
         });
     }
+
+    @Test
+    void theFirstOrderOfASessionWhoseNumberMustBeClaimedIsTaken() {
+        String order = Caller.with(Caller.order(177, "I19", "claimed", "buy", "1", "1"), "'session':64500");
+
+        assertHas(south.post("/v1/orders", order).ok(), "{'outcome':'rested','repeat':false}");
+        assertHas(north.post("/v1/orders", order).ok(), "{'outcome':'rested','repeat':true}");
+    }
 }

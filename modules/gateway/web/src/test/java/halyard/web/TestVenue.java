@@ -56,6 +56,10 @@ final class TestVenue implements AutoCloseable {
     private CompletableFuture<Boolean> thawed = new CompletableFuture<>();
 
     TestVenue(Path folder, Peers.Limits limits) {
+        this(folder, limits, ReplicaSettings.of(TUNING));
+    }
+
+    TestVenue(Path folder, Peers.Limits limits, ReplicaSettings settings) {
         venue = plan();
         VenueFile.write(venue, folder.resolve("venue.toml"));
         watch = new VenueWatch(folder.resolve("venue.toml"));
@@ -65,7 +69,7 @@ final class TestVenue implements AutoCloseable {
             FileDisk disk = FileDisk.scratch(folder.resolve(engine.name()));
             loop.start(on -> {
                 var crew = new Crew(venue, engine.site(), on);
-                return crew.start(List.of(crew.open(shard, disk, ReplicaSettings.of(TUNING))));
+                return crew.start(List.of(crew.open(shard, disk, settings)));
             });
             replicas.computeIfAbsent(engine.site(), site -> new ArrayList<>()).add(loop);
         }

@@ -14,7 +14,8 @@ final class SessionNumbers {
     /** Lower numbers are left for people. */
     private static final int FIRST = 1024;
 
-    private static final int END = SessionKey.MAX_NUMBER + 1;
+    /** A number past this would be claimed in the journal, by an action that the run didn't send. */
+    private static final int END = SessionKey.FIRST_FOR_NAMES;
 
     private SessionNumbers() {}
 

@@ -348,7 +348,7 @@ class LoadRunTest {
 
     @Test
     void partsNeverShareASession() {
-        int all = (SessionKey.MAX_NUMBER + 1 - 1024) / Site.COUNT / 4;
+        int all = (SessionKey.FIRST_FOR_NAMES - 1024) / Site.COUNT / 4;
         int next = 1024;
         for (Site site : Site.values()) {
             for (int number = 1; number <= 4; number++, next += all) {

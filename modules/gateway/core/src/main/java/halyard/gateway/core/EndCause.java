@@ -8,6 +8,6 @@ public enum EndCause {
     BAD_CURSOR,
     /** This gateway's view of a shard was of an earlier era. */
     OUTDATED,
-    /** The venue file no longer has its key, or gives its firm other accounts. */
+    /** The venue file no longer has its key, or gives its firm other accounts. Or its number is a FIX name's. */
     REVOKED
 }

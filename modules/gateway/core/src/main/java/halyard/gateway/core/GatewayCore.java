@@ -34,6 +34,7 @@ public final class GatewayCore implements Duty {
     private final Instruments instruments;
     private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
     private final ArrayDeque<Session> byNextTick = new ArrayDeque<>();
+    private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
     private final FeedUpdate update = new FeedUpdate();
     private int sessionCount;
     private long totalBacklog;
@@ -120,6 +121,24 @@ public final class GatewayCore implements Duty {
      * @param cursors must have passed {@link Cursor#problem}
      */
     public Session open(Login login, int number, List<Cursor> cursors, Client client) {
+        Session session = add(login, number, cursors, client);
+        if (SessionKey.mayBeGivenToAName(number)) {
+            claims.add(session.claimNumber(List.copyOf(cursors)));
+            context.loop().wake();
+        } else {
+            session.startReports(cursors);
+        }
+        return session;
+    }
+
+    /** The same, for an adapter that has made any {@linkplain Notes#claim claim} that the number needs. */
+    public Session openClaimed(Login login, int number, Client client) {
+        Session session = add(login, number, List.of(), client);
+        session.startReports(List.of());
+        return session;
+    }
+
+    private Session add(Login login, int number, List<Cursor> cursors, Client client) {
         int key = SessionKey.of(login.firm().id(), number);
         Session earlier = named.get(key);
         if (earlier != null) {
@@ -159,6 +178,12 @@ public final class GatewayCore implements Duty {
     public long work(long nowNs) {
         context.clock().onTurn(nowNs);
         long waitNs = context.clock().tickNs();
+        for (int left = claims.size(); left > 0; left--) {
+            NumberClaim claim = claims.remove();
+            if (!claim.work()) {
+                claims.add(claim);
+            }
+        }
         for (int i = 0; i < shards.length; i++) {
             if (shards[i].latestEra() > shards[i].era()) {
                 startAfresh(shards[i]);

@@ -52,6 +52,7 @@ public final class Session {
     private final Firm firm;
     private final Reader[] reports;
     private @Nullable Subscription subscription;
+    private @Nullable NumberClaim claim;
     private boolean open = true;
     private boolean overrun;
     private boolean firmConfirmed;
@@ -75,10 +76,27 @@ public final class Session {
         for (int shard = 0; shard < reports.length; shard++) {
             Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;
             reports[shard] = Reader.ofReports(this, cursor);
-            if (isNamed()) {
-                core.shards[shard].cursors.admit(reports[shard], cursor);
-            }
         }
+    }
+
+    void startReports(List<Cursor> cursors) {
+        for (int shard = 0; isNamed() && shard < reports.length; shard++) {
+            core.shards[shard].cursors.admit(reports[shard], Cursor.find(cursors, shard));
+        }
+    }
+
+    /** In place of {@link #startReports}, for a number that may be a FIX name's. The caller gives it turns. */
+    NumberClaim claimNumber(List<Cursor> cursors) {
+        claim = new NumberClaim(core, this, () -> {
+            claim = null;
+            if (open) {
+                startReports(cursors);
+                if (graceMs != 0) {
+                    core.presence.add(this);
+                }
+            }
+        });
+        return claim;
     }
 
     /**
@@ -90,6 +108,10 @@ public final class Session {
         String problem = isNamed() ? action.problem() : "session 0 can't send actions";
         if (problem != null) {
             client.onInvalid(request, problem);
+        } else if (claim != null) {
+            var copy = new Action();
+            copy.set(action);
+            claim.hold(request, () -> submit(request, copy, resubmission, expiresNs));
         } else if (admitAccount(request, action.account) && admitInstrument(request, action.instrument)) {
             action.session = key;
             action.reservation = false;
@@ -105,6 +127,15 @@ public final class Session {
         String problem = cancel.problem();
         if (problem != null) {
             client.onInvalid(request, problem);
+            return;
+        }
+        if (claim != null) {
+            var copy = new MassCancel(
+                    cancel.scope(),
+                    cancel.target(),
+                    cancel.instrument(),
+                    cancel.id().copy());
+            claim.hold(request, () -> massCancel(request, copy));
             return;
         }
         if ((cancel.scope() == MassCancel.Scope.ACCOUNT && !admitAccount(request, cancel.target()))
@@ -130,7 +161,9 @@ public final class Session {
         String problem = isNamed() ? Setting.Guard.problem(graceMs) : "session 0 has no orders to cancel on disconnect";
         if (problem == null && open) {
             this.graceMs = (int) graceMs;
-            core.presence.add(this);
+            if (claim == null) {
+                core.presence.add(this);
+            }
         }
         return problem;
     }
@@ -176,6 +209,11 @@ public final class Session {
      */
     public void lookUp(Action action, Lookup listener) {
         core.shardOf(action.instrument).lookups.find(unreported(action), listener);
+    }
+
+    /** Like {@link #lookUp}, for an ID that names an order. If it is that of the order's new, no more may be said. */
+    public void lookUpOrder(Action action, Runnable ifFirstId, Lookup otherwise) {
+        new FirstIdQuery(core.shardOf(action.instrument), unreported(action), ifFirstId, otherwise).start();
     }
 
     /**

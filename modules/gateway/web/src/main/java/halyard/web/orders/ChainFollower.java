@@ -115,7 +115,7 @@ public final class ChainFollower {
                     !action.hasRef() || !owned || action.problem() != null || (named != null && named.order() == null);
             if (!resolved) {
                 failed = false;
-                lookUp(action.refId, this);
+                session.lookUpOrder(probeFor(action.refId), this::onResolved, this);
             }
         }
 
@@ -158,7 +158,7 @@ public final class ChainFollower {
 
         /** A repeat is owed its first outcome without a primary too, whatever order it names. */
         private void lookForRepeat() {
-            lookUp(action.clientId, new Lookup() {
+            session.lookUp(probeFor(action.clientId), new Lookup() {
                 @Override
                 public void onFound(EventReader event) {
                     onResolved();
@@ -172,14 +172,14 @@ public final class ChainFollower {
             });
         }
 
-        private void lookUp(ClientId id, Lookup listener) {
+        private Action probeFor(ClientId id) {
             var probe = new Action();
             probe.kind = ActionKind.CANCEL;
             probe.account = action.account;
             probe.instrument = action.instrument;
             probe.clientId.set(id);
             probe.refId.set(id);
-            session.lookUp(probe, listener);
+            return probe;
         }
 
         private void onResolved() {

@@ -1,0 +1,43 @@
+package halyard.fix;
+
+import halyard.adapter.QuietClient;
+import halyard.events.EventReader;
+import halyard.gateway.core.EndCause;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Session;
+import halyard.orders.Action;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends one order of the first firm at each tick, until it is acked or its session ends. */
+final class OrderSender extends QuietClient {
+    private final Action order = new Action();
+    private final CompletableFuture<String> fate;
+    private final Session session;
+
+    OrderSender(GatewayCore core, int number, CompletableFuture<String> fate) {
+        this.fate = fate;
+        order.account = 1;
+        order.instrument = 1;
+        order.clientId.setText("other-" + System.nanoTime());
+        order.price = 1;
+        order.quantity = 1;
+        session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.ACME_KEY)), number, List.of(), this);
+    }
+
+    @Override
+    public void onTick() {
+        session.submit(1, order, false, Long.MAX_VALUE / 2);
+    }
+
+    @Override
+    public void onAck(EventReader event, boolean repeat) {
+        fate.complete("acked");
+    }
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        fate.complete(reason);
+    }
+}
