@@ -117,7 +117,7 @@ final class SubmissionTable {
         if (before == submission && submission.next == null) {
             heads.remove(hash);
         } else if (before == submission) {
-            heads.put(hash, submission.next.slot);
+            heads.put(hash, Objects.requireNonNull(submission.next).slot);
         } else {
             while (before.next != submission) {
                 before = Objects.requireNonNull(before.next);
