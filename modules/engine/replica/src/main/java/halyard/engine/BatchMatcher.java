@@ -107,8 +107,9 @@ final class BatchMatcher {
 
     private void onBlock(DirectBuffer block, int length) {
         MatchedState state = Objects.requireNonNull(current);
-        sink.onBlock(block, length, state.historyOffset);
-        state.historyOffset += length;
+        long offset = state.historyOffset;
+        state.historyOffset += length; // First, because the sink may send the block on at once.
+        sink.onBlock(block, length, offset);
         state.eventDigest = MatchedState.digestAfter(state.eventDigest, EventBlock.checksum(block, 0));
     }
 }

@@ -16,6 +16,7 @@ final class EventStream {
     private final History history;
     private final Link link;
     private final Replies replies;
+    private final Queries queries;
     private final PageCallback onPage = this::onPage;
     private long cursor = STOPPED;
     private long upTo = Long.MAX_VALUE;
@@ -23,10 +24,11 @@ final class EventStream {
     private boolean failed;
     private long retryNs;
 
-    EventStream(History history, Link link, Replies replies) {
+    EventStream(History history, Link link, Replies replies, Queries queries) {
         this.history = history;
         this.link = link;
         this.replies = replies;
+        this.queries = queries;
     }
 
     void follow(long offset) {
@@ -61,7 +63,7 @@ final class EventStream {
         if (link.backlog() > MAX_BACKLOG) {
             return nowNs + BACKLOG_RETRY_NS;
         }
-        int sent = replies.recentEvents(history, cursor, (int) Math.min(MAX_MESSAGE, history.end() - cursor));
+        int sent = replies.recentEvents(history, cursor, (int) Math.min(MAX_MESSAGE, end() - cursor));
         if (sent > 0) {
             cursor += sent;
             return hasMore() ? nowNs : Long.MAX_VALUE;
@@ -72,15 +74,20 @@ final class EventStream {
     }
 
     private boolean hasMore() {
-        return cursor != STOPPED && cursor < Math.min(upTo, history.end());
+        return cursor != STOPPED && cursor < Math.min(upTo, end());
+    }
+
+    private long end() {
+        return Math.min(history.end(), queries.explainedEnd());
     }
 
     private void onPage(long offset, DirectBuffer blocks, int length) {
         reading = false;
         failed = length < 0;
-        if (length > 0 && offset == cursor) {
-            replies.events(offset, blocks, length);
-            cursor += length;
+        if (length > 0 && offset == cursor && offset < queries.explainedEnd()) {
+            int explained = (int) Math.min(length, queries.explainedEnd() - offset);
+            replies.events(offset, blocks, explained);
+            cursor += explained;
         }
     }
 }

@@ -32,8 +32,8 @@ final class Follower {
         this.dealer = dealer;
         this.link = link;
         replies = new Replies(link);
-        events = new EventStream(parts.history(), link, replies);
         queries = new Queries(parts, replies);
+        events = new EventStream(parts.history(), link, replies, queries);
         checkpoint = new CheckpointSender(parts, checkpoints, replies);
     }
 

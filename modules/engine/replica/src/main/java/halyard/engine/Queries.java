@@ -36,6 +36,7 @@ final class Queries {
     private @Nullable Rules sentOf;
 
     private int sentDefinitions;
+    private long explainedEnd;
 
     Queries(MatcherParts parts, Replies replies) {
         this.parts = parts;
@@ -54,12 +55,16 @@ final class Queries {
             return;
         }
         reads++;
+        if (parts.isServing()) {
+            publishRules();
+        }
         PageCallback answer = (offset, blocks, length) -> {
             reads--;
-            if (length < 0) {
+            if (length < 0 || (length > 0 && offset >= explainedEnd())) {
                 replies.queryFailed(request);
             } else {
-                replies.historyPage(request, offset, blocks, length);
+                int explained = length == 0 ? 0 : (int) Math.min(length, explainedEnd() - offset);
+                replies.historyPage(request, offset, blocks, explained);
             }
         };
         if (byOffset) {
@@ -79,7 +84,7 @@ final class Queries {
     }
 
     void openView(QueryOrdersDecoder message) {
-        if (views.size() == MAX_VIEWS || !parts.isServing()) {
+        if (views.size() == MAX_VIEWS || !parts.isServing() || !publishRules()) {
             replies.queryFailed(message.request());
             return;
         }
@@ -100,18 +105,33 @@ final class Queries {
         watchesRules = true;
         rulesDue = true;
         sentDefinitions = 0;
+        explainedEnd = 0;
     }
 
-    void publishRules() {
+    /** Returns false if the link is too backed up for rules that it lacks. */
+    boolean publishRules() {
         MatchedState state = parts.matcher().state();
         Rules rules = state.books.rules();
-        if (watchesRules && (rulesDue || sentRules != rules.gatewayHash()) && !replies.isBackedUp()) {
+        if (watchesRules && (rulesDue || sentRules != rules.gatewayHash())) {
+            if (replies.isBackedUp()) {
+                return false;
+            }
             rulesDue = false;
             sentRules = rules.gatewayHash();
             replies.rules(state.position, rules.forGateways(rules == sentOf ? sentDefinitions : 0));
             sentOf = rules;
             sentDefinitions = rules.definitions().all().size();
         }
+        explainedEnd = state.historyOffset;
+        return true;
+    }
+
+    /**
+     * How far the link may be sent the history. A follower must hear of a listing before any event that names it, and
+     * the history runs ahead of the rules while a checkpoint is copied or the journal is replayed.
+     */
+    long explainedEnd() {
+        return watchesRules ? explainedEnd : Long.MAX_VALUE;
     }
 
     void nextPage(long request) {

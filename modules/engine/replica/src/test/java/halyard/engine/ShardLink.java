@@ -30,12 +30,14 @@ import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
+import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
+import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
@@ -44,8 +46,10 @@ import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.SubmitsEncoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
@@ -79,6 +83,10 @@ final class ShardLink implements LinkHandler {
     /** The IDs of the actions that have been matched since {@link #follow}, in order. */
     final List<String> matched = new ArrayList<>();
 
+    /** The listings that came as events, each with whether the rules had told of it by then. */
+    final Map<Setting.Listing, Boolean> toldBeforeItsEvent = new HashMap<>();
+
+    private final Set<Setting> told = new HashSet<>();
     private final TestShard shard;
     private final ShardReplica replica;
     private final FakeLoop loop;
@@ -135,6 +143,15 @@ final class ShardLink implements LinkHandler {
     void follow() {
         send(frame -> new FollowEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
+                .historyOffset(0)
+                .limit());
+    }
+
+    void readHistory() {
+        send(frame -> new ReadHistoryEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(0)
+                .position(0)
                 .historyOffset(0)
                 .limit());
     }
@@ -263,13 +280,11 @@ final class ShardLink implements LinkHandler {
             }
             case EventsDecoder.TEMPLATE_ID -> {
                 new EventsDecoder().wrapAndApplyHeader(frame, 0, in).wrapBlocks(bytes);
-                for (int block = 0; block < bytes.capacity(); block += EventBlock.length(bytes, block)) {
-                    for (events.wrapBlock(bytes, block); events.next(); ) {
-                        if (events.kind == EventKind.ACTION) {
-                            matched.add(events.action.clientId.toString());
-                        }
-                    }
-                }
+                read(bytes);
+            }
+            case HistoryPageDecoder.TEMPLATE_ID -> {
+                new HistoryPageDecoder().wrapAndApplyHeader(frame, 0, in).wrapBlocks(bytes);
+                read(bytes);
             }
             case ViewPageDecoder.TEMPLATE_ID -> {
                 var page = new ViewPageDecoder().wrapAndApplyHeader(frame, 0, in);
@@ -293,6 +308,7 @@ final class ShardLink implements LinkHandler {
             case ShardRulesDecoder.TEMPLATE_ID -> {
                 new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, in).wrapSettings(bytes);
                 rules = Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity()));
+                told.addAll(rules);
                 heardRules = true;
             }
             case RefusalDecoder.TEMPLATE_ID ->
@@ -304,6 +320,18 @@ final class ShardLink implements LinkHandler {
     @Override
     public void onClosed(Link from) {
         closed = true;
+    }
+
+    private void read(DirectBuffer blocks) {
+        for (int block = 0; block < blocks.capacity(); block += EventBlock.length(blocks, block)) {
+            for (events.wrapBlock(blocks, block); events.next(); ) {
+                if (events.kind == EventKind.ACTION) {
+                    matched.add(events.action.clientId.toString());
+                } else if (events.kind == EventKind.CONTROL && events.control instanceof Setting.Listing listing) {
+                    toldBeforeItsEvent.putIfAbsent(listing, told.contains(listing));
+                }
+            }
+        }
     }
 
     private void send(ToIntFunction<MutableDirectBuffer> encoder) {

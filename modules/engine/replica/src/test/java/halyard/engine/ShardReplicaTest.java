@@ -9,11 +9,13 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.Outcome;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.venue.Tuning;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,40 @@ class ShardReplicaTest {
                 .hasSize(3000)
                 .isEqualTo(new HashSet<>(orders));
         restarted.assertSameState();
+    }
+
+    /** The history that comes with a checkpoint is there before the checkpoint's rules are. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFollowerHearsOfAListingBeforeItsEventWhileTheReplicaCopiesACheckpoint(boolean readsPages) {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        Site away = shard.primary().nearest();
+        ShardReplica leader = shard.replicas.get(shard.primary().ordinal());
+        ShardLink operator = shard.connect(shard.primary());
+        ShardLink follower = shard.connect(away);
+        follower.follow();
+        world.network().isolate(away.ordinal());
+        world.runFor(1000 * MS);
+        var listing = new Setting.Listing(5, "LATE", "0.01", "1");
+        operator.change(List.of(listing));
+        for (Action sell : sells(6000)) {
+            long position = leader.position();
+            operator.submit(sell);
+            follower.ping();
+            shard.await(() -> leader.position() > position);
+        }
+
+        world.network().heal();
+        for (int ms = 0; ms < 3000; ms++) {
+            if (readsPages) {
+                follower.readHistory();
+            }
+            world.runFor(MS);
+        }
+
+        assertThat(world.logs().toString()).contains("copies a checkpoint", "jumps to position");
+        assertThat(follower.toldBeforeItsEvent).isEqualTo(Map.of(listing, true));
+        assertThat(follower.matched).contains("maker-1", "maker-6000");
     }
 
     @Test
