@@ -53,7 +53,26 @@ cancels waited behind those. A connection that is being shed now gets 16 times a
 | the rule alone (commit `a90a515`), alternately with it | 1.11 to 1.15 million | 1,122, 1,761, 1,704 | 0, 59,670 and 218,289 |
 | **with longer reads while shedding** | 1.07 to 1.19 million | 198, 127, 106 | 0 |
 
+## Retries keep an overload going
+
+With North lost inside the resubmit storm, each of South's gateways is offered 445,000/s, about all that it can carry. Once one shed, its input rose to 1.5 million/s, since every reject came
+back after 10 ms, and the backlog outlasted the storm by 1.8 s. A shed order is now rejected unread, and its client is asked back after half the time that the shedding has lasted, up to 250 ms. The backlog
+then ended 0.5 s after the storm.
+
+Those longer pauses let a connection look calm, and earn a new burst of 120 ms. So calm now takes 500 ms.
+
+| `surge --one-shard --seconds 10 --capacity 700000`, one run each | accepted a second | p99 of the accepted, ms |
+| --- | --- | --- |
+| calm after 100 ms | 1.35 million | 246 |
+| after 500 ms | 1.61 million | 110 |
+| and a credit of 1,536, not 4,096 (we took 2,048) | 1.66 million | 57 |
+
+## Through a handover
+
+A planned handover rejected 0.15% of a run's rows, much of it from West, whose gateways hear of it 35 ms late. Now a gateway parks those orders. Sending them as soon as the successor
+is known would let a later order pass an earlier one whose reject is still on its way, so they go only when the stream shows the new epoch. Four handovers at the peak then rejected nothing.
+A review found that an order lost with an earlier link could be parked too, and so follow its session's later ones. That one is rejected. The simulator doesn't check a session's order of submission, and missed it.
+
 ## What is still wrong
 
-The target is 15 ms. What is left is about the 120 ms that a backlog may stand before shedding starts, but we have not shown that to be the cause. No credit counts the lag of the standby's matcher,
-and the other interfaces have only the deadlines.
+The target for accepted orders in an overload is 15 ms. A full gateway sheds all of a connection's new orders or none, so while it is full few get through. No credit counts the lag of the standby's matcher.

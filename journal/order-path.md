@@ -33,7 +33,7 @@ We had expected fewer shards to win, since each costs packets and wake-ups. They
 | **4** | 3.9 / 9 to 12 | 13.0 | 4.5 / 21 | 3.7 / 18 | 0.1 and 2.1% |
 
 The host was quieter for the last row's first four cells, so the p99s at 400,000/s don't rank them. Four stays the default for its headroom.
-One thread and one link for all of a node's shards was not built. It is the most promising way left to the target of 7 cores.
+Sharing threads and links among shards [came next](crews.md).
 
 ## Pacing batches, which lost
 
