@@ -39,13 +39,16 @@ final class Connection implements LinkHandler, Client {
     /** Rejects are cheap, and a connection's cancels wait behind them. */
     private static final int SHEDDING_READ_BYTES = 256 << 10;
 
+    /** When feeds make the turns long, a busy session needs more of each than a burst should get. */
+    private static final int FILLED_READ_BYTES = 64 << 10;
+
     private final BinaryServer server;
     private final Link link;
     private final SocketQueue queue = new SocketQueue();
     private @Nullable Session session;
     private long heardNs;
     private boolean closed;
-    private boolean shedding;
+    private int readBytes;
     /** A client of version 2 gets the nearest cause that it knows, and no trading status. */
     private boolean isOfVersion2;
 
@@ -61,11 +64,14 @@ final class Connection implements LinkHandler, Client {
 
     /** Whether an order that is read now counts as expired. */
     boolean sheds() {
-        if (shedding != queue.sheds(link.inputSinceNs(), server.core.awakeNs())) {
-            shedding = !shedding;
-            link.setReadPerTurn(shedding ? SHEDDING_READ_BYTES : 0);
+        long awakeNs = server.core.awakeNs();
+        boolean sheds = queue.sheds(link.inputSinceNs(), awakeNs);
+        int wanted = sheds ? SHEDDING_READ_BYTES : queue.isFilled(awakeNs) ? FILLED_READ_BYTES : 0;
+        if (wanted != readBytes) {
+            readBytes = wanted;
+            link.setReadPerTurn(wanted);
         }
-        return shedding;
+        return sheds;
     }
 
     long defaultExpiryNs() {

@@ -27,6 +27,11 @@ public final class SocketQueue {
         this.batch = batch;
     }
 
+    /** Whether the socket was not found empty in the last turn, as of the latest request. */
+    public boolean isFilled(long awakeNs) {
+        return awakeNs > filledSinceNs;
+    }
+
     public static SocketQueue ofText() {
         return new SocketQueue(TEXT_BATCH);
     }
