@@ -93,7 +93,7 @@ that a client machine saw was 0.48 to 0.52 s on each of the 32 shards, and `chec
 some of them before the cut.
 
 The target of 10 million actions a second, with a million on one instrument and a p99 under 10 ms, is **not met**. Nor is 80% of the small venue's
-throughput for each machine: the largest has 52%. [The journal](machines.md#what-bounds-the-size) says what bounds it.
+throughput for each machine: the largest has 52%. Packets bound it, and at about 220,000 actions a second the busiest shard's one thread.
 
 ### What the peak used
 

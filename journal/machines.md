@@ -1,6 +1,6 @@
 # Separate machines
 
-The machines and their figures have [a page of their own](earlier-figures.md#separate-machines). Each experiment here is one run.
+[Every run](#every-run) of the present order path is below, and 0.1.0's are on [a page of their own](earlier-figures.md#separate-machines). Each experiment here is one run.
 
 ## The event filter
 
@@ -55,7 +55,7 @@ them, the gate and the long groups, and `FilterTest` catches both.
 | The path to West is shared, and drops packets when overrun. | One stream carried 38 MB/s, and 9 or 36 about 115. With nine for each shard, statuses stalled and a lagging standby took 4.1 s. | [Parcels](takeover.md) with their own order, compressed: 2.2 s. Resending a stalled lane's: 1.7 to 1.8 s. |
 | A client tried each gateway of a lost site, 50 ms apart. | With 20 in a site, every shard's ack gap was 1.4 s, and one 2.15 s, though all took over within 0.3 s. | After two silent dials, a site's other gateways go last: 0.5 s. |
 
-Still open: on these machines the present build sheds in the spike, where `a7e840c` did not. We suspect the shedding that starts by time, since a
+On these machines 0.1.0 shed in the spike, where `a7e840c` did not. We suspected the shedding that starts by time, since a
 tunnel's stall counts as waiting, but the commits between were not tried one by one.
 
 The link relay still hides the path to West. It gives each connection its own window, with no shared limit, loss or slow start, and a
@@ -68,27 +68,88 @@ link returns at once after a partition.
 - Stalls of 200 ms came about every 10 s, the rhythm of BBR, so we moved short links to Reno. They stayed, and plain UDP saw them too.
 - We thought that West gains nothing by leading when the standby is far behind. But a standby that only backs need not match its backlog first.
 
+## Every run
+
+Machines of 8 cores, with TLS. No delay was added between North and South, since the network's own round trip was over 2 ms. The *floor* is a script that passes 64 bytes
+from North's client through a gateway's machine and an engine's to South's engine, which syncs 4 KB and answers. It runs during the load, one message at a time, so its p99 understates a stall
+and includes the queues that the venue causes. On the idle twelve it had a p50 of 9.3 ms and a p99 of 16. `check` passed in every run. *Cold* is a venue's first load.
+
+### The spike
+
+`load --profile spike --sample 10`, for 90 s with a whole-venue feed. Latencies are North's, then South's. Equal letters mean the same hosts.
+
+| build | machines | `beat_micros` | load's threads, beat | p50 ms | p99 ms | floor: p50, p99 | rejected | notes |
+| --- | --- | ---: | --- | --- | --- | --- | ---: | --- |
+| `2034127` | 12 a | 0 | 1, 0 | 11, 14 | 55, 77 | 9.3, 21 | 0.06% | The load's thread was full. A turn of 113 ms cost a takeover. |
+| | 12 a | 500 | 3, 0 | 19, 20 | 169, 56 | 13, 32 | 0.37% | The load machines' tunnels were 84 to 89% busy, here and in the next. |
+| | 12 a | 0 | 3, 0 | 17, 20 | 41, 89 | 14, 26 | 0.11% | |
+| | 12 a | 0 | 2, 500 | 15, 16 | 30, 36 | 11, 21 | 0 | The only one that was not cold. |
+| | 6 a | 0 | 2, 500 | 9.6, 9.5 | 63, 27 | 7.2, 15 | 0 | |
+| | 6 a | 500 | 2, 500 | 9.6, 9.5 | 21, 18 | 5.7, 11 | 0 | |
+| `6cef19a` | 12 b | 0 | 2, 500 | 12, 11 | 77, 45 | 8.7, 36 | 0.009% | |
+| | 12 b | 500 | 2, 500 | 12, 12 | 26, 23 | 8.5, 17 | 0.001% | |
+| | 12 c | 500 | 2, 500 | 16, 13 | 1,226, 30 | 10, 19 | 3.0% | North's gateway with the feed was 90% busy, here and in the next. |
+| | 12 c | 0 | 2, 500 | 13, 10 | 329, 31 | 10, 26 | 0.92% | |
+| | 6 d | 0 | 2, 500 | 10, 8.6 | 37, 26 | 7.2, 15 | 0 | |
+| | 6 d | 500 | 2, 500 | 13, 13 | 78, 28 | 7.7, 16 | 0.017% | |
+| | 6 e | 500 | 2, 500 | 11, 11 | 22, 22 | 5.9, 13 | 0 | |
+| | 6 e | 0 | 2, 500 | 9.4, 10 | 27, 20 | 6.1, 12 | 0.001% | |
+
+Of six pairs, the beat had the better p99 in three and the worse in three, so the default stays 0. No run came within 1.5 times its floor's p99.
+
+### Larger venues
+
+Build `5145b22`, with one firm and `load --profile spike --rate R --hot-share H --sample 100 --no-whole-feed --threads 4`. The load's beat was 2,000, or 1,000 in the first two lines. Latencies are the worse site's.
+The 18 machines were 6 engines with 8 shards, 7 for gateways and 5 for the load. The 59 had 32 shards, and 20 gateways in each of North and South.
+
+| machines | million/s | hot | s | `beat_micros` | p50 ms | p99 ms | floor: p50, p99 | rejected | notes |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- | ---: | --- |
+| 18 | 1.5 | 10% | 90 | 0 | 16 | 81 | 13, 23 | 0.18% | Cold. |
+| 59 | 3 | 10% | 20 | 1,000 | 29 | 114 | 25, 62 | 0.13% | Cold. All rejects came in the first 3 s. |
+| 59 | 5 | 10% | 15 | 1,000 | 35 | over 2,000 | 23, 38 | 1.6% | One hot matcher was full. The second hot instrument, on other hosts, was carried. |
+| 59 | 6 | 2% | 15 | 1,000 | 36 | 200 | 28, 142 | 0.18% | Hardly any rejects until a takeover at 10 s. |
+| 59 | 8 | 2% | 15 | 1,000 | 48 | 1,662 | 50, 166 | 4.1% | |
+| 59 | 10 | 10% | 12 | 1,000 | 90 | over 2,000 | 28, 89 | 19% | 8% were abandoned. One of West's load machines started late and sent nothing, so this counts North and South. The load had 5 threads, and lagged by 132 ms at p99. |
+| 59 | 5 | 2% | 20 | 0 | 50 | 1,180 | | 1.1% | Cold, and spoilt by a `check` on a load machine. |
+| 59 | 5 | 2% | 90 | 2,000 | 42 | 353 | 22, 41 | 0.49% | Cold. 0.45% after the first 5 s. |
+| 59 | 5 | 2% | 20 | 2,000 | 107 | over 2,000 | | 9.2% | North was cut off at 7 s. Ack gaps were 480 to 737 ms, and over 500 on 29 shards. |
+| 59 | 5 | 2% | 40 | 2,000 | 39 | 569 | 18, 36 | 0.78% | Cold, with four times the credit as an experiment. 0.17% after the first 6 s. |
+| 59 | 3 | 2% | 90 | 0 | 40 | 149 | 34, 125 | 0.010% | Cold. |
+| 59 | 5 | 2% | 15 | 0 | 52 | 1,415 | 100, 853 | 1.8% | |
+
+### Power cuts
+
+Build `5145b22` on twelve machines, with every action checked. A cut kills the processes and drops the disk's unsynced writes. We first overlooked that it leaves `/dev/shm`, so
+those engines restarted by their witnesses, which no real cut allows. The last run deleted them.
+
+| actions/s | witnesses | faults, each with its longest ack gap | actions verified |
+| ---: | --- | --- | ---: |
+| 400,000 | kept | South's engine, 0.34 s. North, 0.41 s. In all, 0.84% were rejected at first. | 36.0 million |
+| 200,000 | kept | North and South, 9.7 s. All three, 15 s. West was 1 s behind in both. | 12.1 million |
+| 200,000 | none | North destroyed and replaced at new addresses, with 0.1% loss, 0.40 s. | 14.0 million, 0.3% of them partly |
+| 200,000 | deleted | South's engine, 0.21 s. North, 0.42 s. North and South, 11 s. All three, 17 s. | 13.4 million |
+
+Still open: in the two runs with long outages, `check` verified 22 and 210 more actions than the load counted as acked. So the load called some abandoned that had been sequenced.
+It takes a late `OVERLOAD` as proof that an ID is unknown, and we suspect those that come without a lookup. The client library doesn't end a doubt on a reject.
+
 ## What bounds the size
 
-**Packets, which still grow as shards times gateways.** Each pair has a link, with a packet for each turn at either end. At the largest size it carries
-about ten actions. These machines' tunnel handles packets on one thread, and the system calls cost the nodes' own threads too.
+In the order in which they gave on the 59 machines:
 
-| 59 machines | offered | what was full |
-| --- | ---: | --- |
-| 44 shards; 24 gateways in a site, four on a machine | 5 million/s | The gateway machines' tunnels. The p50 was 250 ms. |
-| 32 shards; 20 gateways, two on a machine | 5 million/s | The busiest shard's thread, at 93% with roughly 220,000 actions a second. 1.9% were rejected. |
-| the same, on slower hosts | 4 million/s | The engines' tunnels. A ping from North to South took 25 ms. |
+1. **Packets, which still grow as crews times gateways.** These machines' tunnel carries 15,000 to 30,000 a second each way. With no beat it was 88% busy at 3 million a second, and
+   at 5 million the floor's own p50 was 100 ms. A beat of 2,000 brought that to 22. So `beat_micros` still has its job, and a real network card would move this bound.
+2. **Credit, probably.** At 5 million, 0.45% were rejected steadily, while the threads that we watched were at most 80% busy. A gateway has 1,024 orders for each shard there, and a round trip took tens of ms.
+   Four times as much left 0.17%, but made the cold start worse. That is one run each, so the credit stays.
+3. **The hot shard's matcher,** which also deals the events to 20 gateways. By its CPU time it was full on a slow host at about 650,000 a second, of which 500,000 were one instrument's.
+4. **The gateways' threads.** The slowest machine's were over 90% busy at 8 million, which is 180,000 each. At 10 million, those of three of the four that we watched were. No sequencer passed 83%.
 
-A shard of the four-shard venue carries about as much at 60 to 70%. A real network card would move this bound, and we can't say how far.
-
-**One instrument is one thread.** Here a primary began to shed at 160,000 to 300,000 a second, depending on its host, since the flow's bursts need room. So the large runs
-have 2% on the hottest instrument, and a million a second on one is out of reach.
+**A cold start** costs takeovers in the first 5 s, in every large venue. Sequencers on the slower hosts then take turns of 100 to 400 ms. We have not found out why.
 
 **A whole-venue feed** undoes the filter for its gateway. A large venue's subscribers must split the instruments over several gateways.
 
 ## What 1,000 machines would need
 
-- One link for each pair of machines in place of one for each shard, and no packet for an excerpt that is empty.
+- One link for each pair of machines in place of one for each crew, and no packet for an excerpt that is empty.
 - Beyond that, gateways that each serve only some shards, or a tier that merges links.
 - Feeds fanned out by relays or by multicast, not by the engines.
 - More than 256 shards, and instruments placed by their load. `(id - 1) mod shards` is fixed for a venue's life.
