@@ -55,3 +55,17 @@ Logging each long turn and write showed one thread at a time running ten times s
 At higher rates bursts do decide. One queue that is fed the spike's arrivals has a p99 wait of 9.4 ms if it can serve 1.5 times the rate, 3.2 ms at twice, and 1.7 at three times. So 10 ms at
 1.5 million/s needs every stage to carry about 2.7 million. The four near gateways carry about 2 million between them. A gateway's profile is flat: 40% in system calls, 27% on events and 21% on
 submits. More gateway threads are the next step, but on this machine they would take the load generator's cores.
+
+A whole-venue feed shares its gateway's thread. At 1 million/s it made turns so long that the loudest session sent more than a turn's 16 KB, and was shed: a p99 of 150 ms. Reading 64 KB of
+a socket that the last turn didn't empty gave 28 and 15. A run of 90 s at 850,000/s still had 0.33% rejected, and only the gateways with feeds logged long turns. Feeds need threads of their own.
+
+## Against the earlier versions
+
+Each pair ran alternately on a second machine, three times, each time on a new venue. Its host was busy for the first pair, where the floor's p99 was 5.1 to 9.5 ms, and calmer for the second, with 3.6 to 5.2.
+
+| | the spike's p50 | its p99 | cancel storm's p99 | resubmit storm's p99 | rejected in the storms |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 (`048bdeb`) | 7.4, 7.6, 6.6 | 34, 23, 17 | 11,575, 7,787, 11,207 | 7,545, 6,332, 6,468 | 16 to 33% |
+| crews (`5145b22`) | 7.0, 5.8, 5.5 | 24, 13, 12 | 25, 19, 22 | 51, 27, 75 | 0 to 0.39% |
+| the baseline (`4e4a05f`) | 6.7, 4.1, 4.2 | 154, 13.3, 14.5 | | | |
+| crews | 3.7, 3.7, 3.6 | 9.4, 7.4, 7.2 | | | |

@@ -304,3 +304,31 @@ about a minute each, which the times leave out. These figures leave out the two 
 On one 32-vCPU machine, `audit/run --background 400000 --seconds 100 --seed 299361` passes. It had six faults: South cut off, South's engine and North
 frozen, a gateway and an engine killed, and an old disk. The audit made 94,203 actions, beside 40 million of background load, of which 9.5% were
 rejected at first. The longest wait for an answer was 1.90 s, and the longest ack gap 0.27 s.
+
+## A long history, before crews
+
+`scenario long-memory --rate 800000`: one run of 200 million actions, with a quarter of the accounts on UUIDs.
+
+| measure | result |
+| --- | --- |
+| acks a second, early and late | 800,642 and 796,756, with none rejected |
+| p99, early and late | 21.0 and 19.8 ms |
+| resident memory of an engine with four replicas | 5.6 GB, rising to 6.1 |
+| the first 1,000 IDs, resubmitted at the end, after a takeover and after a rebuild | each got its first outcome |
+
+With 10.2 million resting orders, `rebuild --seconds 15` had a p99 of 12.5 ms before the rebuild and 120 ms during it. [A plot](../docs/plots/site-loss.svg) shows a site's loss on that build.
+
+Resident memory counts the heap three times, since ZGC maps it so. A site's disk took 65 bytes an action, or 230 GB for a day of 3.5 billion.
+
+## Scenarios on 0.1.0
+
+These predate the present order path, as do the figures of TLS, FIX and HTTP.
+
+| measure | result |
+| --- | --- |
+| `lagging-standby`, 21 kills ([plot](../docs/plots/lagging-standby.svg)) | Acks resumed after 662 to 961 ms. One of the three runs failed, on a starved host, with 4 million rows unanswered. |
+| `partitioned-primary --runs 2` ([plot](../docs/plots/partitioned-primary.svg)) | Ack gaps of 149 to 207 ms, and no stream with a gap. |
+| `steady --capacity 800000` ([plot](../docs/plots/steady.svg)), 30 minutes | **Three of its 240 pauses caused a takeover**, all in an overload. |
+| 4,800 sessions at 400,000/s (`load --sessions 200`) | A p99 of 35 to 41 ms. With 1,000 feeds too it was 55 to 93 ms, and on a busy host the run collapsed. |
+| replay at a restart, 10 million entries | 2.0 and 2.65 million a second on a shard. |
+| rebuilding an engine from an empty disk | 13 s with 10 million resting orders, and 49 s after 200 million actions. |

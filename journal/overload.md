@@ -66,7 +66,7 @@ Both were given three times one shard's capacity of 767,000/s, by `scenario surg
 The first column's turns were so long that attempts waited 450 ms in socket buffers, where nothing can be rejected. That had a second
 cost, which the second column still pays in part: a client cancels an order whose reject hasn't come yet, and that cancel is
 sequenced. A reject from the gateway comes in 0.1 ms, in West too, so it stops nearly all of those. It also costs the primary nothing,
-so a larger flood can't bury it. [The scenarios](../docs/performance.md#overload) have the present figures.
+so a larger flood can't bury it. [The scenarios](../docs/performance.md#overload-and-noisy-firms) have the present figures.
 
 ### When to start
 
