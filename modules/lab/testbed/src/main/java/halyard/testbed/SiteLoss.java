@@ -88,8 +88,8 @@ final class SiteLoss implements Scenario.Script {
         boolean usualLinks = farMs() <= ClusterPlan.FAR_MS
                 && trial.cluster.link(Site.NORTH, Site.SOUTH).roundTripMs() <= ClusterPlan.NEAR_MS;
         card.noteEach("Ack gap of each kill of " + size.site() + ", ms", gaps);
-        card.atMost("ack gap, median, ms", Scorecard.median(gaps), usualLinks ? 300 : 2_000);
-        card.atMost("ack gap, worst, ms", Scorecard.worst(gaps), usualLinks ? 500 : 2_000);
+        card.atMost("ack gap, median, ms", Scorecard.median(gaps), usualLinks ? 200 : 2_000);
+        card.atMost("ack gap, worst, ms", Scorecard.worst(gaps), usualLinks ? 300 : 2_000);
         card.atMost(
                 "in a takeover: slowest reject, ms",
                 Scorecard.worst(
