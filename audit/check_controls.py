@@ -5,7 +5,9 @@ from collections.abc import Iterator
 from .check_matching import Replay
 from .evidence import Evidence, Promise, Sequenced, Violations
 from .record import Entry
-from .wire import Ack, CancelCause, Invalid, Key, MassCancel, MassCancelled, Outcome, Reach, is_venues, key_of
+from .wire import (
+    Ack, CancelCause, Invalid, Key, MassCancel, MassCancelled, Outcome, Reach, is_venues, key_of, passes_a_halt,
+)
 
 
 def answered(evidence: Evidence) -> Iterator[tuple[MassCancel, Entry, MassCancelled]]:
@@ -70,13 +72,12 @@ def mass_cancels_take_what_they_cover(evidence: Evidence) -> Violations:
 
 
 def halts_hold(evidence: Evidence) -> Violations:
-    """An action is sequenced between its first attempt and its ack. A reservation or a missing order goes first."""
-    passing = (Outcome.REFUSED_HALTED, Outcome.RESERVED, Outcome.CANCELLED_ON_ARRIVAL, Outcome.REFUSED_NO_OPEN_ORDER)
+    """An action is sequenced between its first attempt and its ack."""
     closed, closing = evidence.spans("closed"), evidence.spans("closing")
     for key, action in evidence.sequenced.items():
         if attempts := evidence.attempts.get(key):
             name, sent, known = str(action.ack.instrument), attempts[0].sent.time, action.public_at
-            if action.ack.outcome not in passing:
+            if action.ack.outcome != Outcome.REFUSED_HALTED and not passes_a_halt(action.ack):
                 if any(subject == name and start < sent and known < end for subject, start, end in closed):
                     yield Promise.HALTED, f"{action.seen} was sent and acked within a halt"
             elif action.ack.outcome == Outcome.REFUSED_HALTED:

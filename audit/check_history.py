@@ -3,8 +3,8 @@
 from collections import defaultdict
 from itertools import pairwise
 
-from .evidence import Attempt, Evidence, Promise, Sequenced, Violations, as_told
-from .wire import SITES, Ack, FeedUpdate, Fill, Key, Kind, is_venues, key_of
+from .evidence import Attempt, Evidence, Promise, Violations, as_told
+from .wire import SITES, Ack, FeedUpdate, Fill, Key, is_venues, key_of
 
 
 def one_outcome_for_each_id(evidence: Evidence) -> Violations:
@@ -48,26 +48,13 @@ def nothing_else_is_reported(evidence: Evidence) -> Violations:
                 yield Promise.FENCED, f"{entry} is not of the action {ack}"
 
 
-def _causes(evidence: Evidence, action: Sequenced) -> list[Attempt]:
-    """The attempts that could have been the one that was sequenced."""
-    return [
-        attempt
-        for attempt in evidence.attempts.get(key_of(action.ack), ())
-        if attempt.sent.time < action.public_at
-        and not attempt.refused
-        and evidence.is_valid(attempt.action)
-        and (not action.sessions or evidence.connections[attempt.sent.connection].session in action.sessions)
-    ]
-
-
 def sequenced_from_live_attempts_in_order(evidence: Evidence) -> Violations:
     for actions in evidence.shards.values():
         latest_sent: Attempt | None = None
-        latest_of_connection: dict[int, Attempt] = {}
         for action in actions:
             if is_venues(action.ack):
                 continue
-            causes = _causes(evidence, action)
+            causes = evidence.causes(action)
             if not causes:
                 yield Promise.REFUSED, f"{action.seen} was public at {action.public_at:.3f} s with no live attempt"
                 continue
@@ -76,11 +63,6 @@ def sequenced_from_live_attempts_in_order(evidence: Evidence) -> Violations:
                 yield Promise.SEQUENCE, f"{action.seen} is placed after {latest_sent.sent}, which was sent later"
             if not latest_sent or cause.sent.time > latest_sent.sent.time:
                 latest_sent = cause
-            if len(causes) == 1 and action.ack.kind != Kind.CANCEL:
-                ahead = latest_of_connection.get(cause.sent.connection)
-                if ahead and ahead.sent.time > cause.sent.time:
-                    yield Promise.SEQUENCE, f"{ahead.sent} overtook {cause.sent}"
-                latest_of_connection[cause.sent.connection] = cause
 
 
 def every_site_remembers(evidence: Evidence) -> Violations:

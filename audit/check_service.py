@@ -4,8 +4,10 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 
 from .evidence import Attempt, Evidence, Promise, Violations
-from .record import FixReport, Flood, Trial, Trouble
-from .wire import Ack, Cause, Close, Closing, Invalid, Kind, Reject, Subscribe, key_of
+from .record import Entry, FixReport, Flood, Trial, Trouble
+from .wire import (
+    Ack, Cause, Close, Closing, Invalid, Kind, MassCancel, MassCancelled, Reject, Subscribe, Unknown, key_of,
+)
 
 LIMIT_S = 2.0
 EVERY_INTERFACE = ("binary", "http", "websocket", "fix")
@@ -23,16 +25,26 @@ def _without(start: float, end: float, excuses: Iterable[tuple[str, float, float
     return length + end - start
 
 
-def waits(evidence: Evidence) -> Iterator[tuple[float, Attempt]]:
+def _questions(evidence: Evidence) -> Iterator[tuple[Entry, Entry | None]]:
+    """Each attempt and mass cancel, with its first answer."""
+    yield from ((attempt.sent, attempt.answer) for attempt in evidence.every_attempt())
+    answers = {
+        entry.message.request: entry
+        for entry in reversed(evidence.entries) if isinstance(entry.message, (MassCancelled, Reject, Invalid, Unknown))
+    }
+    yield from ((entry, answers.get(cancel.request)) for entry, cancel in evidence.each(MassCancel))
+
+
+def waits(evidence: Evidence) -> Iterator[tuple[float, Entry, Entry | None]]:
     """How long each caller waited for an answer or a broken connection, while both its gateway and the audit could run.
 
     An attempt is noted when it is submitted, so a wait for a pooled connection or in a socket counts.
     """
     stalls, pauses = evidence.spans("stall"), evidence.spans("paused")
-    for attempt in evidence.every_attempt():
-        connection = evidence.connections[attempt.sent.connection]
+    for sent, answer in _questions(evidence):
+        connection = evidence.connections[sent.connection]
         frozen = [pause for pause in pauses if pause[0] in (connection.site, connection.gateway)]
-        yield _without(attempt.sent.time, (attempt.answer or connection.entries[-1]).time, stalls + frozen), attempt
+        yield _without(sent.time, (answer or connection.entries[-1]).time, stalls + frozen), sent, answer
 
 
 def ack_gaps(evidence: Evidence) -> Iterator[tuple[float, int, float]]:
@@ -47,10 +59,10 @@ def ack_gaps(evidence: Evidence) -> Iterator[tuple[float, int, float]]:
 
 
 def answers_in_time(evidence: Evidence) -> Violations:
-    for wait, attempt in waits(evidence):
+    for wait, sent, answer in waits(evidence):
         if wait > LIMIT_S:
-            where = f"{evidence.connections[attempt.sent.connection].gateway}, {evidence.during(attempt.sent.time)}"
-            yield Promise.ANSWERED, f"{attempt.sent} ({where}) waited {wait:.2f} s for {attempt.answer or 'nothing'}"
+            where = f"{evidence.connections[sent.connection].gateway}, {evidence.during(sent.time)}"
+            yield Promise.ANSWERED, f"{sent} ({where}) waited {wait:.2f} s for {answer or 'nothing'}"
 
 
 def enters_in_time(evidence: Evidence) -> Violations:

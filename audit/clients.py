@@ -103,7 +103,7 @@ class Client:
     async def _converse(self, gateway: Gateway, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.gateway, self._writer, self._connection = gateway, writer, next(self.venue.numbers)
         self._dialect.write = lambda data: None if self.away or writer.is_closing() else writer.write(data)
-        self._note(Connected(gateway.name, gateway.site, self._dialect.interface))
+        self._note(Connected(gateway.name, gateway.site, self._dialect.interface, self._dialect.hears_status))
         self._log_on()
         pinger = asyncio.create_task(self._ping(writer))
         why = "closed"
@@ -262,6 +262,10 @@ class Subscriber(Client):
             shard = self.venue.scope.shard_of(message.instrument)
             self._saw(shard, wire.era_of(message.epoch), message.position)
             self._advance(shard, message.position - 1)
+        elif isinstance(message, wire.FeedState):
+            shard = self.venue.scope.shard_of(message.instrument)
+            self._saw(shard, wire.era_of(message.epoch), message.position)
+            self._advance(shard, message.position)
         elif isinstance(message, wire.SnapshotPart) and message.last:
             self._unstarted.discard(message.shard)
             self._saw(message.shard, message.era, 0)

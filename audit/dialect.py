@@ -25,20 +25,26 @@ class Dialect:
     awaits_logon = False  # whether requests must wait for the logon's answer
     silence_s = 0.3  # after which a client should move
 
-    def __init__(self) -> None:
+    def __init__(self, version: int = wire.VERSION) -> None:
         self.write: Write = lambda _: None
+        self._version = version
+
+    @property
+    def hears_status(self) -> bool:
+        return self.interface == "binary" and self._version >= 3
 
     async def connect(self, gateway: Gateway) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         return await asyncio.open_connection(gateway.host, gateway.port)
 
     def log_on(self, logon: wire.Logon, key: str, grace_ms: int) -> None:
-        self.write(wire.encode(logon, key) + (wire.encode(wire.CancelOnDisconnect(grace_ms)) if grace_ms else b""))
+        option = wire.encode(wire.CancelOnDisconnect(grace_ms), version=self._version) if grace_ms else b""
+        self.write(wire.encode(logon, key, version=self._version) + option)
 
     def send(self, request: wire.Request) -> None:
-        self.write(wire.encode(request))
+        self.write(wire.encode(request, version=self._version))
 
     def ping(self) -> None:
-        self.write(wire.PING)
+        self.write(wire.ping(self._version))
 
     def take(self, unread: bytearray) -> Iterator[object]:
         """Removes the whole messages, and gives those that the audit has a use for."""

@@ -16,6 +16,7 @@ Message = TypeVar("Message")
 class Promise(Enum):
     DURABLE = "Every accepted action and fill survives"
     SEQUENCE = "Each instrument has one gap-free sequence"
+    ORDERED = "A session's actions are sequenced in the order sent"
     STREAMS = "Reports and feeds show it in order, across resumes"
     ONCE = "A resubmitted ID gets its first outcome"
     FENCED = "Nothing from a fenced epoch is reported"
@@ -29,6 +30,7 @@ class Promise(Enum):
     MATCHED = "Outcomes, fills and books follow the rules"
     SWEPT = "A mass cancel takes just the orders that it covers, once"
     HALTED = "A halt holds from its command to the next"
+    STATUS = "The feed tells each halt in its place"
     GUARDED = "Cancel-on-disconnect takes the orders of just those who left"
     FIX = "FIX sessions and drop copies are told the same, with no gap"
     RECOVERED = "A restarted node catches up before it votes or answers"
@@ -44,6 +46,7 @@ class Connection:
     gateway: str
     site: str
     interface: str
+    hears_status: bool
     session: int = 0
     entries: list[Entry] = field(default_factory=list)
 
@@ -106,6 +109,17 @@ class Evidence:
     def action(self, key: Key) -> Submit | None:
         """What the ID stands for. The audit changes an ID's fields only once it has been acked."""
         return next((a.action for a in self.attempts.get(key, ()) if self.is_valid(a.action)), None)
+
+    def causes(self, action: Sequenced) -> list[Attempt]:
+        """The attempts that could have been the one that was sequenced."""
+        return [
+            attempt
+            for attempt in self.attempts.get(key_of(action.ack), ())
+            if attempt.sent.time < action.public_at
+            and not attempt.refused
+            and self.is_valid(attempt.action)
+            and (not action.sessions or self.connections[attempt.sent.connection].session in action.sessions)
+        ]
 
     def during(self, time: float) -> str:
         return next((f"during {name}" for name, start, end in self.spans("fault") if start <= time <= end), "no fault")

@@ -26,6 +26,7 @@ class Connected(NamedTuple):
     gateway: str
     site: str
     interface: str = "binary"
+    hears_status: bool = False  # whether its feed has trading status
 
 
 class Disconnected(NamedTuple):

@@ -2,13 +2,21 @@
 
 from collections import Counter
 
-from . import check_controls, check_fix, check_history, check_leavers, check_matching, check_service, check_streams
+from . import (
+    check_controls, check_fix, check_history, check_leavers, check_matching, check_order, check_service, check_status,
+    check_streams,
+)
 from .evidence import Evidence, Promise
 from .record import Entry, Logout, Trial
-from .wire import Ack, CancelCause, Cause, FeedUpdate, Fill, Invalid, Kind, MassCancelled, Outcome, Reject, Unknown
+from .wire import (
+    Ack, CancelCause, Cause, FeedState, FeedUpdate, Fill, Invalid, Kind, MassCancelled, Outcome, Reject, Unknown,
+)
 
 Findings = dict[Promise, list[str]]
-_MODULES = (check_history, check_matching, check_streams, check_controls, check_leavers, check_fix, check_service)
+_MODULES = (
+    check_history, check_order, check_matching, check_streams, check_controls, check_status, check_leavers, check_fix,
+    check_service,
+)
 
 
 def judge(entries: list[Entry]) -> tuple[Evidence, Findings]:
@@ -36,7 +44,7 @@ def print_verdict(evidence: Evidence, findings: Findings) -> bool:
     causes = Counter(ack.cancel_cause for ack in acks)
     epochs = {(evidence.scope.shard_of(ack.instrument), ack.epoch) for ack in acks}
     gap, _, gap_start = max(check_service.ack_gaps(evidence), default=(0.0, 0, 0.0))
-    wait = max((wait for wait, _ in check_service.waits(evidence)), default=0.0)
+    wait = max((wait for wait, *_ in check_service.waits(evidence)), default=0.0)
     print(
         f"\n{len(acks):,} actions in {len(epochs)} epochs of {evidence.scope.shards} shards, through "
         f"{len(evidence.spans('fault'))} faults and {len(evidence.connections):,} connections\n"
@@ -49,7 +57,8 @@ def print_verdict(evidence: Evidence, findings: Findings) -> bool:
         f"leavers:  lost {causes[CancelCause.DISCONNECT]:,} orders; "
         f"{len(list(check_leavers.absences(evidence))):,} deadlines were judged\n"
         f"controls: {kinds[MassCancelled]:,} answers to mass cancels, which took "
-        f"{causes[CancelCause.MASS_CANCEL]:,} orders; {len(evidence.spans('closed'))} halts\n"
+        f"{causes[CancelCause.MASS_CANCEL]:,} orders; {len(evidence.spans('closed'))} halts, told in "
+        f"{kinds[FeedState]:,} changes of status\n"
         f"outcomes: {_tally(Counter(Outcome(ack.outcome).name for ack in acks))}\n"
         f"rejects:  {_tally(Counter(Cause(reject.cause).name for _, reject in evidence.each(Reject)))}\n"
         "shed:     {:,} of {:,} new orders, {:,} of {:,} cancels\n".format(
@@ -57,6 +66,9 @@ def print_verdict(evidence: Evidence, findings: Findings) -> bool:
         )
         + "floods:   shed {:,} of the audit's {:,} new orders, and {:,} of their own {:,} actions\n".format(
             *check_service.flood_shares(evidence)
+        )
+        + "order:    {:,} actions followed one that was not final, {:,} of them into a new epoch\n".format(
+            *check_order.chances_to_overtake(evidence)
         )
         + f"cursors:  {_tally(Counter(trial.answer for _, trial in evidence.each(Trial)))}\n"
         + f"longest:  {wait:.2f} s for an answer, {gap:.2f} s without an ack ({evidence.during(gap_start + gap / 2)})\n"

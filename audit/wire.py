@@ -14,13 +14,15 @@ Outcome = IntEnum(
     "REFUSED_TOO_LARGE REFUSED_PRICE_BAND",
     start=0,
 )
-Cause = IntEnum("Cause", "OVERLOAD NO_PRIMARY EPOCH_ENDED UNREACHABLE DISK_FULL", start=0)
-CancelCause = IntEnum("CancelCause", "NONE MASS_CANCEL DISCONNECT BLOCK", start=0)
+Cause = IntEnum("Cause", "OVERLOAD NO_PRIMARY EPOCH_ENDED UNREACHABLE DISK_FULL RATE_LIMIT BOOK_FULL", start=0)
+CancelCause = IntEnum("CancelCause", "NONE MASS_CANCEL DISCONNECT BLOCK END_OF_DAY", start=0)
+TradingState = IntEnum("TradingState", "OPEN CANCEL_ONLY HALTED", start=0)
 Reach = IntEnum("Reach", "ACCOUNT SESSION FIRM", start=0)  # the page's Scope
 Status = IntEnum("Status", "UNKNOWN OPEN FILLED CANCELLED REFUSED RESERVED", start=0)
 Change = IntEnum("Change", "ADD REMOVE RESIZE TRADE", start=0)
 Closing = IntEnum("Closing", "MALFORMED BAD_KEY BAD_CURSOR TOO_SLOW SILENT SUPERSEDED UNAVAILABLE", start=0)
 SITES = ("north", "south", "west")
+VERSION = 3
 
 Rows = tuple[tuple[Any, ...], ...]
 """A group's entries, each with its fields in the page's order."""
@@ -202,6 +204,19 @@ class MassCancelled(NamedTuple):
     shards: Rows
 
 
+class SnapshotStatuses(NamedTuple):
+    shard: int
+    instruments: Rows
+
+
+class FeedState(NamedTuple):
+    position: int
+    time_micros: int
+    epoch: int
+    instrument: int
+    state: int
+
+
 Request = Submit | StatusRequest | OpenOrdersRequest | Subscribe | MassCancel
 
 # Each message's ID, block and tail. A tail holds "id", "text" or a group's block, with "+id" if an ID ends each entry.
@@ -227,6 +242,8 @@ _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
     FeedUpdate: (33, "qqqii?", ("qqqBB",)),
     FeedHeartbeat: (34, "", ("iq",)),
     MassCancelled: (35, "q?", ("qqqiH",)),
+    SnapshotStatuses: (36, "H", ("qqqiB",)),
+    FeedState: (38, "qqiiB", ()),
 }
 MESSAGES = tuple(_LAYOUTS)
 _BY_ID = {layout[0]: message for message, layout in _LAYOUTS.items()}
@@ -242,6 +259,11 @@ def is_refused_amendment(ack: Ack) -> bool:
     return ack.kind != Kind.NEW and ack.outcome >= Outcome.RESERVED
 
 
+def passes_a_halt(ack: Ack) -> bool:
+    """A reservation, or the lack of an open order, goes first."""
+    return ack.outcome in (Outcome.RESERVED, Outcome.CANCELLED_ON_ARRIVAL, Outcome.REFUSED_NO_OPEN_ORDER)
+
+
 def key_of(action: Submit | Ack | StatusRequest) -> Key:
     if isinstance(action, Ack) and is_venues(action):
         return action.account, action.instrument, f"the venue's cancel of {action.ref_id}"
@@ -252,14 +274,15 @@ def era_of(epoch: int) -> int:
     return epoch // 1_000_000
 
 
-def _frame(message_id: int, block: bytes, tail: bytes) -> bytes:
-    return struct.pack("<IHHHH", 8 + len(block) + len(tail), len(block), message_id, 1, 2) + block + tail
+def _frame(message_id: int, block: bytes, tail: bytes, version: int) -> bytes:
+    return struct.pack("<IHHHH", 8 + len(block) + len(tail), len(block), message_id, 1, version) + block + tail
 
 
-PING = _frame(2, b"", b"")
+def ping(version: int) -> bytes:
+    return _frame(2, b"", b"", version)
 
 
-def encode(message: Logon | CancelOnDisconnect | Request, *more_fields: str) -> bytes:
+def encode(message: Logon | CancelOnDisconnect | Request, *more_fields: str, version: int = VERSION) -> bytes:
     """A logon's key comes in `more_fields`, so that no record holds it."""
     message_id, block, parts = _LAYOUTS[type(message)]
     fields: tuple[Any, ...] = (*message, *more_fields)
@@ -270,7 +293,8 @@ def encode(message: Logon | CancelOnDisconnect | Request, *more_fields: str) -> 
         else:
             tail += struct.pack("<HH", struct.calcsize("<" + part), len(value))
             tail += b"".join(struct.pack("<" + part, *row) for row in value)
-    return _frame(message_id, struct.pack("<" + block, *fields[:len(block)]), tail)
+    no_deadline = bytes(8) if isinstance(message, Submit) and version >= 3 else b""
+    return _frame(message_id, struct.pack("<" + block, *fields[:len(block)]) + no_deadline, tail, version)
 
 
 def _read_part(part: str, body: bytes, at: int) -> tuple[str | Rows, int]:

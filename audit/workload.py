@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from .clients import Client, Spawn, Subscriber, Trader, Venue
 from .controls import Canceller
+from .dialect import Dialect
 from .fix import DropCopy, Fix, FixTrader
 from .leavers import Leaver
 from .record import Span, Trouble
@@ -28,13 +29,16 @@ class Workload:
         self._id_counts: Counter[tuple[int, int]] = Counter()
         self._trading = True
         self._traders = [
-            Trader(venue, f"{site}-{'roamer' if roams else 'trader'}", 1 + index + 3 * roams, site, roams)
-            for roams in (False, True)
+            Trader(venue, f"{site}-{name}", 1 + index + 3 * roams, site, roams, Dialect(version))
+            for name, roams, version in (("trader", False, 3), ("roamer", True, 2))
             for index, site in enumerate(SITES)
         ]
         self._traders.append(WebTrader(venue, "north-web-trader", 7, "north", False, spawn))
         self._traders.append(WebTrader(venue, "web-roamer", 8, "south", True, spawn))
-        self._readers: list[Client] = [Subscriber(venue, f"{site}-feed", site, False, False) for site in SITES]
+        self._readers: list[Client] = [
+            Subscriber(venue, f"{site}-feed", site, False, False, Dialect(version))
+            for site, version in zip(SITES, (3, 2, 3))
+        ]
         self._readers.append(Subscriber(venue, "roaming-feed", "north", True, True))
         self._movers = [[*self._traders, *self._readers], self._add_text_clients()]
         self._leavers = [

@@ -2,7 +2,7 @@
 
 from audit.evidence import Promise
 from audit.record import Span
-from audit.wire import CancelCause, Kind, MassCancel, MassCancelled, Outcome, Reach
+from audit.wire import CancelCause, Kind, MassCancel, MassCancelled, Outcome, Reach, Unknown
 
 from .story import SOLD
 from .test_checks import StoryTest
@@ -42,6 +42,15 @@ class ControlsTest(StoryTest):
         self.add(9.3, MassCancel(51, 7, 1, Reach.ACCOUNT, "m"), 1)
         self.add(9.4, MassCancelled(51, True, ((8, 9, 0, 2, 0),)), 1)
         self.assertEqual(self.broken(), {Promise.SWEPT})
+
+    def test_mass_cancel_answered_late(self) -> None:
+        self.sweep(7, 1, True)
+        self.add(6.9, MassCancel(49, 7, 1, Reach.ACCOUNT, "m"), 1)
+        self.add(8.8, Unknown(49), 1)
+        self.assertEqual(self.broken(), set())
+        self.add(6.7, MassCancel(48, 7, 1, Reach.ACCOUNT, "m"), 1)
+        self.add(8.8, Unknown(48), 1)
+        self.assertEqual(self.broken(), {Promise.ANSWERED})
 
     def test_trade_within_a_halt(self) -> None:
         self.add(9, Span("closed", "1", self.story["sold"].time))

@@ -2,12 +2,23 @@ import unittest
 
 from audit import wire
 
+_ORDER = wire.Submit(7, 100, 10, 17, 1, wire.Kind.NEW, wire.Side.BUY, wire.Tif.GTC, False, "a-1", "")
+
 
 class WireTest(unittest.TestCase):
     def test_encodes_the_example_of_the_protocol_page(self) -> None:
-        order = wire.Submit(7, 100, 10, 17, 1, wire.Kind.NEW, wire.Side.BUY, wire.Tif.GTC, False, "a-1", "")
         self.assertEqual(
-            wire.encode(wire.Logon(1, ()), "abc") + wire.encode(order),
+            wire.encode(wire.Logon(1, ()), "abc") + wire.encode(_ORDER),
+            bytes.fromhex(
+                "13000000 0200 0100 0100 0300  0100  1c00 0000  0300 616263"
+                "39000000 2c00 0300 0100 0300  0700000000000000 6400000000000000 0a00000000000000"
+                "11000000 01000000 00 00 00 00 0000000000000000  03 612d31  00"
+            ),
+        )
+
+    def test_encodes_it_in_version_2(self) -> None:
+        self.assertEqual(
+            wire.encode(wire.Logon(1, ()), "abc", version=2) + wire.encode(_ORDER, version=2),
             bytes.fromhex(
                 "13000000 0200 0100 0100 0200  0100  1c00 0000  0300 616263"
                 "31000000 2400 0300 0100 0200  0700000000000000 6400000000000000 0a00000000000000"
