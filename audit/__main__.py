@@ -24,17 +24,19 @@ from .workload import Workload
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
     option = parser.add_argument
+    kinds = faults.KINDS + faults.ON_REQUEST
     option("--seed", type=int, default=random.randrange(10**6), help="picks the faults; default: a fresh one")
     option("--seconds", type=int, help="start no fault after this long; default: do every kind once")
     option("--background", type=int, default=0, metavar="RATE", help="actions a second from 'halyard load'")
-    option("--only", default=",".join(faults.KINDS), metavar="KIND,...", help="of: " + ", ".join(faults.KINDS))
+    option("--only", default=",".join(faults.KINDS), metavar="KIND,...", help="of: " + ", ".join(kinds))
+    option("--pipeline", action="store_true", help="five sessions also send an order every few milliseconds")
     option("--shards", type=int, default=4)
     option("--base-port", type=int, default=27000)
     option("--keep", action="store_true", help="keep the record and the logs of a run that passes")
     option("--check", type=Path, metavar="RECORD", help="only check the record of an earlier run")
     arguments = parser.parse_args()
     arguments.only = arguments.only.split(",")
-    if unknown := set(arguments.only) - set(faults.KINDS):
+    if unknown := set(arguments.only) - set(kinds):
         parser.error(f"no such fault: {', '.join(sorted(unknown))}")
     if arguments.background < 0 or arguments.shards < 1 or (arguments.seconds is not None and arguments.seconds < 1):
         parser.error("--seconds and --shards must be positive, and --background not negative")
@@ -66,6 +68,8 @@ async def exercise(arguments: argparse.Namespace, cluster: Cluster, log: Record)
     venue = Venue(scope, cluster.key, gateways, log, random.Random(arguments.seed))
     async with asyncio.TaskGroup() as tasks:
         workload = Workload(venue, tasks.create_task)
+        if arguments.pipeline:
+            tasks.create_task(workload.pipeline())
         calm = asyncio.Event()
         halts = tasks.create_task(halt_now_and_then(venue, cluster, calm))
         try:

@@ -14,7 +14,10 @@ KINDS = (
     "kill-site", "kill-engine", "kill-gateway", "kill-all", "pause-site", "pause-engine", "isolate", "cut",
     "one-way-cut", "empty-disk", "old-disk", "old-disk-alone", "two-empty-disks", "resume", "overload",
 )
-_SITES_NAMED = {"kill-all": 0, "overload": 0, "cut": 2, "one-way-cut": 2, "two-empty-disks": 2, "resume": 2}
+ON_REQUEST = ("handover",)
+_SITES_NAMED = {
+    "handover": 0, "kill-all": 0, "overload": 0, "cut": 2, "one-way-cut": 2, "two-empty-disks": 2, "resume": 2,
+}
 
 
 def plan(seed: int, kinds: Sequence[str]) -> Iterator[tuple[str, str, str]]:
@@ -66,6 +69,8 @@ class Faults:
                     await self._two_empty_disks(site, other)
                 case "resume":
                     await self._resume(site, other)
+                case "handover":
+                    await self._hand_round(site, other)
                 case "overload":
                     with self._span("flood", ""):
                         self._record.add(await self._cluster.flood(self._chance.randrange(10**6, 10**9)))
@@ -102,6 +107,15 @@ class Faults:
             if lose_disk:
                 await self._lose_disk(engine_site)
         await self._cluster.halyard("up")
+
+    async def _hand_round(self, site: str, other: str) -> None:
+        """Every site leads every shard, and then they go home."""
+        (third,) = set(SITES) - {site, other}
+        for leader in (site, other, third):
+            await self._cluster.halyard("handover", f"--to={leader}")
+            await self._cluster.await_healthy()
+        for shard in range(len((await self._cluster.status())["shards"])):
+            await self._cluster.halyard("handover", f"--shard={shard}", f"--to={SITES[shard % 2]}")
 
     async def _kill_all(self) -> None:
         with self._span("outage", ""):

@@ -16,6 +16,7 @@ from .websocket import WebSocket
 from .wire import SITES, Key, Kind, OpenOrdersRequest, Side, StatusRequest, Submit, Tif, key_of
 
 _TICK_S = 0.02
+_PIPELINE_GAP_S = 0.005
 _WINDOW = 150
 _PATIENCE_S = 60
 _MID = 1000
@@ -69,6 +70,15 @@ class Workload:
         self._traders += traders
         self._readers += readers
         return [*traders, *readers]
+
+    async def pipeline(self) -> None:
+        """Keeps several orders of each session on their way to one shard, so that a new epoch could swap them."""
+        traders = [trader for trader in self._traders if not trader.roams and not isinstance(trader, WebTrader)]
+        while self._trading:
+            for trader in traders:
+                if trader.connected and len(trader.pending) < _WINDOW:
+                    trader.submit(self._far_order(self._venue.scope.instruments[0], Tif.IOC), gives_up=True)
+            await asyncio.sleep(_PIPELINE_GAP_S)
 
     async def finish(self) -> None:
         """Stops trading, resubmits every ID in every site, and reads each site's streams again from the start."""
@@ -185,11 +195,11 @@ class Workload:
         self._orders.append(order)
         return order
 
-    def _far_order(self, instrument: int) -> Submit:
-        """One that is likely to rest until the venue cancels it."""
+    def _far_order(self, instrument: int, tif: int = Tif.GTC) -> Submit:
+        """One that is unlikely to trade."""
         account = self._chance.randint(self._venue.scope.first_account, self._venue.scope.last_account)
         client_id = self._fresh_id(account, instrument)
-        order = Submit(0, _MID // 2, 1, account, instrument, Kind.NEW, Side.BUY, Tif.GTC, False, client_id, "")
+        order = Submit(0, _MID // 2, 1, account, instrument, Kind.NEW, Side.BUY, tif, False, client_id, "")
         self._actions[key_of(order)] = order
         return order
 
