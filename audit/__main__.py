@@ -53,11 +53,14 @@ async def break_things(arguments: argparse.Namespace, cluster: Cluster, log: Rec
     await asyncio.sleep(6 if arguments.background else 2)
     start, breaker = log.now(), faults.Faults(cluster, log, arguments.seed)
     planned = faults.plan(arguments.seed, arguments.only)
-    for fault in itertools.islice(planned, None if arguments.seconds else len(arguments.only)):
-        if arguments.seconds and log.now() - start > arguments.seconds:
-            break
-        await breaker.inflict(*fault)
-        await asyncio.sleep(1)
+    try:
+        for fault in itertools.islice(planned, None if arguments.seconds else len(arguments.only)):
+            if arguments.seconds and log.now() - start > arguments.seconds:
+                break
+            await breaker.inflict(*fault)
+            await asyncio.sleep(1)
+    except ClusterError as error:
+        log.add(Trouble(str(error)))  # here, so that the background load is still stopped
     if arguments.background:
         print("background:", await cluster.finish_background())
 

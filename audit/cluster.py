@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parent.parent
 _INSTRUMENTS = 2400
 _ACCOUNTS = 1_800_000
 _COMMAND_LIMIT_S = 600
+_HANDOVER_RETRIES = 10
 
 
 class ClusterError(Exception):
@@ -112,6 +113,19 @@ class Cluster:
         with contextlib.suppress(ClusterError):  # it starts the engines, then rightly says that they don't serve
             await self.halyard("up", "--patience", "4")
         await self.require_running()
+
+    async def hand_over(self, *words: str) -> None:
+        """A successor that is behind for the moment is rightly refused, so it asks again."""
+        for _ in range(_HANDOVER_RETRIES):
+            try:
+                await self.halyard("handover", *words)
+                return
+            except ClusterError as error:
+                if "behind" not in str(error):
+                    raise
+                print(f"          {error}", flush=True)
+                await asyncio.sleep(1)
+        await self.halyard("handover", *words)
 
     async def resume(self, without: str) -> None:
         """Overrides the halt of every shard."""
