@@ -99,7 +99,8 @@ public final class ChainFollower {
         private boolean resolved;
         private boolean missing;
         private boolean failed;
-        private RejectCause cause = RejectCause.OVERLOAD;
+        /** Unless a lookup says otherwise, nobody has answered it. */
+        private RejectCause cause = RejectCause.NO_PRIMARY;
 
         Submission(long request, Requests.Attempt attempt, long expiresNs) {
             this.request = request;
