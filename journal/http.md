@@ -82,8 +82,10 @@ IDs that the primary doesn't have yet: a rejected replace's ID may since have be
 The books are asked first, since a lookup reads the ID's first action, and an old open order's is in the archive. The cancel can't just be sent
 ahead of the answer: if it named a replace, its own ID would be spent on a refusal.
 
-Without a primary, a cancel of an ID that the nearest replica lacks is rejected, where 0.1.0 held it. Sent on unresolved, it could name a replace that this
-replica has yet to see, and be told "no open order" of a live one. Held for longer, it would hold up the session's other cancels.
+Without a primary, a cancel of an ID that the nearest replica lacks can't be sent on: it could name a replace that this replica has yet to see, and be told
+"no open order" of a live one. At first it was rejected after 0.35 s, so as not to hold up the session's one queue. The audit rightly called that a breach of promise 5.
+Now cancels wait beside that queue, each for its own lookup only, and for the core's 1.5 s. The session's orders wait behind them while there is a primary, and pass to be
+rejected while there is none. The price is that such a cancel reaches a new primary a lookup later than other sessions' first orders.
 
 ## Pages of fills
 

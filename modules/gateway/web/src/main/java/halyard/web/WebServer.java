@@ -10,8 +10,7 @@ import halyard.web.http.Api;
 import halyard.web.http.HttpConnection;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peers;
-import halyard.web.orders.ChainFollower;
-import halyard.web.orders.RecentActions;
+import halyard.web.orders.Chains;
 import halyard.web.socket.SocketServer;
 
 /**
@@ -22,6 +21,7 @@ public final class WebServer implements Duty {
     private final OnDemandCore requestCore;
     private final OnDemandCore socketCore;
     private final Peers peers;
+    private final Chains chains;
 
     /** Call it on the loop's thread. */
     public WebServer(Host host, NettyLoop loop, Address address, Peers.Limits limits) {
@@ -29,7 +29,7 @@ public final class WebServer implements Duty {
         socketCore = new OnDemandCore(host, Service.HTTP, loop);
         peers = new Peers(loop, limits);
         var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
-        var chains = new ChainFollower.Shared(new RecentActions(), loop::execute);
+        chains = new Chains(loop::execute);
         var sockets = new SocketServer(host, socketCore, market, chains);
         var api = new Api(host, loop, requestCore, market, sockets, chains);
         loop.sockets().listenForClients(address, channel -> HttpConnection.serve(peers.accept(channel), api));
@@ -37,7 +37,8 @@ public final class WebServer implements Duty {
 
     @Override
     public long work(long nowNs) {
+        chains.work(nowNs); // First, so that the cores send what it lets go.
         long dueNs = Math.min(requestCore.work(nowNs), socketCore.work(nowNs));
-        return Math.min(dueNs, peers.work(nowNs));
+        return Math.min(Math.min(dueNs, peers.work(nowNs)), chains.dueNs());
     }
 }

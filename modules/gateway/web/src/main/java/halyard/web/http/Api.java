@@ -20,7 +20,7 @@ import halyard.web.json.Requests;
 import halyard.web.market.MarketData;
 import halyard.web.net.Allowance;
 import halyard.web.net.Peer;
-import halyard.web.orders.ChainFollower;
+import halyard.web.orders.Chains;
 import halyard.web.socket.SocketServer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -54,13 +54,7 @@ public final class Api {
     private final byte[] description = readDescription();
     private final Allowance keylessRequests = new Allowance(KEYLESS_PER_SECOND);
 
-    public Api(
-            Host host,
-            NettyLoop loop,
-            OnDemandCore cores,
-            MarketData market,
-            SocketServer sockets,
-            ChainFollower.Shared chains) {
+    public Api(Host host, NettyLoop loop, OnDemandCore cores, MarketData market, SocketServer sockets, Chains chains) {
         this.host = host;
         this.loop = loop;
         this.cores = cores;

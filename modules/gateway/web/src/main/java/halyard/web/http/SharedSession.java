@@ -79,7 +79,15 @@ final class SharedSession extends QuietClient {
         this.key = key;
         receipts = new ArrayList<>(Collections.nCopies(sessions.shardCount + 1, List.of()));
         session = core.open(login, SessionKey.number(key), List.of(), this);
-        actions = new ChainFollower(sessions.chains, core, login, session, this);
+        // Every waiter has a limit of its own, so a late cancel needs no other.
+        actions = new ChainFollower(
+                sessions.chains,
+                core,
+                login,
+                session,
+                this,
+                sessions.shardCount,
+                (request, cancel, sinceNs) -> request);
     }
 
     void submit(Exchange exchange, Requests.Attempt attempt) {
@@ -95,7 +103,7 @@ final class SharedSession extends QuietClient {
         queries.put(request, new Query(exchange, null, null));
         Objects.requireNonNullElse(exchange.connection.lastSession, this)
                 .actions
-                .afterActions(() -> session.massCancel(request, cancel));
+                .afterOrders(() -> session.massCancel(request, cancel));
     }
 
     void askStatus(Exchange exchange, Requests.OrderName name) {
@@ -190,7 +198,6 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onTick() {
-        actions.advance();
         while (!waiters.isEmpty() && core.awakeNs() - oldest().sinceNs > ANSWER_LIMIT_NS) {
             onUnknown(oldest().request);
         }

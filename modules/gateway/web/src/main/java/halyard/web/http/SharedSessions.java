@@ -4,7 +4,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
-import halyard.web.orders.ChainFollower;
+import halyard.web.orders.Chains;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +15,13 @@ final class SharedSessions {
     private static final int FULL_RETRY_MS = 1000;
 
     final int shardCount;
-    final ChainFollower.Shared chains;
+    final Chains chains;
     final OrderList.Budget listBudget = new OrderList.Budget();
 
     private final Int2ObjectHashMap<SharedSession> byKey = new Int2ObjectHashMap<>();
     private final Int2IntCounterMap countByFirm = new Int2IntCounterMap(0);
 
-    SharedSessions(int shardCount, ChainFollower.Shared chains) {
+    SharedSessions(int shardCount, Chains chains) {
         this.chains = chains;
         this.shardCount = shardCount;
     }

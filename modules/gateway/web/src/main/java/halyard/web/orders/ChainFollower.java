@@ -1,203 +1,293 @@
 package halyard.web.orders;
 
-import halyard.events.EventReader;
 import halyard.gateway.core.Client;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
-import halyard.gateway.core.Lookup;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
+import halyard.orders.Sharding;
 import halyard.web.json.Requests;
 import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a session's actions to the core in the order that they came, each once it names its order by the ID of the
- * order's new. The client may have given the ID of any later action on the order, which takes a lookup.
+ * Passes a session's actions to the core, each once it names its order by the ID of the order's new. The client may have
+ * given the ID of any later action on the order, which takes a lookup. All but cancels stay in the order that they came.
+ * A cancel waits only for its own lookup, through a takeover if need be.
  */
 public final class ChainFollower {
-    /** It is checked every 100 ms, and with the core's own 1.5 s for an answer it must stay under the promised 2. */
+    /** With the core's own 1.5 s for an answer, it must stay under the promised 2. */
     private static final long WAIT_LIMIT_NS = 350_000_000;
-    /** By then an attempt has been sequenced, or never will be. */
-    private static final long IN_FLIGHT_NS = 2_000_000_000;
+    /** As long as the core holds a cancel. */
+    private static final long CANCEL_WAIT_LIMIT_NS = 1_500_000_000;
+    /** Between tries while there is no primary, when only a hit can end a search. */
+    private static final long HOPELESS_PAUSE_NS = 100_000_000;
 
     private static final int MAX_WAITING = 16_384;
     private static final int RETRY_MS = 20;
 
-    /** What all the sessions of a port share. The executor runs its tasks on their thread, outside any core. */
-    public record Shared(RecentActions recent, Executor later) {}
+    /** Hears of a cancel that has waited so long that the core's limit would no longer bring its answer in time. */
+    public interface Lateness {
+        /** Returns the number that the core is to know it by. */
+        long adopt(long request, Action cancel, long sinceNs);
+    }
 
     private interface Step {
         /** Returns false if it must wait. */
         boolean run();
     }
 
-    private final Shared shared;
+    private final Chains chains;
     private final GatewayCore core;
     private final Login login;
     private final Session session;
     private final Client client;
-    private final ArrayDeque<Step> waiting = new ArrayDeque<>();
+    private final Lateness lateness;
+    private final ArrayDeque<Step> line = new ArrayDeque<>();
+    /** By shard, oldest first. */
+    private final List<Set<Submission>> heldCancels = new ArrayList<>();
+    /** The newest with each ID, of those that wait. */
+    private final Map<ScopedId, Submission> unsent = new HashMap<>();
 
-    public ChainFollower(Shared shared, GatewayCore core, Login login, Session session, Client client) {
-        this.shared = shared;
+    private int heldCount;
+    private long lastNumber;
+
+    public ChainFollower(
+            Chains chains,
+            GatewayCore core,
+            Login login,
+            Session session,
+            Client client,
+            int shardCount,
+            Lateness lateness) {
+        this.chains = chains;
         this.core = core;
         this.login = login;
         this.session = session;
         this.client = client;
+        this.lateness = lateness;
+        for (int shard = 0; shard < shardCount; shard++) {
+            heldCancels.add(new LinkedHashSet<>());
+        }
     }
 
     public void submit(long request, Requests.Attempt attempt, long expiresNs) {
-        // Orders leave half of the room to cancels.
-        if (waiting.size() >= MAX_WAITING / (attempt.action().kind.isUrgent() ? 1 : 2)) {
-            client.onReject(request, RejectCause.OVERLOAD, RETRY_MS, null);
-            return;
-        }
         var submission = new Submission(request, attempt, expiresNs);
-        submission.resolve();
-        add(submission);
+        boolean waits = submission.needsSearch || (!submission.isCancel() && !isIdle());
+        // Orders leave half of the room to cancels.
+        if (waits
+                && line.size() + heldCount
+                        >= MAX_WAITING / (attempt.action().kind.isUrgent() ? 1 : 2)) {
+            client.onReject(request, RejectCause.OVERLOAD, RETRY_MS, null);
+        } else if (waits) {
+            submission.enter();
+        } else {
+            submission.send();
+        }
     }
 
-    /** For what must not overtake the actions so far. */
-    public void afterActions(Runnable task) {
+    /** For a mass cancel, which must not overtake the orders so far. */
+    public void afterOrders(Runnable task) {
+        long number = ++lastNumber;
+        long sinceNs = core.awakeNs();
         add(() -> {
-            task.run();
-            return true;
+            boolean ready =
+                    IntStream.range(0, heldCancels.size()).noneMatch(shard -> yieldsToCancel(shard, number, sinceNs));
+            if (ready) {
+                task.run();
+            }
+            return ready;
         });
     }
 
-    /** Call it at each tick of the session. */
-    public void advance() {
-        while (!waiting.isEmpty() && waiting.element().run()) {
-            waiting.poll();
-        }
+    /** Closes the session once all its actions have been passed on. */
+    public void close() {
+        add(() -> {
+            if (heldCount == 0) {
+                session.close();
+            }
+            return heldCount == 0;
+        });
     }
 
     /** Call it when the core has ended the session. */
     public void abandon() {
-        waiting.clear();
+        line.clear();
+        heldCancels.forEach(Set::clear);
+        heldCount = 0;
+        unsent.clear();
     }
 
-    private void add(Step step) {
-        if (!waiting.isEmpty() || !step.run()) {
-            waiting.add(step);
+    boolean isIdle() {
+        return line.isEmpty() && heldCount == 0;
+    }
+
+    /** Tries failed lookups again, and ends waits that are too long. */
+    void look() {
+        for (Set<Submission> held : heldCancels) {
+            List.copyOf(held).forEach(this::release);
+        }
+        advance();
+    }
+
+    private void advance() {
+        while (!line.isEmpty() && line.element().run()) {
+            line.poll();
         }
     }
 
-    private final class Submission implements Step, Lookup {
+    private void add(Step step) {
+        line.add(step);
+        chains.watch(this);
+        advance();
+    }
+
+    private void release(Submission cancel) {
+        Set<Submission> held = heldCancels.get(cancel.shard);
+        if (held.contains(cancel) && cancel.run() && held.remove(cancel)) {
+            heldCount--;
+        }
+    }
+
+    /** Without a primary, what passes a cancel is rejected anyway, and should be told so at once. */
+    private boolean yieldsToCancel(int shard, long number, long sinceNs) {
+        Set<Submission> held = heldCancels.get(shard);
+        return !held.isEmpty()
+                && held.iterator().next().number < number
+                && core.canReach(shard)
+                && core.awakeNs() - sinceNs <= WAIT_LIMIT_NS;
+    }
+
+    private final class Submission implements Step {
+        private final long number = ++lastNumber;
         private final long request;
         private final Requests.Attempt attempt;
         private final Action action;
+        private final int shard;
         private final long expiresNs;
         private final long sinceNs = core.awakeNs();
         /** The core refuses another firm's account, whose IDs must be neither looked up nor remembered. */
         private final boolean owned;
 
-        private boolean resolved;
-        private boolean missing;
-        private boolean failed;
-        /** Unless a lookup says otherwise, nobody has answered it. */
-        private RejectCause cause = RejectCause.NO_PRIMARY;
+        private final boolean needsSearch;
+        private @Nullable OrderSearch search;
+        /** The waiting action whose ID it names. */
+        private @Nullable Submission named;
+        /** The cancels that wait for it because they name its ID. */
+        private @Nullable List<Submission> followers;
+
+        private long triedNs = sinceNs;
+        private boolean gone;
 
         Submission(long request, Requests.Attempt attempt, long expiresNs) {
             this.request = request;
             this.attempt = attempt;
             this.expiresNs = expiresNs;
             action = attempt.action();
+            shard = Sharding.shardOf(action.instrument, heldCancels.size());
             owned = login.firm().owns(action.account);
+            needsSearch = owned && OrderSearch.isNeededFor(action, chains.recent);
         }
 
-        void resolve() {
-            RecentActions.Sent named = action.hasRef() ? shared.recent.namedBy(action) : null;
-            resolved =
-                    !action.hasRef() || !owned || action.problem() != null || (named != null && named.order() == null);
-            if (!resolved) {
-                failed = false;
-                session.lookUpOrder(probeFor(action.refId), this::onResolved, this);
+        boolean isCancel() {
+            return action.kind == ActionKind.CANCEL;
+        }
+
+        void enter() {
+            if (needsSearch) {
+                search = new OrderSearch(session, chains.recent, action, this::stir);
+                search.start();
+            }
+            if (isCancel()) {
+                follow(unsent.get(ScopedId.namedBy(action)));
+                unsent.put(ScopedId.of(action), this);
+                heldCancels.get(shard).add(this);
+                heldCount++;
+                chains.watch(ChainFollower.this);
+            } else {
+                unsent.put(ScopedId.of(action), this);
+                add(this);
             }
         }
 
         @Override
         public boolean run() {
-            if (resolved) {
-                send();
-                return true;
+            if (search != null && !search.isOver()) {
+                return keepSearching(search);
             }
-            if (core.awakeNs() - sinceNs > WAIT_LIMIT_NS) {
+            boolean waits = isCancel()
+                    ? search != null && search.hasMissed() && named != null && !named.gone
+                    : yieldsToCancel(shard, number, sinceNs);
+            if (!waits) {
+                leave();
+                send();
+            }
+            return !waits;
+        }
+
+        void send() {
+            long nowNs = System.nanoTime();
+            if (search != null) {
+                search.followActionInFlight(nowNs);
+            }
+            if (owned) {
+                chains.recent.add(action, nowNs);
+            }
+            boolean late = isCancel() && core.awakeNs() - sinceNs > WAIT_LIMIT_NS;
+            long known = late ? lateness.adopt(request, action, sinceNs) : request;
+            session.submit(known, action, attempt.resubmission(), expiresNs);
+        }
+
+        /** Returns true if it has given up. */
+        private boolean keepSearching(OrderSearch unfinished) {
+            long nowNs = core.awakeNs();
+            if (nowNs - sinceNs > (isCancel() ? CANCEL_WAIT_LIMIT_NS : WAIT_LIMIT_NS)) {
+                leave();
+                RejectCause cause = unfinished.wasShed() ? RejectCause.OVERLOAD : core.absenceCause(shard);
                 client.onReject(request, cause, RETRY_MS, null);
                 return true;
             }
-            if (failed) {
-                resolve(); // A takeover may be over by now.
-                lookForRepeat();
+            boolean hopeful = core.canReach(shard) && !unfinished.wasShed();
+            if (unfinished.hasFailed() && (hopeful || nowNs - triedNs > HOPELESS_PAUSE_NS)) {
+                triedNs = nowNs;
+                unfinished.tryAgain();
             }
             return false;
         }
 
-        @Override
-        public void onFound(EventReader event) {
-            if (event.action.hasRef()) {
-                action.refId.set(event.action.refId);
-            }
-            onResolved();
-        }
-
-        @Override
-        public void onMissing() {
-            missing = true;
-            onResolved();
-        }
-
-        @Override
-        public void onFailed(RejectCause why) {
-            failed = true;
-            cause = why;
-        }
-
-        /** A repeat is owed its first outcome without a primary too, whatever order it names. */
-        private void lookForRepeat() {
-            session.lookUp(probeFor(action.clientId), new Lookup() {
-                @Override
-                public void onFound(EventReader event) {
-                    onResolved();
+        private void follow(@Nullable Submission earlier) {
+            named = earlier;
+            if (earlier != null) {
+                if (earlier.followers == null) {
+                    earlier.followers = new ArrayList<>();
                 }
+                earlier.followers.add(this);
+            }
+        }
 
-                @Override
-                public void onMissing() {}
+        private void leave() {
+            gone = true;
+            named = null;
+            unsent.remove(ScopedId.of(action), this);
+            if (followers != null) {
+                followers.forEach(Submission::stir);
+            }
+        }
 
-                @Override
-                public void onFailed(RejectCause why) {}
+        private void stir() {
+            chains.later.execute(() -> {
+                release(this);
+                advance();
             });
-        }
-
-        private Action probeFor(ClientId id) {
-            var probe = new Action();
-            probe.kind = ActionKind.CANCEL;
-            probe.account = action.account;
-            probe.instrument = action.instrument;
-            probe.clientId.set(id);
-            probe.refId.set(id);
-            return probe;
-        }
-
-        private void onResolved() {
-            resolved = true;
-            shared.later.execute(ChainFollower.this::advance);
-        }
-
-        private void send() {
-            RecentActions.Sent named = missing ? shared.recent.namedBy(action) : null;
-            long nowNs = System.nanoTime();
-            if (named != null && named.order() != null && nowNs - named.atNs() < IN_FLIGHT_NS) {
-                action.refId.set(named.order());
-            }
-            if (owned) {
-                shared.recent.add(action, nowNs);
-            }
-            session.submit(request, action, attempt.resubmission(), expiresNs);
         }
     }
 }

@@ -4,7 +4,7 @@ import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
-import halyard.web.orders.ChainFollower;
+import halyard.web.orders.Chains;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -28,11 +28,11 @@ public final class SocketServer {
     final Host host;
     final OnDemandCore cores;
     final MarketData market;
-    final ChainFollower.Shared chains;
+    final Chains chains;
     final FeedMessages feed = new FeedMessages();
     final int shardCount;
 
-    public SocketServer(Host host, OnDemandCore cores, MarketData market, ChainFollower.Shared chains) {
+    public SocketServer(Host host, OnDemandCore cores, MarketData market, Chains chains) {
         this.host = host;
         this.cores = cores;
         this.market = market;

@@ -49,6 +49,7 @@ final class SocketSession implements Client {
     private final GatewayCore core;
     private final Session session;
     private final ChainFollower actions;
+    private final LateCancels lateCancels = new LateCancels();
     /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
     private final Map<Long, StatusQuery> statusQueries = new HashMap<>();
 
@@ -63,7 +64,7 @@ final class SocketSession implements Client {
         this.connection = connection;
         this.core = core;
         session = core.open(login, logon.session(), logon.cursors(), this);
-        actions = new ChainFollower(server.chains, core, login, session, this);
+        actions = new ChainFollower(server.chains, core, login, session, this, server.shardCount, lateCancels::add);
         if (logon.graceMs() != 0) {
             session.cancelOnDisconnect(logon.graceMs());
         }
@@ -71,7 +72,7 @@ final class SocketSession implements Client {
     }
 
     void close() {
-        actions.afterActions(session::close);
+        actions.close();
     }
 
     void onRequest(byte[] json, long expiresNs) {
@@ -94,13 +95,14 @@ final class SocketSession implements Client {
 
     @Override
     public void onTick() {
-        actions.advance();
+        lateCancels.forEachOverdue(core.awakeNs(), this::onUnknown);
         connection.send(FeedMessages.heartbeat(
                 session, core, server.shardCount, connection.peer.silenceNs(), connection.peer.clockNs()));
     }
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
+        lateCancels.onAck(event.action);
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
             connection.send(Reports.ack(event, instrument, shardOf(instrument), repeat)
@@ -229,7 +231,7 @@ final class SocketSession implements Client {
             case "mass_cancel" -> {
                 MassCancel cancel = Requests.massCancel(fields, core);
                 fields.requireAllRead();
-                actions.afterActions(() -> session.massCancel(request, cancel));
+                actions.afterOrders(() -> session.massCancel(request, cancel));
             }
             case "order_status" -> {
                 Requests.OrderName name = Requests.orderName(fields, core);
@@ -281,6 +283,13 @@ final class SocketSession implements Client {
     }
 
     private void answer(long number, JsonOut message) {
+        if (LateCancels.owns(number)) {
+            Long request = lateCancels.take(number);
+            if (request != null) {
+                answer(request, message);
+            }
+            return;
+        }
         StatusQuery query = number < NO_REQUEST ? statusQueries.remove(number) : null;
         long request = query == null ? number : query.request;
         connection.send(message.text("request", request == NO_REQUEST ? null : Long.toString(request)));

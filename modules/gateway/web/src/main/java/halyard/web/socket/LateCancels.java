@@ -1,0 +1,64 @@
+package halyard.web.socket;
+
+import halyard.orders.Action;
+import halyard.web.orders.ScopedId;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cancels that spent much of their 2 seconds waiting for a lookup, so that the core's own limit comes too late. They go
+ * by numbers of our own, since a client's need not be unique and each must get only one answer.
+ */
+final class LateCancels {
+    /** It is checked every 100 ms. */
+    private static final long ANSWER_LIMIT_NS = 1_750_000_000;
+
+    private record Cancel(long request, ScopedId id, long sinceNs) {}
+
+    private final Map<Long, Cancel> byNumber = new HashMap<>();
+    private final Map<ScopedId, ArrayDeque<Long>> numbersById = new HashMap<>();
+    private long nextNumber = Long.MIN_VALUE;
+
+    static boolean owns(long number) {
+        return number < Long.MIN_VALUE / 2;
+    }
+
+    long add(long request, Action cancel, long sinceNs) {
+        ScopedId id = ScopedId.of(cancel);
+        byNumber.put(nextNumber, new Cancel(request, id, sinceNs));
+        numbersById.computeIfAbsent(id, absent -> new ArrayDeque<>(1)).add(nextNumber);
+        return nextNumber++;
+    }
+
+    /** The client's number for one that is being answered, or null if it has been already. */
+    @Nullable
+    Long take(long number) {
+        Cancel cancel = byNumber.remove(number);
+        if (cancel == null) {
+            return null;
+        }
+        numbersById.computeIfPresent(cancel.id, (id, all) -> all.remove(number) && all.isEmpty() ? null : all);
+        return cancel.request;
+    }
+
+    void onAck(Action acked) {
+        ArrayDeque<Long> numbers = byNumber.isEmpty() ? null : numbersById.get(ScopedId.of(acked));
+        if (numbers != null) {
+            take(numbers.element());
+        }
+    }
+
+    void forEachOverdue(long nowNs, LongConsumer answer) {
+        if (!byNumber.isEmpty()) {
+            List<Long> overdue = byNumber.entrySet().stream()
+                    .filter(late -> nowNs - late.getValue().sinceNs > ANSWER_LIMIT_NS)
+                    .map(Map.Entry::getKey)
+                    .toList();
+            overdue.forEach(answer::accept);
+        }
+    }
+}
