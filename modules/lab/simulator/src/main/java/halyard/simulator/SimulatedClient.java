@@ -70,6 +70,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     private final Long2ObjectHashMap<Call> calls = new Long2ObjectHashMap<>();
     private final Retries retries;
     private final CallerNotes notes;
+    private final SendOrderAudit sendOrder;
     private final ClientCore core;
     private @Nullable Listing listing;
     private long nextTag;
@@ -85,6 +86,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         loop = venue.world.newLoop("client-" + settings.session(), site.ordinal());
         Loop recorded = record.recorderFor(loop).clientLoop();
         notes = CallerNotes.of(recorded);
+        sendOrder = new SendOrderAudit(venue.venue.shardCount(), venue.tally);
         core = new ClientCore(recorded, retries == Retries.NONE ? settings.withRetries(retries) : settings, this, this);
         loop.start(self -> core);
     }
@@ -220,6 +222,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     @Override
     public void onConnected(GatewayAddress gateway, Listing latest) {
         listing = latest;
+        sendOrder.onConnected();
     }
 
     @Override
@@ -228,7 +231,23 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     }
 
     @Override
+    public void onAttempt(long tag, Action action, int attempt, boolean resubmission) {
+        sendOrder.onAttempt(tag, action);
+    }
+
+    @Override
+    public void onUnknown(long tag, Action action, int attempt) {
+        sendOrder.onUnknown(tag);
+    }
+
+    @Override
+    public void onAnyAck(Ack ack) {
+        sendOrder.onAck(ack);
+    }
+
+    @Override
     public void onReject(long tag, Action action, int attempt, RejectCause cause) {
+        sendOrder.onReject(tag);
         rejects++;
         venue.tally.add(Milestone.OVERLOAD_REJECT, cause == RejectCause.OVERLOAD ? 1 : 0);
         venue.tally.add(Milestone.DISK_FULL_REJECT, cause == RejectCause.DISK_FULL ? 1 : 0);

@@ -62,8 +62,6 @@ final class SimulatedVenue {
     private final List<Ledger> ledgers;
     private boolean lossAccepted;
 
-    private record ScopedId(int account, int instrument, String id) {}
-
     SimulatedVenue(FakeWorld world, int shardCount, Consumer<LogLine> log) {
         this(world, shardCount, 1, log);
     }
@@ -145,7 +143,7 @@ final class SimulatedVenue {
     }
 
     void onAcked(Ack ack, SimulatedClient.Answer answer) {
-        acks.putIfAbsent(new ScopedId(ack.account, ack.instrument, ack.clientId.toString()), answer);
+        acks.putIfAbsent(ScopedId.of(ack), answer);
         tally.add(Milestone.REPEAT, ack.repeat ? 1 : 0);
         ackedThrough.merge(Sharding.shardOf(ack.instrument, venue.shardCount()), ack.position, Math::max);
     }
@@ -157,7 +155,7 @@ final class SimulatedVenue {
 
     /** The first ack that any client got for an action's ID. */
     SimulatedClient.@Nullable Answer ackOf(Action action) {
-        return acks.get(new ScopedId(action.account, action.instrument, action.clientId.toString()));
+        return acks.get(ScopedId.of(action));
     }
 
     Site anySite() {

@@ -137,6 +137,25 @@ final class TakeoverTest extends Scenario {
     }
 
     @Test
+    void aBackupKeepsTheTailThatItSharesWithANewPrimaryWhileItCompares() {
+        slowSyncs(north, SECOND);
+        for (int i = 0; i < 30; i++) {
+            send(north, 3);
+            world.runFor(MS / 2);
+        }
+        world.runFor(45 * MS);
+        venue.losePower(Site.NORTH);
+        south.loop().setSendWindow(1024); // The tail then comes in parts, and a cut would last.
+        long shared = journal(west).end();
+        assertThat(shared - journal(west).knownFinal()).isGreaterThan(2048);
+
+        runUntil("the tail's finality in West", 2 * SECOND, () -> {
+            assertThat(journal(west).end()).isGreaterThanOrEqualTo(shared);
+            return journal(west).knownFinal() > shared;
+        });
+    }
+
+    @Test
     void aNewPrimaryKnowsTheIdsThatAreNotYetFinal() {
         slowSyncs(north, SECOND);
         block(north, west);
