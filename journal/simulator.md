@@ -95,6 +95,23 @@ messages can outlive a process; these can't. Both rules stay, as they cost nothi
 At first `stampedEnd`, `startRule` and `chain` survived too. Their scenarios were too gentle: the tail fitted in one
 frame, so there was no moment between its parts, and no cut ended exactly where an old batch began.
 
+### Running them sooner
+
+Each mutant ran every scenario and then the seeds, one mutant after another. That took over 20 minutes, so runs were
+rarely finished. The scenarios use one core, for about 17 s, and a thousand seeds cost about 300 s of CPU without the
+optimizing compiler. Now the mutants run side by side, each stops at its first failure, and seeds run only if every
+scenario passes, which is so for 10 of 77. The whole run takes 37 minutes of CPU, and took 6.4 minutes on 14 cores that
+other work shared. The unchanged code now runs the seeds too: one bad seed would have made any survivor look caught.
+
+`cutOnlyAtDifference` needed 700 seeds or more, because a needless cut is mended within the same turn unless the tail
+comes in parts. A scenario now sends it in parts.
+
+### A session's order
+
+`SendOrderAudit` numbers each attempt as it leaves the client, and reads the session's acks in their order. It
+catches `reducesWaitBehindTheirSession` at seed 1, which no scenario does. Unlike the audit's check, it makes no
+exception for a change of gateway.
+
 ## What it missed
 
 The audit at spike load found two faults that no seed had, because tiny sizes and simulated turns hide them. A restarted replica
