@@ -79,6 +79,10 @@ unknown order without a status would break 0.1.0's clients. So it is sequenced a
 symbol and ID together, so only orders that the gateway follows can be found. At first any of the firm's counted, but a ClOrdID is unique only within a
 session: another session's order "7" made a lost "7" look live. So only the session's own count.
 
+Two gaps were found later. The wrong symbol's shard could answer before the order's own, so the amendment now waits for that answer, or after 0.4 s gets a
+retryable reject. Pending New would need no wait, but 0.1.0's dictionary refuses it. And an order manager
+may name the ID before the latest, so an order keeps its last four. An order that the gateway has forgotten, or not yet replayed, still gets OrdStatus 8.
+
 ## What went wrong
 
 - We expected an initiator to try its next host after a refused Logon. QuickFIX/J 2.3.1 goes back to its first host after any TCP connection that succeeded,

@@ -26,8 +26,8 @@ final class Memory {
         this.seed = seed;
     }
 
-    OpenIds newOpenIds() {
-        return new OpenIds(seed);
+    <T> OpenIds<T> newOpenIds() {
+        return new OpenIds<>(seed);
     }
 
     Name name(int account, int instrument, ClientId id) {

@@ -6,33 +6,35 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's open orders by ID alone. The venue's IDs belong to an account and a symbol, but an order manager's belong
+ * A session's open orders, or unanswered requests, by ID alone. The venue's IDs belong to an account and a symbol, but an order manager's belong
  * to its session, so it would take "no such order" under a wrong symbol for the end of a live one.
  */
-final class OpenIds {
+final class OpenIds<T> {
     /** One ID of one order, in a list of all with the same hash. */
-    static final class Entry {
+    static final class Entry<T> {
         private final long key;
-        private final Order order;
-        private @Nullable Entry newer;
-        private @Nullable Entry older;
+        private final Name scope;
+        private final T value;
+        private @Nullable Entry<T> newer;
+        private @Nullable Entry<T> older;
 
-        private Entry(long key, Order order) {
+        private Entry(long key, Name scope, T value) {
             this.key = key;
-            this.order = order;
+            this.scope = scope;
+            this.value = value;
         }
     }
 
     private final long seed;
-    private final Long2ObjectHashMap<Entry> newest = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Entry<T>> newest = new Long2ObjectHashMap<>();
 
     OpenIds(long seed) {
         this.seed = seed;
     }
 
-    Entry add(ClientId id, Order order) {
-        var entry = new Entry(id.hash(seed, 0, 0), order);
-        Entry older = newest.put(entry.key, entry);
+    Entry<T> add(ClientId id, Name scope, T value) {
+        var entry = new Entry<>(id.hash(seed, 0, 0), scope, value);
+        Entry<T> older = newest.put(entry.key, entry);
         if (older != null) {
             older.newer = entry;
             entry.older = older;
@@ -40,7 +42,7 @@ final class OpenIds {
         return entry;
     }
 
-    void remove(@Nullable Entry entry) {
+    void remove(@Nullable Entry<T> entry) {
         if (entry == null) {
             return;
         }
@@ -58,10 +60,10 @@ final class OpenIds {
 
     /** One that has this ID under another of the firm's accounts, or another instrument. */
     @Nullable
-    Order elsewhere(int account, int instrument, ClientId id) {
-        for (Entry entry = newest.get(id.hash(seed, 0, 0)); entry != null; entry = entry.older) {
-            if (entry.order.name.account != account || entry.order.name.instrument != instrument) {
-                return entry.order;
+    T elsewhere(int account, int instrument, ClientId id) {
+        for (Entry<T> entry = newest.get(id.hash(seed, 0, 0)); entry != null; entry = entry.older) {
+            if (entry.scope.account != account || entry.scope.instrument != instrument) {
+                return entry.value;
             }
         }
         return null;

@@ -6,6 +6,7 @@ import halyard.orders.TimeInForce;
 import halyard.venue.Step;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** What FIX reports of an order. The venue's events give all but its latest ID and its average price. */
@@ -34,8 +35,11 @@ final class Order {
     @Nullable
     TimeInForce timeInForce;
 
-    OpenIds.@Nullable Entry byFirstId;
-    OpenIds.@Nullable Entry byLatestId;
+    OpenIds.@Nullable Entry<Order> byFirstId;
+
+    /** Oldest first. */
+    @Nullable
+    ArrayDeque<OpenIds.Entry<Order>> byLaterIds;
 
     long price = UNKNOWN;
     long quantity = UNKNOWN;

@@ -2,6 +2,7 @@ package halyard.fix;
 
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The open orders that one session has seen in its reports, oldest first for each shard. */
 final class Orders {
+    /** Beside the first. One that is replaced all day must not fill the memory. */
+    private static final int MAX_LATER_IDS = 4;
+
     private final Seat seat;
     private final Memory memory;
-    private final OpenIds openIds;
+    private final OpenIds<Order> openIds;
     private final List<Map<Name, Order>> byShard = new ArrayList<>();
 
     Orders(Seat seat) {
@@ -45,14 +49,18 @@ final class Orders {
         }
         unlist(orders.put(order.name, order));
         memory.addOpenOrders(1);
-        order.byFirstId = openIds.add(order.name.id, order);
+        order.byFirstId = openIds.add(order.name.id, order.name, order);
     }
 
     /** For an open order whose latest ID has changed. */
     void rename(Order order) {
         memory.remember(memory.name(order.name.account, order.name.instrument, order.latestId), order);
-        openIds.remove(order.byLatestId);
-        order.byLatestId = openIds.add(order.latestId, order);
+        if (order.byLaterIds == null) {
+            order.byLaterIds = new ArrayDeque<>(MAX_LATER_IDS);
+        } else if (order.byLaterIds.size() == MAX_LATER_IDS) {
+            openIds.remove(order.byLaterIds.remove());
+        }
+        order.byLaterIds.add(openIds.add(order.latestId, order.name, order));
     }
 
     void finish(Order order) {
@@ -82,9 +90,11 @@ final class Orders {
         if (order != null) {
             memory.addOpenOrders(-1);
             openIds.remove(order.byFirstId);
-            openIds.remove(order.byLatestId);
+            if (order.byLaterIds != null) {
+                order.byLaterIds.forEach(openIds::remove);
+            }
             order.byFirstId = null;
-            order.byLatestId = null;
+            order.byLaterIds = null;
         }
     }
 

@@ -50,6 +50,12 @@ final class Request {
     @Nullable
     Request twin;
 
+    /** An unanswered request that has the ID that this one names, but under another account or symbol. */
+    @Nullable
+    Request perhapsMeant;
+
+    OpenIds.@Nullable Entry<Request> byId;
+
     boolean awaitsLookup;
     boolean missing;
 

@@ -59,6 +59,8 @@ final class Requests {
     /** The newest with each ID, of those that are invalid. */
     private final Map<Name, Request> invalidByName = new HashMap<>();
 
+    private final OpenIds<Request> byId;
+
     private int waitingCount;
     private int invalidCount;
     private long lookAgainNs;
@@ -69,6 +71,7 @@ final class Requests {
         this.orders = orders;
         this.marks = marks;
         this.refusals = refusals;
+        byId = seat.server().memory.newOpenIds();
         probe.kind = ActionKind.CANCEL;
         for (int shard = 0; shard < seat.shardCount(); shard++) {
             aside.add(new ArrayDeque<>());
@@ -111,7 +114,9 @@ final class Requests {
         (stepsAside ? aside.get(seat.shardOf(request.action.instrument)) : waiting).add(request);
         waitingCount++;
         if (request.isAction()) {
-            byName.merge(nameOf(request.action, request.action.clientId), request, (older, newer) -> {
+            Name name = nameOf(request.action, request.action.clientId);
+            request.byId = request.isCancel() ? null : byId.add(name.id, name, request);
+            byName.merge(name, request, (older, newer) -> {
                 newer.twin = older;
                 return newer;
             });
@@ -128,9 +133,10 @@ final class Requests {
             return false;
         }
         request.arrivedNs = seat.core().awakeNs();
-        request.after = Stream.of(request.action.clientId, request.namedId)
+        Stream<Request> sharingAnId = Stream.of(request.action.clientId, request.namedId)
                 .filter(Objects::nonNull)
-                .map(id -> byName.get(nameOf(request.action, id)))
+                .map(id -> byName.get(nameOf(request.action, id)));
+        request.after = Stream.concat(sharingAnId, Stream.ofNullable(namedElsewhere(request)))
                 .filter(Objects::nonNull)
                 .toList();
         byNumber.put(request.number, request);
@@ -197,6 +203,9 @@ final class Requests {
         if (request == null) {
             return null;
         }
+        byId.remove(request.byId);
+        request.byId = null;
+        request.perhapsMeant = null;
         marks.onAnswer(request.action.instrument);
         if (request.flaw != null) {
             invalidByName.remove(nameOf(request.action, request.action.clientId), request);
@@ -224,7 +233,10 @@ final class Requests {
         int index = seat.shardOf(request.action.instrument);
         boolean hopeless = !shard.isStarted() && !seat.core().canReach(index);
         boolean unresolved = request.awaitsLookup || (request.follows != null && request.follows.awaitsLookup);
-        boolean ready = !unresolved && !awaitsEarlier(request) && shard.takesRequests();
+        // "No such order" would be taken for the end of one whose own shard is just slower to answer.
+        Request meant = request.missing ? request.perhapsMeant : null;
+        boolean premature = meant != null && isUnanswered(meant);
+        boolean ready = !unresolved && !premature && !awaitsEarlier(request) && shard.takesRequests();
         long waitedNs = seat.core().awakeNs() - request.arrivedNs;
         boolean held = request.isCancel()
                 && request.follows == null
@@ -242,6 +254,8 @@ final class Requests {
             // Only the primary can end either wait, and it answers lookups under overload too.
             request.failure =
                     Objects.requireNonNullElse(request.failure, seat.core().absenceCause(index));
+        } else if (meant != null && premature) {
+            request.failure = seat.core().absenceCause(seat.shardOf(meant.action.instrument));
         }
         return false;
     }
@@ -261,8 +275,14 @@ final class Requests {
         }
         request.follows = byName.get(name);
         if (request.follows == null) {
+            request.perhapsMeant = namedElsewhere(request);
             lookUp(request);
         }
+    }
+
+    private @Nullable Request namedElsewhere(Request request) {
+        Action action = request.action;
+        return request.namedId == null ? null : byId.elsewhere(action.account, action.instrument, request.namedId);
     }
 
     private void lookUp(Request request) {

@@ -195,6 +195,13 @@ final class TestVenue implements AutoCloseable {
         return freeze(engines.values().stream().flatMap(List::stream).toList());
     }
 
+    CompletableFuture<Boolean> freezeEnginesBut(Site spared) throws InterruptedException {
+        return freeze(engines.entrySet().stream()
+                .filter(site -> site.getKey() != spared)
+                .flatMap(site -> site.getValue().stream())
+                .toList());
+    }
+
     CompletableFuture<Boolean> freezeGateway(Site site) throws InterruptedException {
         return freeze(List.of(Objects.requireNonNull(gateways.get(site))));
     }
