@@ -100,7 +100,7 @@ frame, so there was no moment between its parts, and no cut ended exactly where 
 Each mutant ran every scenario and then the seeds, one mutant after another. That took over 20 minutes, so runs were
 rarely finished. The scenarios use one core, for about 17 s, and a thousand seeds cost about 300 s of CPU without the
 optimizing compiler. Now the mutants run side by side, each stops at its first failure, and seeds run only if every
-scenario passes, which is so for 10 of 77. The whole run takes 37 minutes of CPU, and took 6.4 minutes on 14 cores that
+scenario passes, which is so for 11 of 77. The whole run takes 37 minutes of CPU, and took 6.4 minutes on 14 cores that
 other work shared. The unchanged code now runs the seeds too: one bad seed would have made any survivor look caught.
 
 `cutOnlyAtDifference` needed 700 seeds or more, because a needless cut is mended within the same turn unless the tail
@@ -109,8 +109,13 @@ comes in parts. A scenario now sends it in parts.
 ### A session's order
 
 `SendOrderAudit` numbers each attempt as it leaves the client, and reads the session's acks in their order. It
-catches `reducesWaitBehindTheirSession` at seed 1, which no scenario does. Unlike the audit's check, it makes no
-exception for a change of gateway.
+catches `reducesWaitBehindTheirSession` at seed 1, which no scenario does.
+
+The first version made no exception for a change of gateway, and 5 of 4,263 seeds failed. In each, a connection broke with
+an order in doubt, and the client resubmitted it at another gateway, which had no primary. A later action went there and was
+sequenced, and then the first attempt arrived by the old gateway. In one seed the two were of one account and instrument.
+The check now has the audit's exception: an attempt that was resubmitted elsewhere binds only its own connection.
+Closing the gap would take a client that holds back later actions until the doubt ends, or a fence for old connections.
 
 ## What it missed
 
