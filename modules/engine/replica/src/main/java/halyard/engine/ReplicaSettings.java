@@ -59,9 +59,17 @@ public record ReplicaSettings(
     }
 
     public ReplicaSettings withMaxOpenOrders(long orders) {
+        return with(history, orders);
+    }
+
+    public ReplicaSettings keepingRecent(long historyBytes) {
+        return with(history.keepingRecent(historyBytes), maxOpenOrders);
+    }
+
+    private ReplicaSettings with(HistorySettings otherHistory, long orders) {
         return new ReplicaSettings(
                 journal,
-                history,
+                otherHistory,
                 maxInFlightBytes,
                 maxWaiting,
                 latestIds,
@@ -71,21 +79,6 @@ public record ReplicaSettings(
                 markEvery,
                 reservedDiskBytes,
                 orders);
-    }
-
-    public ReplicaSettings keepingRecent(long historyBytes) {
-        return new ReplicaSettings(
-                journal,
-                history.keepingRecent(historyBytes),
-                maxInFlightBytes,
-                maxWaiting,
-                latestIds,
-                checkpointBytes,
-                maxKeptBytes,
-                chunkBytes,
-                markEvery,
-                reservedDiskBytes,
-                maxOpenOrders);
     }
 
     /** How many attempts are released to a gateway at a time. */
