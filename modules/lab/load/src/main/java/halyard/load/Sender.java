@@ -156,6 +156,7 @@ final class Sender implements Duty {
     private final class Seat extends Troubles.Listener implements AttemptObserver {
         final ClientCore core;
         final CallerNotes notes;
+        private final Doubts doubts;
         private final int number;
         private final byte site;
         private final long orderLifeNs;
@@ -167,6 +168,7 @@ final class Sender implements Duty {
             orderLifeNs = client.orderLifeNs();
             site = (byte) client.home().ordinal();
             core = new ClientCore(clientLoop, client, this, this);
+            doubts = new Doubts(loop, core, settings.venue.shardCount());
         }
 
         @Override
@@ -179,6 +181,11 @@ final class Sender implements Duty {
                     ack.instrument,
                     ack.repeat && !acksAreRepeats ? 0 : ack.position,
                     (ack.timeMicros - startWallMicros) * 1000);
+        }
+
+        @Override
+        public void onAnyAck(Ack ack) {
+            doubts.onAck(ack);
         }
 
         @Override
@@ -212,9 +219,14 @@ final class Sender implements Duty {
             long next = RowTag.afterFailure(tag, unknown);
             long nowNs = loop.nanoTime();
             long pauseNs = Backoff.afterNs(RowTag.failures(next), failure.retryAfterMs());
-            // OVERLOAD is the venue's answer to a resubmission past its deadline whose ID it doesn't have.
+            // The other interfaces settle no doubt: their rows end unknown.
+            if (unknown && !RowTag.isInDoubt(tag) && !failed.kind.isUrgent() && settings.dialect == null) {
+                doubts.add(failed);
+            }
+            long lastChanceNs = startNs + RowTag.scheduledNs(tag) + orderLifeNs + LAST_LEG_NS;
+            // Other causes may mean that the shard has no primary, and the next one could inherit the row.
             boolean hopeless = RowTag.isInDoubt(next)
-                    ? failure.cause() == RejectCause.OVERLOAD && isTooLate(tag, failed, nowNs - LAST_LEG_NS)
+                    ? failure.cause() == RejectCause.OVERLOAD && doubts.disprove(failed, lastChanceNs)
                     : isTooLate(tag, failed, nowNs + pauseNs);
             if (hopeless) {
                 end(Sample.ABANDONED, tag, failed);

@@ -67,8 +67,12 @@ final class StandInGateway implements Duty {
     }
 
     StandInGateway listen(Loop loop, Address address) {
-        loop.listen(address, MAX_FRAME_LENGTH, Peer::new);
+        loop.listen(address, MAX_FRAME_LENGTH, this::accept);
         return this;
+    }
+
+    LinkHandler accept(Link link) {
+        return new Peer(link);
     }
 
     /** Subscribers are spared, because it keeps no history for them to resume from. */
