@@ -2,6 +2,7 @@ package halyard.replication;
 
 import halyard.journal.Journal;
 import halyard.orders.Site;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's watch over its own fitness: when it may take actions, when it must stop, and when to hand over. */
@@ -14,7 +15,7 @@ final class Leadership {
     private final Peer[] peers;
     private final Timeouts timeouts;
     private final Site home;
-    private final long nearBytes;
+    private final Lag[] lags = new Lag[Site.COUNT];
     private long beganNs;
     private long answeredNs;
     private long finalMovedNs;
@@ -32,7 +33,7 @@ final class Leadership {
         this.timeouts = timeouts;
         this.home = home;
         journal = self.journal;
-        nearBytes = 16L * journal.maxBatch();
+        Arrays.setAll(lags, unused -> new Lag(timeouts.lagNs()));
     }
 
     void begin(long nowNs) {
@@ -45,6 +46,7 @@ final class Leadership {
         for (Peer peer : peers) {
             peer.answeredNs =
                     peer.said.promised() == self.epoch || peer == self.proposedTo ? nowNs : -Timeouts.FOREVER_NS;
+            lagOf(peer).begin(self.startRecordEnd, nowNs);
         }
     }
 
@@ -53,6 +55,9 @@ final class Leadership {
         answeredNs += pauseNs;
         finalMovedNs += pauseNs;
         ownWorkMovedNs += pauseNs;
+        for (Peer peer : peers) {
+            lagOf(peer).excuse(pauseNs);
+        }
     }
 
     void onStatus(Peer peer, long nowNs) {
@@ -91,17 +96,24 @@ final class Leadership {
     }
 
     boolean goesOnWithout(Peer peer, long nowNs) {
-        return isFit(peers[0] == peer ? peers[1] : peers[0], nowNs);
+        Peer other = peers[0] == peer ? peers[1] : peers[0];
+        return isBacking(other, nowNs) && other.said.synced() >= peer.said.synced();
     }
 
     /** Whether a peer could take over at once. */
     boolean isFit(Peer peer, long nowNs) {
+        return isBacking(peer, nowNs) && lagOf(peer).keepsUp(nowNs);
+    }
+
+    private boolean isBacking(Peer peer, long nowNs) {
         return peer.isSound()
                 && peer.follows(self.epoch)
                 && nowNs - peer.answeredNs < timeouts.pollNs()
-                && peer.said.synced() >= self.startRecordEnd
-                && peer.said.synced() + nearBytes >= journal.knownFinal()
-                && peer.said.matched() + nearBytes >= peer.said.knownFinal();
+                && peer.said.synced() >= self.startRecordEnd;
+    }
+
+    private Lag lagOf(Peer peer) {
+        return lags[peer.site.ordinal()];
     }
 
     /** The peer that should lead instead, or null. */
@@ -110,6 +122,9 @@ final class Leadership {
         if (journal.knownFinal() != lastFinal || lastFinal == journal.end() || isFillingABackup(nowNs)) {
             lastFinal = journal.knownFinal();
             finalMovedNs = nowNs;
+        }
+        for (Peer peer : peers) {
+            lagOf(peer).watch(Math.min(peer.said.synced(), peer.said.matched()), journal.knownFinal(), nowNs);
         }
         long ownWork = Math.min(journal.synced(), matched);
         if (ownWork != lastOwnWork || ownWork >= journal.knownFinal()) {

@@ -38,6 +38,11 @@ public record Timeouts(long takeoverNs) {
         return takeoverNs * 2;
     }
 
+    /** A backup that is further behind is no successor. West needs a round trip, a relaxed sync and a heartbeat. */
+    long lagNs() {
+        return takeoverNs * 2;
+    }
+
     /** The most that a step takes on a disk with this wait: the write under way and its own, each of state and batches. */
     static long diskStepNs(long diskWaitNs) {
         return diskWaitNs * 4;

@@ -1,0 +1,41 @@
+package halyard.replication;
+
+/** Judges a backup by how long it takes to sync and match what was final at some moment, which no rate changes. */
+final class Lag {
+    private final long limitNs;
+    private long target;
+    private long targetNs;
+    private long keepsUpFromNs;
+
+    Lag(long limitNs) {
+        this.limitNs = limitNs;
+    }
+
+    /** Nothing is known of the backup until it has come this far. */
+    void begin(long firstTarget, long nowNs) {
+        target = firstTarget;
+        targetNs = nowNs;
+        keepsUpFromNs = Long.MAX_VALUE;
+    }
+
+    void excuse(long pauseNs) {
+        targetNs += pauseNs;
+    }
+
+    void watch(long reached, long knownFinal, long nowNs) {
+        boolean overdue = nowNs - targetNs > limitNs;
+        if (reached >= target) {
+            // One that was late must first close the gap that grew meanwhile.
+            long provenNs = reached >= knownFinal ? nowNs : nowNs + limitNs;
+            keepsUpFromNs = overdue ? provenNs : Math.min(keepsUpFromNs, provenNs);
+            target = knownFinal;
+            targetNs = nowNs;
+        } else if (overdue) {
+            keepsUpFromNs = Long.MAX_VALUE;
+        }
+    }
+
+    boolean keepsUp(long nowNs) {
+        return nowNs >= keepsUpFromNs;
+    }
+}
