@@ -59,6 +59,12 @@ public final class Chaos {
                 findings.report().acked(),
                 findings.report().offered()));
         narrator.accept(findings.check().toString());
+        if (!findings.problems().isEmpty()) {
+            // The clients answer their callers on the load's threads, so a starved load breaks promise 5 by itself.
+            narrator.accept(Text.format(
+                    "The load itself ran up to %,.0f ms late.",
+                    findings.report().sendLag().max()));
+        }
         return findings.problems();
     }
 
