@@ -304,11 +304,20 @@ public final class Replication {
             deadline = nextRelaxedSyncNs;
         }
         self.disk.watch(nowNs, self.proposedTo != null);
-        long silenceNs = self.silenceNs(nowNs);
-        if (silenceNs >= timeouts.heartbeatNs() * 3 / 2 && silenceNs < timeouts.takeoverNs() * 2) {
-            deadline = Math.min(deadline, nowNs + timeouts.takeoverNs() / 60); // A takeover may be due any moment.
-        }
+        deadline = Math.min(deadline, nowNs + untilSilenceMatters(self.silenceNs(nowNs)));
         return Math.min(deadline, outbox.send(nowNs, self.matched, marks));
+    }
+
+    /** Each step that a silence brings is taken on the dot, since acks wait for it. */
+    private long untilSilenceMatters(long silenceNs) {
+        if (silenceNs < timeouts.pollNs()) {
+            return timeouts.pollNs() - silenceNs;
+        }
+        if (silenceNs >= timeouts.takeoverNs() * 2) {
+            return Timeouts.FOREVER_NS;
+        }
+        long lookNs = timeouts.takeoverNs() / 60;
+        return silenceNs < timeouts.takeoverNs() ? Math.min(lookNs, timeouts.takeoverNs() - silenceNs) : lookNs;
     }
 
     /** Peers seem silent to a replica that wasn't running. */
