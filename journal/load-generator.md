@@ -32,3 +32,13 @@ A sender's cost falls with the rate, presumably because more rows share each sys
 steps to save CPU at 400,000/s, nor several threads for the flow.
 
 One earlier run at 2,000,000/s fell a second behind, while it got only 4 cores' worth of time. The later one held the rate with 7.
+
+## Giving up a row in doubt
+
+A resubmission can get `OVERLOAD` without a lookup, so that reject doesn't show that the first attempt was never sequenced.
+
+| option | verdict |
+| --- | --- |
+| Ask for the order's status | It knows only the IDs of new orders, and not those of replaces. |
+| Send a cancel under the same ID | Certain, but it adds actions to the flow. |
+| **Read the session's reports past the row's last chance** | Chosen (`load/Doubts`). One status query for a session and shard gives the position to wait for, whatever the number of rows. |

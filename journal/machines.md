@@ -129,8 +129,8 @@ those engines restarted by their witnesses, which no real cut allows. The last r
 | 200,000 | none | North destroyed and replaced at new addresses, with 0.1% loss, 0.40 s. | 14.0 million, 0.3% of them partly |
 | 200,000 | deleted | South's engine, 0.21 s. North, 0.42 s. North and South, 11 s. All three, 17 s. | 13.4 million |
 
-Still open: in the two runs with long outages, `check` verified 22 and 210 more actions than the load counted as acked. So the load called some abandoned that had been sequenced.
-It takes a late `OVERLOAD` as proof that an ID is unknown, and we suspect those that come without a lookup. The client library doesn't end a doubt on a reject.
+In the two runs with long outages, `check` verified 22 and 210 more actions than the load counted as acked. So the load called some abandoned that had been sequenced.
+It took a late `OVERLOAD` as proof that an ID is unknown, and now [reads the reports](load-generator.md#giving-up-a-row-in-doubt). Those runs were not repeated.
 
 ## What bounds the size
 

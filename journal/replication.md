@@ -84,8 +84,20 @@ gives its peers 360 ms.
 ## Sparing West
 
 While North and South make entries final, West's copy is not waited for. So it gets its batches at most every 0.4 ms and syncs every
-10 ms, which means fewer, larger writes. The primary ends this as soon as the near backup is 48 ms late or falls behind, well before a
+10 ms, which means fewer, larger writes. The primary ends this as soon as the near backup is 48 ms late or has synced less than West, well before a
 takeover's timeout. Only real syncs are ever reported, so safety is untouched.
+
+## Who is fit to succeed
+
+At 400,000/s a handover to West was refused as "behind": the limit was 256 KB, and a busy shard has more than that on its way there and back.
+At a low rate, the same limit accepted a West whose every sync took 600 ms.
+
+| option | verdict |
+| --- | --- |
+| More bytes | Right at one rate only. |
+| **How long the backup takes to sync and match what was final at some moment** | Chosen, with a limit of two timeouts. West needs a round trip, a relaxed sync and a heartbeat: about 100 ms. |
+
+One that was late counts again when it is level, or has been on time for as long as the limit. Otherwise a shard would go home to a replica that is still catching up.
 
 ## What we got wrong
 

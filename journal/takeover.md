@@ -64,6 +64,30 @@ Of the 190 ms, only the timeout is ours. An 80 ms pause looks like 100 ms of sil
 all the slack. Getting West's promise during the timeout doesn't help either: a new order needs its own trip to West after it is admitted, and
 admitting it early would draw the gateways away from a primary that had only paused. Neither was built.
 
+### The 12 ms above the floor
+
+The simulator's disks take under 0.5 ms, and its gap is 192 ms. The heartbeat, West's pacing and relaxed syncs, and clients' retry delays are not on the path, and
+South's gateways hear of the proposal at once. What is on it:
+
+- **Four syncs in a row:** South's promise, West's promise, West's copy and South's own, which holds 70 ms of entries. Each is a safety rule.
+- **Timers.** A silence was looked at every 2 ms. Its two steps are now taken on the dot, which gains about 1 ms.
+- **West's word that it too has lost North.** It comes 35 + 48 + 35 = 118 ms after the loss, so South's 120 leave no slack. If North's link to West lasts a little longer than that to South,
+  the gap grows by as much. One kill in the test bed lost 15 ms that way.
+
+| simulated gap, ms, when the link to West lasts longer by | 0 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- |
+| a look every 2 ms | 192 to 194 | 194 to 196 | 197 to 200 | 208 |
+| **on the dot** | 192 to 194 | 193 to 194 | 198 to 199 | 207 |
+| and West speaks after 40 ms, not 48 | 192 to 194 | 192 | 192 | 198 |
+
+The last was not kept. Behind a broken North-South link, a shorter stall of North then starts a takeover, and in `aProposalIsAnsweredEvenIfWestHasHeardThePrimaryAgain` an order
+missed its time. A gap of 150 ms needs a timeout under 80, which an 80 ms pause rules out.
+
+### Rejects on shards whose primary lived
+
+We suspected those shards' wait for West. Traced by site and cause in two kills at 100,000/s, all 809 were `UNREACHABLE` for North's own clients, and 781 of them came from
+the library while it had no gateway. Only a queue in the library would remove them, and promise 5 forbids that.
+
 ## A standby far behind
 
 With South 2 million entries (60 MB) behind and North dead, acks resumed after 1.6 s on the Zen 5 machine and 3.2 s on separate ones. Nothing can be

@@ -28,3 +28,19 @@ writes after each build, reading a venue file went from 1.1 s to 0.7 s on the sa
 We expected each shard to start at its home site. In fact North won three or four of the four shards on a cold start, and the
 odd ones moved to South five seconds later, which would put a handover into the first seconds of any load. `up` now hands
 them over before it returns.
+
+## Promise 5 on a starved machine
+
+At a load average of 90 to 160 on 32 cores, `chaos` broke promise 5, and no other, on seeds 90101, 90102 and 90103. In each the first late answer was one that the library owed its caller.
+Without a gateway, the library holds a cancel for 1.9 s and the check allows 2.5, so a client's thread that loses 600 ms fails it.
+
+We suspected the work of logging on. Then we timed each turn of the load's threads, with `--only kill-all-sites --faults 3 --seed 90201`, one run each:
+
+| the load's process | late answers | longest turn | its CPU time |
+| --- | ---: | ---: | ---: |
+| in one scheduler group with other builds | 111,667 | 3,645 ms | 39 ms |
+| in its own, by `setsid`, as each node is | 225 | 619 ms | 17 ms |
+| the same, with a flight recording | 60,169 | 1,958 ms | 53 ms |
+
+So the threads were not running: some waited for a core, and the rest presumably for those, at a safepoint or a lock. The recording showed waits of up to 200 ms for the one lock behind every
+`SecureRandom`, which each redial takes for its jitter. The check is right that the callers had no answer, so its limit stays.
