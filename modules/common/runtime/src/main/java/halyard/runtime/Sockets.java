@@ -19,7 +19,9 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -36,6 +38,9 @@ public final class Sockets {
     /** A socket's buffer is a queue in which nothing can be rejected. Left alone, it grows to seconds of orders. */
     private static final int CLIENT_RECEIVE_BYTES = 128 << 10;
 
+    /** Ethernet's. A sender's buffer grows with the segments, so loopback's 64 KB let it hold seconds of text. */
+    private static final int TEXT_SEGMENT_BYTES = 1460;
+
     static final int ACCEPTS_A_TURN = 16;
 
     /** The operating system lowers this to its own limit. */
@@ -50,6 +55,7 @@ public final class Sockets {
     private final EventLoop events;
     private final Transport transport;
     private final Doorkeeper doorkeeper;
+    private final Set<Address> textPorts = new HashSet<>();
     private @Nullable Worker resolver;
 
     Sockets(NettyLoop loop, EventLoop events, Transport transport) {
@@ -80,6 +86,9 @@ public final class Sockets {
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
                         .respectMaybeMoreData(false)
                         .maxMessagesPerRead(ACCEPTS_A_TURN));
+        if (textPorts.contains(address)) {
+            Transport.limitSegments(server, TEXT_SEGMENT_BYTES);
+        }
         server.pipeline().addLast(new InputClock(loop, loop.nanoTime()), new Acceptor(address, acceptGapNs, setUp));
         events.register(server);
         // On the loop's own thread, binding is over when the call returns.
@@ -99,6 +108,12 @@ public final class Sockets {
             channel.config().setReceiveBufferSize(CLIENT_RECEIVE_BYTES);
             setUp.accept(channel);
         });
+    }
+
+    /** Like {@link #listenForClients}, for orders as text, which is slow to read out of a client's own buffer. */
+    public void listenForText(Address address, Consumer<SocketChannel> setUp) {
+        textPorts.add(address);
+        listenForClients(address, setUp);
     }
 
     /** Like {@link #dial}, for a port of {@link #listenForClients}. The channel is active once the host is verified. */

@@ -10,6 +10,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
 
@@ -20,6 +21,8 @@ enum Transport {
     NIO;
 
     private static final int TCP_ESTABLISHED = 1;
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_MAXSEG = 2;
 
     static {
         // Leak detection samples buffers, which makes garbage. The other two only slow the start.
@@ -48,6 +51,13 @@ enum Transport {
     /** Whether the other end has closed, however much it sent first. Only Linux tells. */
     static boolean hasHungUp(SocketChannel channel) {
         return channel instanceof EpollSocketChannel epoll && epoll.tcpInfo().state() != TCP_ESTABLISHED;
+    }
+
+    /** Of the connections that it will accept. Only Linux can. */
+    static void limitSegments(ServerSocketChannel server, int bytes) {
+        if (server instanceof EpollServerSocketChannel) {
+            server.config().setOption(new IntegerUnixChannelOption("TCP_MAXSEG", IPPROTO_TCP, TCP_MAXSEG), bytes);
+        }
     }
 
     ServerSocketChannel newServerSocket() {

@@ -2,14 +2,11 @@ package halyard.venue;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.regex.Pattern;
 
 /** A tick or a lot. The books count whole steps; people and the text protocols write exact decimals. */
 public record Step(BigDecimal size) {
     private static final int MAX_LENGTH = 48;
     private static final int MAX_DIGITS = 12;
-    // No exponent, so that a short text can't stand for a huge number.
-    private static final Pattern DECIMAL = Pattern.compile("[0-9]+\\.?[0-9]*|\\.[0-9]+");
 
     public static final Step ONE = new Step(BigDecimal.ONE);
 
@@ -46,9 +43,20 @@ public record Step(BigDecimal size) {
     }
 
     private static BigDecimal decimal(String text) {
-        if (text.length() > MAX_LENGTH || !DECIMAL.matcher(text).matches()) {
+        if (text.length() > MAX_LENGTH || !isPlain(text)) {
             throw new IllegalArgumentException("it must be a plain decimal such as 12.5, without a sign or exponent");
         }
         return new BigDecimal(text);
+    }
+
+    /** Digits and at most one point. No exponent, so that a short text can't stand for a huge number. */
+    private static boolean isPlain(String text) {
+        int point = text.indexOf('.');
+        for (int i = 0; i < text.length(); i++) {
+            if (i != point && (text.charAt(i) < '0' || text.charAt(i) > '9')) {
+                return false;
+            }
+        }
+        return text.length() > (point < 0 ? 0 : 1);
     }
 }

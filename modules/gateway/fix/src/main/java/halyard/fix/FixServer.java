@@ -59,7 +59,7 @@ final class FixServer implements Duty {
         this.address = address;
         cores = new OnDemandCore(host, Service.FIX, loop);
         memory = new Memory(loop.random().nextLong());
-        loop.sockets().listenForClients(address, this::accept);
+        loop.sockets().listenForText(address, this::accept);
     }
 
     Venue venue() {
@@ -144,7 +144,7 @@ final class FixServer implements Duty {
 
     private void listenAgain() {
         try {
-            loop.sockets().listenForClients(address, this::accept);
+            loop.sockets().listenForText(address, this::accept);
             withdrawn = false;
             loop.log("takes FIX connections again");
         } catch (UncheckedIOException e) {

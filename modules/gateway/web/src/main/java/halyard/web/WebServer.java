@@ -32,7 +32,7 @@ public final class WebServer implements Duty {
         chains = new Chains(loop::execute);
         var sockets = new SocketServer(host, socketCore, market, chains);
         var api = new Api(host, loop, requestCore, market, sockets, chains);
-        loop.sockets().listenForClients(address, channel -> HttpConnection.serve(peers.accept(channel), api));
+        loop.sockets().listenForText(address, channel -> HttpConnection.serve(peers.accept(channel), api));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static halyard.web.Caller.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
+import java.net.Socket;
 import org.junit.jupiter.api.Test;
 
 /** Orders that have waited in a socket. */
@@ -27,6 +28,13 @@ class LateOrdersTest extends VenueTest {
         }
         venue.awaitPrimaries();
         assertThat(south.get("/v1/orders?account=101").ok().get("orders")).isEmpty();
+    }
+
+    @Test
+    void aClientsSendBufferStartsAsSmallAsOnEthernet() throws Exception {
+        try (var socket = new Socket(north.address().host(), north.address().port())) {
+            assertThat(socket.getSendBufferSize()).isLessThan(256 << 10);
+        }
     }
 
     @Test

@@ -53,7 +53,7 @@ public final class Fields {
 
     public static Fields ofJson(byte[] json) {
         // The parser would read an overlong sequence as an ASCII character, and so take one ID for another.
-        if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(json), StandardCharsets.UTF_8)) {
+        if (!isUtf8(json)) {
             throw new BadRequest(NOT_UTF_8);
         }
         try (JsonParser parser = FACTORY.createParser(json)) {
@@ -68,6 +68,15 @@ public final class Fields {
         } catch (IOException | IndexOutOfBoundsException | IllegalStateException e) {
             throw new BadRequest(NOT_UTF_8);
         }
+    }
+
+    /** Nearly all requests are ASCII, which is far quicker to tell. */
+    public static boolean isUtf8(byte[] text) {
+        int bits = 0;
+        for (byte next : text) {
+            bits |= next;
+        }
+        return bits >= 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(text), StandardCharsets.UTF_8);
     }
 
     public static Fields ofQuery(Map<String, List<String>> parameters) {

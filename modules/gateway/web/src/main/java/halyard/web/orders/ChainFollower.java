@@ -1,6 +1,7 @@
 package halyard.web.orders;
 
 import halyard.gateway.core.Client;
+import halyard.gateway.core.Expiry;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.gateway.core.Session;
@@ -81,6 +82,11 @@ public final class ChainFollower {
     }
 
     public void submit(long request, Requests.Attempt attempt, long expiresNs) {
+        if (expiresNs == Expiry.SHED && !attempt.action().kind.isUrgent()) {
+            // It is never sequenced, so it needs no place in the line, and must not push real orders out of memory.
+            session.submit(request, attempt.action(), attempt.resubmission(), expiresNs);
+            return;
+        }
         var submission = new Submission(request, attempt, expiresNs);
         boolean waits = submission.needsSearch || (!submission.isCancel() && !isIdle());
         // Orders leave half of the room to cancels.

@@ -123,7 +123,9 @@ final class SocketConnection implements Peer.Protocol {
     }
 
     private void onText(byte[] json) {
-        if (session != null) {
+        if (!Fields.isUtf8(json)) {
+            close(Closing.MALFORMED, WebSocketCloseStatus.INVALID_PAYLOAD_DATA, "a text frame must be in UTF-8");
+        } else if (session != null) {
             session.onRequest(json, peer.expiryNs());
         } else if (accepted != null) {
             early.add(new Early(json, peer.expiryNs()));

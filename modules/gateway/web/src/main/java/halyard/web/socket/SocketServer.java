@@ -11,7 +11,6 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
@@ -61,7 +60,6 @@ public final class SocketServer {
         ChannelPipeline pipeline = peer.channel().pipeline();
         if (pipeline.context(peer) != null) {
             String last = pipeline.context(peer).name();
-            pipeline.addBefore(last, null, new Utf8FrameValidator(false));
             pipeline.addBefore(last, null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
         }
         peer.speak(new SocketConnection(this, peer));
