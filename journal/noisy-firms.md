@@ -31,10 +31,19 @@ that even the quiet asked for more than half a share.
 With the binary rule alone, a batch of 1,000 HTTP orders got rejects from a cold gateway, though the limit on pipelining is 1,024. So over text a backlog must
 also be longer than that.
 
+An unbounded text client waited for its own send buffer, which Linux let grow to 4 MB on loopback. We thought that a gateway can't reach that, but the buffer grows
+with the segment size that the listener announces. Between two bare sockets, 3.0 MB waited in it as it was, the same with a receive buffer of 32 KB, and 2.0 MB with Ethernet's
+segments, which the text ports now announce. A profile of the WebSocket's thread also showed over a third of its time in work that a shed order doesn't need: a place in the line and among
+recent IDs, a regular expression, and two checks of UTF-8. `pipelining`'s slowest answers follow, from single runs on cores four times oversubscribed.
+
+| | WebSocket | FIX | HTTP | binary, unchanged |
+| --- | --- | --- | --- | --- |
+| before | 4.6 and 6.1 s | 4.7 and 3.5 s | 3.6 and 3.0 s | 1.1 and 0.7 s |
+| after | 2.5 s | 1.7 s | 2.2 s | 2.5 s |
+
 ## What is still wrong
 
-- An unbounded client's slowest answer is its own send buffer divided by its share of the gateway. On loopback Linux lets each buffer grow to 4 MB. For 32 WebSocket
-  or FIX connections that was 4.5 to 5 s, against a target of 2. We cut the gateway's receive buffers to 128 KB, but it can't reach the sender's.
+- An unbounded client's slowest answer is its own send buffer divided by its share of the gateway, so enough connections always pass 2 s.
 - The quiet firm's actions share the primary's pipeline with a window of the flood's, so their latency rises by about the time that the shard takes for 4,096 actions.
 - Feeds of chosen instruments are shared by firm only while they catch up. Live, a firm's thousand feeds of a hot instrument all get their turn.
 - A replica knows gateways, not firms. Its share by firm is only what the gateway lets through.

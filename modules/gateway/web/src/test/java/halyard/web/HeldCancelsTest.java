@@ -57,6 +57,21 @@ class HeldCancelsTest extends VenueTest {
         }
     }
 
+    @Test
+    void anInvalidOrderWaitsForNoLookup() {
+        try (Stream stream = north.session(3)) {
+            stream.awaitHeartbeat(shard -> shard.path("reachable").asBoolean());
+            venue.freeze(Site.values());
+            stream.send(with(cancel(103, "r", "unseen"), "'type':'reduce','quantity':'1'"));
+            stream.send(with(order(201, "I3", "n", "buy", "1", "1"), "'type':'new'"));
+
+            assertHas(stream.next(), "{'type':'invalid'}");
+        } finally {
+            venue.thaw();
+            venue.awaitPrimaries();
+        }
+    }
+
     private static String cancel(int account, String id, String refId) {
         return "{'account':%d,'instrument':'I3','client_id':'%s','ref_id':'%s'}".formatted(account, id, refId);
     }

@@ -22,6 +22,7 @@ final class Exchange implements Reply {
 
     final HttpConnection connection;
     final HttpRequest request;
+    final long readNs;
     final long expiresNs;
     final HttpHeaders headers = HEADERS.newHeaders();
     HttpResponseStatus status = HttpResponseStatus.OK;
@@ -36,6 +37,7 @@ final class Exchange implements Reply {
     Exchange(HttpConnection connection, HttpRequest request) {
         this.connection = connection;
         this.request = request;
+        readNs = connection.peer.clockNs();
         expiresNs = connection.peer.expiryNs();
         endsConnection = !HttpUtil.isKeepAlive(request);
     }

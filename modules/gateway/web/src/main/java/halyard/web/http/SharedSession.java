@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** One session of the core, for all the HTTP requests that name it. It hands each answer to the request that waits. */
 final class SharedSession extends QuietClient {
     private static final long IDLE_LIMIT_NS = 10_000_000_000L;
-    /** The core answers sooner, but its stream may stop between an ack and the last of its fills. */
-    private static final long ANSWER_LIMIT_NS = 1_800_000_000;
+    /** The core's 1.5 s leave out the waits for a new core and for a lookup, and end before an ack's last fill. */
+    private static final long ANSWER_LIMIT_NS = 1_650_000_000;
 
     private static final int MAX_FILLS = 100_000;
     private static final int ENDED_RETRY_MS = 20;
@@ -91,7 +91,8 @@ final class SharedSession extends QuietClient {
     }
 
     void submit(Exchange exchange, Requests.Attempt attempt) {
-        var waiter = new Waiter(nextRequest(), exchange, ScopedId.of(attempt.action()), attempt.instrument(), usedNs);
+        long sinceNs = core.awakeNs() - (exchange.connection.peer.clockNs() - exchange.readNs);
+        var waiter = new Waiter(nextRequest(), exchange, ScopedId.of(attempt.action()), attempt.instrument(), sinceNs);
         waiters.put(waiter.request, waiter);
         byId.computeIfAbsent(waiter.id, id -> new ArrayList<>(1)).add(waiter);
         exchange.connection.lastSession = this;

@@ -82,17 +82,17 @@ public final class ChainFollower {
     }
 
     public void submit(long request, Requests.Attempt attempt, long expiresNs) {
-        if (expiresNs == Expiry.SHED && !attempt.action().kind.isUrgent()) {
-            // It is never sequenced, so it needs no place in the line, and must not push real orders out of memory.
-            session.submit(request, attempt.action(), attempt.resubmission(), expiresNs);
+        Action action = attempt.action();
+        boolean invalid = !login.firm().owns(action.account) || action.problem() != null;
+        if (invalid || (expiresNs == Expiry.SHED && !action.kind.isUrgent())) {
+            // It is never sequenced, so it needs no place in the line, and its IDs are neither followed nor remembered.
+            session.submit(request, action, attempt.resubmission(), expiresNs);
             return;
         }
         var submission = new Submission(request, attempt, expiresNs);
         boolean waits = submission.needsSearch || (!submission.isCancel() && !isIdle());
         // Orders leave half of the room to cancels.
-        if (waits
-                && line.size() + heldCount
-                        >= MAX_WAITING / (attempt.action().kind.isUrgent() ? 1 : 2)) {
+        if (waits && line.size() + heldCount >= MAX_WAITING / (action.kind.isUrgent() ? 1 : 2)) {
             client.onReject(request, RejectCause.OVERLOAD, RETRY_MS, null);
         } else if (waits) {
             submission.enter();
@@ -181,9 +181,6 @@ public final class ChainFollower {
         private final int shard;
         private final long expiresNs;
         private final long sinceNs = core.awakeNs();
-        /** The core refuses another firm's account, whose IDs must be neither looked up nor remembered. */
-        private final boolean owned;
-
         private final boolean needsSearch;
         private @Nullable OrderSearch search;
         /** The waiting action whose ID it names. */
@@ -200,8 +197,7 @@ public final class ChainFollower {
             this.expiresNs = expiresNs;
             action = attempt.action();
             shard = Sharding.shardOf(action.instrument, heldCancels.size());
-            owned = login.firm().owns(action.account);
-            needsSearch = owned && OrderSearch.isNeededFor(action, chains.recent);
+            needsSearch = OrderSearch.isNeededFor(action, chains.recent);
         }
 
         boolean isCancel() {
@@ -245,9 +241,7 @@ public final class ChainFollower {
             if (search != null) {
                 search.followActionInFlight(nowNs);
             }
-            if (owned) {
-                chains.recent.add(action, nowNs);
-            }
+            chains.recent.add(action, nowNs);
             boolean late = isCancel() && core.awakeNs() - sinceNs > WAIT_LIMIT_NS;
             long known = late ? lateness.adopt(request, action, sinceNs) : request;
             session.submit(known, action, attempt.resubmission(), expiresNs);

@@ -32,7 +32,7 @@ final class OrderSearch implements Lookup {
     }
 
     static boolean isNeededFor(Action action, RecentActions recent) {
-        if (!action.hasRef() || action.problem() != null) {
+        if (!action.hasRef()) {
             return false;
         }
         RecentActions.Sent named = recent.namedBy(action);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LateCancels {
     /** It is checked every 100 ms. */
-    private static final long ANSWER_LIMIT_NS = 1_750_000_000;
+    private static final long ANSWER_LIMIT_NS = 1_650_000_000;
 
     private record Cancel(long request, ScopedId id, long sinceNs) {}
 
