@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 
-/** Unpacks the whole of a file in the archive, a chunk at a time, and compares it with its stub. */
+/** Unpacks the whole of a file in the archive, a part at a time, and compares it with its stub. */
 final class ArchiveCheck {
     final Stub stub;
 
@@ -26,8 +26,8 @@ final class ArchiveCheck {
     }
 
     /** Returns true once all has passed. Throws {@link UncheckedIOException} if it is missing or damaged. */
-    boolean step() {
-        long limit = Math.min(stub.end(), offset + folder.settings.chunkBytes());
+    boolean step(int bytes) {
+        long limit = Math.min(stub.end(), offset + bytes);
         try (DiskFile file = folder.archive().openToRead(name)) {
             while (offset < limit) {
                 int length = format.read(file, stub, offset, frame.clear());

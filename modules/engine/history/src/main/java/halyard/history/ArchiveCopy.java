@@ -37,16 +37,16 @@ final class ArchiveCopy {
     }
 
     /**
-     * Does about a chunk, and returns the stub when all is done. After a {@link DamageException} it can go on from that
+     * Does about so many bytes, and returns the stub when all is done. After a {@link DamageException} it can go on from that
      * block. After any other, it must begin anew.
      */
     @Nullable
-    Stub step() {
+    Stub step(int bytes) {
         if (check == null) {
-            write();
+            write(bytes);
             return null;
         }
-        if (!check.step()) {
+        if (!check.step(bytes)) {
             return null;
         }
         folder.archive().rename(draft, check.stub.nameInArchive());
@@ -54,7 +54,7 @@ final class ArchiveCopy {
         return check.stub;
     }
 
-    private void write() {
+    private void write(int bytes) {
         if (!begun) {
             folder.archive().delete(draft);
             // It may share the fast disk, whose last space must never be written.
@@ -64,7 +64,7 @@ final class ArchiveCopy {
             begun = true;
         }
         try (DiskFile file = folder.archive().open(draft)) {
-            for (long limit = Math.min(end, offset + folder.settings.chunkBytes()); offset < limit; ) {
+            for (long limit = Math.min(end, offset + bytes); offset < limit; ) {
                 addBlock(file, reader.load(offset));
             }
             if (offset >= end) {

@@ -32,7 +32,7 @@ final class ArchiveScrub {
         this.repair = repair;
         stubs = segments.stubs;
         reader = LogReader.withArchive(storage, segments, storage.settings.chunkBytes());
-        lane = new Lane(storage, "archive-scrub", this::step, this::onStep);
+        lane = new Lane(storage, "archive-scrub", this::step, this::onStep).onArchive();
     }
 
     boolean isFailing() {
@@ -73,7 +73,8 @@ final class ArchiveScrub {
         complete = false;
         failure = null;
         try {
-            complete = copy == null ? Objects.requireNonNull(check).step() : copy.step() != null;
+            int bytes = storage.settings.chunkBytes();
+            complete = copy == null ? Objects.requireNonNull(check).step(bytes) : copy.step(bytes) != null;
         } catch (UncheckedIOException e) {
             failure = e;
         }

@@ -16,6 +16,8 @@ final class Archiver {
     private static final long PRESSED_REST_NS = TimeUnit.MILLISECONDS.toNanos(10);
     /** A step is a chunk. The log counts as quiet if it grew by less than this part of one during a rest. */
     private static final int QUIET_PART = 8;
+    /** When pressed it takes several chunks for each sync, as the log's writer does, or a slow sync would leave it behind. */
+    private static final int PRESSED_CHUNKS = 4;
 
     private final Storage storage;
     private final Segments segments;
@@ -27,6 +29,7 @@ final class Archiver {
     private @Nullable UncheckedIOException failure;
     private volatile boolean failing;
     private int oldest;
+    private int stepBytes;
     private long lastStepNs;
     private long logEndAtLastStep;
     private long retryNs;
@@ -36,7 +39,7 @@ final class Archiver {
         this.segments = segments;
         this.repair = repair;
         reader = LogReader.withArchive(storage, segments, storage.settings.chunkBytes());
-        lane = new Lane(storage, "archive", this::step, this::onStep);
+        lane = new Lane(storage, "archive", this::step, this::onStep).onArchive();
     }
 
     boolean isFailing() {
@@ -59,6 +62,7 @@ final class Archiver {
         lastStepNs = nowNs;
         logEndAtLastStep = logEnd;
         if (quiet || pressed) {
+            stepBytes = (pressed ? PRESSED_CHUNKS : 1) * storage.settings.chunkBytes();
             lane.start();
         }
         return nowNs + REST_NS;
@@ -79,7 +83,7 @@ final class Archiver {
         made = null;
         failure = null;
         try {
-            made = Objects.requireNonNull(copy).step();
+            made = Objects.requireNonNull(copy).step(stepBytes);
         } catch (UncheckedIOException e) {
             failure = e;
         }

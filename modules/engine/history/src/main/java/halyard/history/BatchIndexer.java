@@ -59,26 +59,6 @@ final class BatchIndexer {
         };
     }
 
-    /** Brings the marks a batch nearer to the runs, after a restart. */
-    Job catchUpMarks() {
-        long start = marks.end();
-        long limit = runs.end();
-        return new Job() {
-            private long reached = start;
-
-            @Override
-            public boolean step() {
-                reached = scan(start, limit);
-                return true;
-            }
-
-            @Override
-            public void end(boolean complete) {
-                marks.cover(start, reached);
-            }
-        };
-    }
-
     private RunWriter prepare(Runs.Hole hole) {
         scanner.resume(hole.instrument());
         long end = scan(hole.start(), hole.end());

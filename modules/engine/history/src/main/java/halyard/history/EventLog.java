@@ -1,9 +1,13 @@
 package halyard.history;
 
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /** The parts of the log, opened together. */
 final class EventLog {
+    private static final long HUNG_NS = TimeUnit.SECONDS.toNanos(5);
+
     final Segments segments;
     final Tail tail;
     final LogWriter writer;
@@ -13,6 +17,8 @@ final class EventLog {
     final Archiver archiver;
 
     private final ArchiveScrub archiveScrub;
+    private final List<Lane> archiveLanes;
+    private volatile boolean archiveHung;
 
     EventLog(Storage storage, long syncedOffset) {
         segments = new Segments(storage);
@@ -23,6 +29,7 @@ final class EventLog {
         recalls = new Recalls(storage, segments, repair);
         archiver = new Archiver(storage, segments, repair);
         archiveScrub = new ArchiveScrub(storage, segments, repair);
+        archiveLanes = storage.archiveLanes;
     }
 
     void append(DirectBuffer buffer, int offset, int length) {
@@ -34,12 +41,27 @@ final class EventLog {
         return archiver.isFailing() || archiveScrub.isFailing();
     }
 
+    boolean isArchiveHung() {
+        return archiveHung;
+    }
+
     /** Returns the next deadline. */
     long work(long nowNs, long indexedEnd) {
         writer.work(nowNs);
         pages.work();
         repair.work(nowNs);
         recalls.work(nowNs);
+        watchArchive(nowNs);
         return Math.min(archiver.work(nowNs, tail.end(), indexedEnd), archiveScrub.work(nowNs));
+    }
+
+    private void watchArchive(long nowNs) {
+        boolean hung = false;
+        for (int i = 0; i < archiveLanes.size(); i++) {
+            hung |= archiveLanes.get(i).isBusySince(nowNs - HUNG_NS);
+        }
+        if (hung != archiveHung) {
+            archiveHung = hung;
+        }
     }
 }

@@ -34,6 +34,9 @@ final class FilePages {
                 : new LogReader(storage, segments, chunk);
         finder = new BlockFinder(segments, reader, chunk / 2);
         lane = new Lane(storage, forArchive == null ? "archive-pages" : "pages", this::read, this::onRead);
+        if (forArchive == null) {
+            lane.onArchive();
+        }
     }
 
     void add(Request request) {

@@ -93,14 +93,14 @@ public final class History implements AutoCloseable {
 
     /** Call it every turn. Returns the time by which it wants another. */
     public long work(long nowNs) {
-        long deadlineNs = Math.min(log.work(nowNs, index.savedEnd()), nowNs + IDLE_TURN_NS);
+        long deadlineNs = Math.min(log.work(nowNs, index.indexedEnd()), nowNs + IDLE_TURN_NS);
         log.tail.dropBefore(Math.min(index.indexedEnd(), end() - storage.settings.keptTailBytes()));
         return Math.min(index.work(nowNs), deadlineNs);
     }
 
     /** Call it in place of {@link #work} while the disk is full. It only archives, which gives space back. */
     public long makeRoom(long nowNs) {
-        return Math.min(log.archiver.work(nowNs, end(), index.savedEnd()), nowNs + IDLE_TURN_NS);
+        return Math.min(log.archiver.work(nowNs, end(), index.indexedEnd()), nowNs + IDLE_TURN_NS);
     }
 
     /** A merge needs as much disk again as its runs have. Without merges, lookups get slower and stay right. */
@@ -199,6 +199,11 @@ public final class History implements AutoCloseable {
     /** Whether the archive can't be written, or lacks a file that is yet to be mended. Safe from any thread. */
     public boolean isArchiveFailing() {
         return log.isArchiveFailing();
+    }
+
+    /** Whether the archive has kept a read or a write waiting for seconds. Safe from any thread. */
+    public boolean isArchiveHung() {
+        return log.isArchiveHung();
     }
 
     /** How often a question about an ID has gone to disk since opening. */

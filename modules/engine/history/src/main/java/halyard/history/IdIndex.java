@@ -181,10 +181,6 @@ final class IdIndex {
         return runs.end();
     }
 
-    long savedEnd() {
-        return indexer.savedEnd();
-    }
-
     boolean isBackedUp() {
         return recent.isBackedUp();
     }

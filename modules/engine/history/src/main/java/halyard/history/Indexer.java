@@ -18,6 +18,7 @@ final class Indexer {
     private final IdFilter filter;
     private final CounterMarks marks;
     private final MarksFile marksFile;
+    private final MarksCatchUp marksCatchUp;
     private final BatchIndexer batches;
     private final Lane lane;
     private @Nullable Job job;
@@ -39,6 +40,7 @@ final class Indexer {
         marks = new CounterMarks(storage, hasher.seed());
         marksFile = new MarksFile(storage, marks);
         marksFile.load(log.tail.end());
+        marksCatchUp = new MarksCatchUp(storage, log, hasher, marks);
         batches = new BatchIndexer(storage, log.segments, hasher, runs, filter, marks);
         lane = new Lane(
                 storage, "index", () -> complete = Objects.requireNonNull(job).step(), this::onStep);
@@ -46,11 +48,6 @@ final class Indexer {
 
     long jobsEnded() {
         return jobsEnded;
-    }
-
-    /** A restart needs none of the log before this. */
-    long savedEnd() {
-        return Math.min(runs.end(), marksFile.savedEnd());
     }
 
     /** Whether the runs reach to where the tail's tables begin. Until then, no miss counts. */
@@ -108,13 +105,13 @@ final class Indexer {
             next = filter.nextJob();
         }
         if (next == null) {
-            next = marksFile.nextJob(runs.end());
+            next = marksFile.nextJob();
         }
         if (next == null && canReadLog) {
             next = nextBatch();
         }
-        if (next == null && canReadLog && marks.end() < runs.end()) {
-            next = batches.catchUpMarks();
+        if (next == null && runs.isWhole() && marks.end() < runs.end()) {
+            next = marksCatchUp.nextJob();
         }
         return next;
     }

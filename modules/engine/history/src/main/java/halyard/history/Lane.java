@@ -21,6 +21,7 @@ final class Lane {
     private @Nullable DamageException damage;
     private boolean busy;
     private boolean prompt;
+    private long startedNs;
 
     Lane(Storage storage, String name, Runnable task, Done done) {
         this.storage = storage;
@@ -36,8 +37,18 @@ final class Lane {
         return this;
     }
 
+    /** Marks its tasks as ones that may wait for the archive. */
+    Lane onArchive() {
+        storage.archiveLanes.add(this);
+        return this;
+    }
+
     boolean isBusy() {
         return busy;
+    }
+
+    boolean isBusySince(long timeNs) {
+        return busy && startedNs <= timeNs;
     }
 
     void start() {
@@ -46,6 +57,7 @@ final class Lane {
             worker = prompt ? storage.loop.promptWorker(fullName) : storage.loop.worker(fullName);
         }
         busy = true;
+        startedNs = storage.loop.nanoTime();
         damage = null;
         worker.run(guardedAttempt, finish);
     }

@@ -53,7 +53,7 @@ final class MarksFile {
 
     /** A job that saves the marks, or null if none is due. They must not be raised while it runs. */
     @Nullable
-    Job nextJob(long runsEnd) {
+    Job nextJob() {
         if (marks.end() == checkedEnd) {
             return null;
         }
@@ -62,17 +62,7 @@ final class MarksFile {
         for (int i = 0; i < marks.pages.length(); i++) {
             bytes += marks.pages.get(i) == null ? 0 : pageBytes;
         }
-        long interval = bytes * LOG_BYTES_PER_BYTE;
-        if (marks.end() >= runsEnd) {
-            // The log after the last copy can't be archived.
-            interval = Math.min(interval, storage.settings.recentBytes() / 4);
-        }
-        return marks.end() - savedEnd > interval ? new Save() : null;
-    }
-
-    /** A restart reads the log from here. */
-    long savedEnd() {
-        return savedEnd;
+        return marks.end() - savedEnd > bytes * LOG_BYTES_PER_BYTE ? new Save() : null;
     }
 
     /** Whether every page that an intact header announces is intact too. */

@@ -31,7 +31,7 @@ final class Recalls {
         this.storage = storage;
         this.repair = repair;
         reader = LogReader.withArchive(storage, segments, EventBlock.MAX_LENGTH);
-        lane = new Lane(storage, "archive-recall", this::recallAll, this::onDone);
+        lane = new Lane(storage, "archive-recall", this::recallAll, this::onDone).onArchive();
     }
 
     /** {@link LogRepair#repairs} changes when it is worth reading the block again. */

@@ -2,6 +2,7 @@ package halyard.history;
 
 import halyard.runtime.Disk;
 import halyard.runtime.Loop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -10,6 +11,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 /** A running replica's folder, with the tasks that use its files, so that all can be ended at once. */
 final class Storage extends Folder {
     final Loop loop;
+    final List<Lane> archiveLanes = new ArrayList<>();
 
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private final AtomicLong namesMade = new AtomicLong();

@@ -147,6 +147,41 @@ final class ArchiveTest {
     }
 
     @Test
+    void aHungArchiveIsReportedUntilItAnswers() {
+        var replica = new Replica(10, CAPPED);
+        replica.loop.setWorkerLatency("archive", 20 * SECOND, 20 * SECOND);
+        replica.trade(1000);
+        assertThat(replica.history.isArchiveHung()).isFalse();
+        replica.world.runFor(10 * SECOND);
+        assertThat(replica.history.isArchiveHung()).isTrue();
+
+        replica.loop.setWorkerLatency(50_000, 500_000);
+        replica.world.runFor(20 * SECOND);
+        assertThat(replica.history.isArchiveHung()).isFalse();
+    }
+
+    @Test
+    void archivingDoesNotWaitForTheCountersAndTheyCatchUpFromThere() {
+        var replica = new Replica(11, CAPPED);
+        replica.trade(6000);
+        replica.sync();
+        replica.loop.kill();
+        replica.disk.delete(MarksFile.NAME);
+        replica.restart();
+        replica.loop.setWorkerLatency("archive-pages", 30 * SECOND, 30 * SECOND);
+
+        replica.trade(6000);
+        replica.sync();
+        replica.world.runFor(10 * SECOND);
+        assertThat(replica.files(MarksFile.NAME)).isEmpty();
+        assertThat(recentBytes(replica)).isLessThan(CAP);
+
+        replica.loop.setWorkerLatency(50_000, 500_000);
+        replica.await(() -> replica.disk.list().contains(MarksFile.NAME));
+        checkEverything(replica);
+    }
+
+    @Test
     void aDamagedOrLostArchiveIsWrittenAgainFromPeersUnasked() {
         Replica replica = archived(7);
         List<String> files = replica.files(Archive.PATH);

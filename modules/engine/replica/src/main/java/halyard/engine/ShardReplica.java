@@ -248,6 +248,9 @@ public final class ShardReplica implements Duty {
         if (space.isLow()) {
             return "its disk is nearly full";
         }
+        if (matcherParts.history().isArchiveHung()) {
+            return "its archive doesn't answer";
+        }
         if (matcherParts.history().isArchiveFailing()) {
             return "its archive is missing, full or damaged";
         }
