@@ -84,6 +84,7 @@
     <field name="life" id="70" type="int64" sinceVersion="4" description="The nonce of its last start that no witness covered."/>
     <field name="lifeClaimed" id="71" type="Bool" sinceVersion="4" description="It has only its witness's word that this life is its latest."/>
     <field name="lifeHeard" id="72" type="int64" sinceVersion="4" description="The receiver's latest that was more than claimed."/>
+    <field name="followsOnly" id="80" type="Bool" sinceVersion="4" description="It votes and confirms, but lacks older events and so can't lead."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

@@ -28,7 +28,10 @@ final class Archiver {
     private @Nullable Stub made;
     private @Nullable UncheckedIOException failure;
     private volatile boolean failing;
-    private int oldest;
+    /** Where the files that are not archived begin: in all of the log, and after its missing stretch. */
+private long oldest;
+
+private long oldestAfterMissing;
     private int stepBytes;
     private long lastStepNs;
     private long logEndAtLastStep;
@@ -46,15 +49,18 @@ final class Archiver {
         return failing;
     }
 
-    /** Files that reach past {@code indexedEnd} stay. Returns the next deadline. */
-    long work(long nowNs, long logEnd, long indexedEnd) {
-        long recentBytes = logEnd - segments.stubs.archivedBytes();
-        long cap = storage.settings.recentBytes();
-        if (lane.isBusy() || nowNs < retryNs || (copy == null && (recentBytes <= cap / 2 || !begin(indexedEnd)))) {
-            return Long.MAX_VALUE;
-        }
-        boolean pressed = recentBytes > cap / 4 * 3;
-        boolean quiet = logEnd - logEndAtLastStep < storage.settings.chunkBytes() / QUIET_PART;
+    /** Whether fetching more older events now would pass the cap. */
+boolean isBehindBackfill(long logEnd) {
+return recentBytes(logEnd) > storage.settings.recentBytes() / 2 && segments.missing().start() - oldest > storage.settings.segmentBytes() && !failing;
+}
+
+/** Files stay until the runs cover them. Returns the next deadline. */
+long work(long nowNs, long logEnd, Runs runs) {
+long recentBytes = recentBytes(logEnd);
+long cap = storage.settings.recentBytes();
+if (lane.isBusy() || nowNs < retryNs || (copy == null && (recentBytes <= cap / 2 || !begin(runs)))) { return Long.MAX_VALUE; }
+boolean pressed = recentBytes > cap / 4 * 3 || segments.missing().length() > 0;
+boolean quiet = logEnd - logEndAtLastStep < storage.settings.chunkBytes() / QUIET_PART;
         long dueNs = lastStepNs + (pressed ? PRESSED_REST_NS : REST_NS);
         if (nowNs < dueNs && (quiet || !pressed)) {
             return dueNs;
@@ -68,18 +74,30 @@ final class Archiver {
         return nowNs + REST_NS;
     }
 
-    private boolean begin(long indexedEnd) {
-        while (oldest + 1 < segments.count() && segments.stubs.at(segments.start(oldest)) != null) {
-            oldest++;
-        }
-        if (repair.hasGaps() || oldest + 1 >= segments.count() || segments.start(oldest + 1) > indexedEnd) {
-            return false;
-        }
-        copy = new ArchiveCopy(storage, reader, segments.start(oldest), segments.start(oldest + 1));
-        return true;
-    }
+    private long recentBytes(long logEnd) {
+return logEnd - segments.stubs.archivedBytes() - segments.missing().length();
+}
 
-    private void step() {
+private boolean begin(Runs runs) {
+oldest = firstRecentFrom(oldest);
+oldestAfterMissing = firstRecentFrom(Math.max(oldestAfterMissing, segments.missing().end()));
+return !repair.hasGaps() && (begin(oldest, runs) || begin(oldestAfterMissing, runs));
+}
+
+private boolean begin(long start, Runs runs) {
+long end = segments.endOfFileWith(start);
+if (end <= start || end > runs.coveredFrom(start)) { return false; }
+copy = new ArchiveCopy(storage, reader, start, end);
+return true;
+}
+
+private long firstRecentFrom(long from) {
+long offset = from;
+for (Stub stub = segments.stubs.at(offset); stub != null; stub = segments.stubs.at(offset)) { offset = stub.end(); }
+return offset;
+}
+
+private void step() {
         made = null;
         failure = null;
         try {

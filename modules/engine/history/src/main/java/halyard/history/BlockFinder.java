@@ -22,7 +22,7 @@ final class BlockFinder {
     private final Segments segments;
     private final LogReader reader;
     private final int spacing;
-    private final Map<Integer, Landmarks> remembered = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Long, Landmarks> remembered = new LinkedHashMap<>(16, 0.75f, true);
 
     BlockFinder(Segments segments, LogReader reader, int spacing) {
         this.segments = segments;
@@ -45,7 +45,7 @@ final class BlockFinder {
             }
         }
         for (int segment = low; segment >= 0; segment--) {
-            long found = walk(segment, position, limit);
+            long found = walk(segments.start(segment), position, limit);
             if (found >= 0) {
                 return found;
             }
@@ -55,14 +55,14 @@ final class BlockFinder {
 
     /** Throws for the first damaged block on the way to this offset. It passes an offset inside a good block. */
     void verifyThrough(long offset) {
-        walk(segments.indexOf(offset), Long.MAX_VALUE, offset + 1);
+        walk(segments.startOfFileWith(offset), Long.MAX_VALUE, offset + 1);
     }
 
-    private long walk(int segment, long position, long limit) {
-        long end = segment + 1 < segments.count() ? Math.min(limit, segments.start(segment + 1)) : limit;
-        Landmarks marks = landmarks(segment);
-        long offset = segments.start(segment);
-        long nextMark = offset;
+    private long walk(long fileStart, long position, long limit) {
+long end = Math.min(limit, segments.endOfFileWith(fileStart));
+Landmarks marks = landmarks(fileStart);
+long offset = fileStart;
+long nextMark = offset;
         for (int i = 0; i < marks.offsets.size(); i++) {
             if (marks.positions.getLong(i) <= position && marks.offsets.getLong(i) < end) {
                 offset = marks.offsets.getLong(i);
@@ -89,10 +89,10 @@ final class BlockFinder {
         return found;
     }
 
-    private Landmarks landmarks(int segment) {
+    private Landmarks landmarks(long fileStart) {
         if (remembered.size() > REMEMBERED_SEGMENTS) {
             remembered.remove(remembered.keySet().iterator().next());
         }
-        return remembered.computeIfAbsent(segment, unused -> new Landmarks());
+        return remembered.computeIfAbsent(fileStart, unused -> new Landmarks());
     }
 }

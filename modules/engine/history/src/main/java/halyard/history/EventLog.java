@@ -15,8 +15,10 @@ final class EventLog {
     final PageReads pages;
     final Recalls recalls;
     final Archiver archiver;
+final Backfill backfill;
 
     private final ArchiveScrub archiveScrub;
+private final int segmentBytes;
     private final List<Lane> archiveLanes;
     private volatile boolean archiveHung;
 
@@ -28,6 +30,8 @@ final class EventLog {
         pages = new PageReads(storage, segments, tail, repair);
         recalls = new Recalls(storage, segments, repair);
         archiver = new Archiver(storage, segments, repair);
+backfill = new Backfill(storage, segments);
+segmentBytes = storage.settings.segmentBytes();
         archiveScrub = new ArchiveScrub(storage, segments, repair);
         archiveLanes = storage.archiveLanes;
     }
@@ -37,7 +41,14 @@ final class EventLog {
         writer.startIfDue();
     }
 
-    boolean isArchiveFailing() {
+    /** It must be empty. */
+void beginAt(long offset, long digest) {
+tail.beginAt(offset);
+writer.beginAt(offset);
+backfill.begin(offset, digest);
+}
+
+boolean isArchiveFailing() {
         return archiver.isFailing() || archiveScrub.isFailing();
     }
 
@@ -46,16 +57,21 @@ final class EventLog {
     }
 
     /** Returns the next deadline. */
-    long work(long nowNs, long indexedEnd) {
+    long work(long nowNs, Runs runs) {
         writer.work(nowNs);
         pages.work();
         repair.work(nowNs);
         recalls.work(nowNs);
         watchArchive(nowNs);
-        return Math.min(archiver.work(nowNs, tail.end(), indexedEnd), archiveScrub.work(nowNs));
+if (segments.missing().length() > 0) { backfill.work(isAheadOfIndexOrArchive(runs)); }
+        return Math.min(archiver.work(nowNs, tail.end(), runs), archiveScrub.work(nowNs));
     }
 
-    private void watchArchive(long nowNs) {
+    private boolean isAheadOfIndexOrArchive(Runs runs) {
+return segments.missing().start() - runs.coveredFrom(0) > segmentBytes || (archiver.isBehindBackfill(tail.end()) && !archiveHung);
+}
+
+private void watchArchive(long nowNs) {
         boolean hung = false;
         for (int i = 0; i < archiveLanes.size(); i++) {
             hung |= archiveLanes.get(i).isBusySince(nowNs - HUNG_NS);

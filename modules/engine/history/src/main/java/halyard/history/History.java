@@ -58,7 +58,38 @@ public final class History implements AutoCloseable {
         index.add(buffer, offset, blockOffset);
     }
 
-    /** Tells of an event in the block that is being made for {@link #appendNoted}, which spares reading it again. */
+    /** Whether it is empty, and ready for {@link #beginAt}. */
+public boolean canBeginLater() { return end() == 0 && index.isIdle(); }
+
+/**
+ * Goes on from a durable checkpoint's offset, and leaves all before it to {@link #backfill}. Until that is done, a
+ * lookup that could need it is pending, and a read fails.
+ *
+ * @param digest the {@link EventDigest} at the offset
+ */
+public void beginAt(long offset, long digest) {
+if (!canBeginLater()) { throw new IllegalStateException("only an empty history can begin later"); }
+log.beginAt(offset, digest);
+index.beginAt(offset);
+}
+
+/** How much is still missing of what came before {@link #beginAt}. That outlasts a restart. */
+public long missingBytes() { return log.segments.missing().length(); }
+
+/** The offset of the next block that {@link #backfill} takes. */
+public long backfillOffset() { return log.backfill.wanted(); }
+
+public long backfillEnd() { return log.segments.missing().end(); }
+
+/** Takes one intact block. It is always accepted, even while {@link #isBackfillBackedUp}. */
+public void backfill(DirectBuffer buffer, int offset, int length) { log.backfill.take(buffer, offset, length); }
+
+public boolean isBackfillBackedUp() { return log.backfill.isBackedUp(); }
+
+/** Whether the blocks that were fetched don't lead to the checkpoint's digest. The history then never gets whole. */
+public boolean isBackfillForeign() { return log.backfill.isForeign(); }
+
+/** Tells of an event in the block that is being made for {@link #appendNoted}, which spares reading it again. */
     public void note(Action action, Result result, int startInBlock) {
         index.noted().addAction(action, result, Place.of(end(), startInBlock, 0));
     }
@@ -88,19 +119,19 @@ public final class History implements AutoCloseable {
 
     /** Whether the disk or the index is so far behind that more blocks would break the memory cap. */
     public boolean isBackedUp() {
-        return index.isBackedUp();
+        return index.isBackedUp() || !log.backfill.isRecorded();
     }
 
     /** Call it every turn. Returns the time by which it wants another. */
     public long work(long nowNs) {
-        long deadlineNs = Math.min(log.work(nowNs, index.indexedEnd()), nowNs + IDLE_TURN_NS);
+        long deadlineNs = Math.min(log.work(nowNs, index.runs), nowNs + IDLE_TURN_NS);
         log.tail.dropBefore(Math.min(index.indexedEnd(), end() - storage.settings.keptTailBytes()));
         return Math.min(index.work(nowNs), deadlineNs);
     }
 
     /** Call it in place of {@link #work} while the disk is full. It only archives, which gives space back. */
     public long makeRoom(long nowNs) {
-        return Math.min(log.archiver.work(nowNs, end(), index.indexedEnd()), nowNs + IDLE_TURN_NS);
+        return Math.min(log.archiver.work(nowNs, end(), index.runs), nowNs + IDLE_TURN_NS);
     }
 
     /** A merge needs as much disk again as its runs have. Without merges, lookups get slower and stay right. */

@@ -52,7 +52,14 @@ final class IdFilter {
                 Integer.numberOfTrailingZeros(settings.slabBytes() / LINE_BYTES));
     }
 
-    View view() {
+    /** Unloads it, so that it rules nothing out until the runs are whole. No job may be under way. */
+void clear() {
+view = new View(new Slab[view.directory.length], view.lineBits);
+slabCount = 0;
+nextHash = 0;
+}
+
+View view() {
         return view;
     }
 

@@ -13,12 +13,13 @@ final class IdIndex {
     final Landmarks landmarks;
 
     private final Tail tail;
+private final Segments segments;
     private final IdHasher hasher;
     private final EntryScanner scanner;
     private final EntryScanner noted;
     private final PlaceReader tailReader;
     private final RecentIds recent;
-    private final Runs runs;
+    final Runs runs;
     private final Indexer indexer;
     private final Merger merger;
     boolean mergesHeld;
@@ -36,6 +37,7 @@ final class IdIndex {
 
     IdIndex(Storage storage, EventLog log, long hashSeed) {
         tail = log.tail;
+segments = log.segments;
         landmarks = new Landmarks(storage.settings);
         hasher = new IdHasher(hashSeed, storage.settings.hashBits());
         scanner = new EntryScanner(hasher, null);
@@ -63,7 +65,16 @@ final class IdIndex {
         }
     }
 
-    /** Indexes the block that was just appended to the tail. */
+    boolean isIdle() { return indexer.isIdle(); }
+
+/** For an empty log that now begins later. Every lookup that misses is pending until all before has been indexed. */
+void beginAt(long offset) {
+indexer.beginAt(offset);
+recent.startAt(offset);
+renewScreen();
+}
+
+/** Indexes the block that was just appended to the tail. */
     void add(DirectBuffer buffer, int block, long blockOffset) {
         boolean lacksInstrument = scanner.instrument() == 0 && EventBlock.continuesGroup(buffer, block);
         scanner.scan(buffer, block, blockOffset);
@@ -197,7 +208,8 @@ final class IdIndex {
         finishPrefetches();
         recent.release(runs.end());
         renewScreen();
-        long deadlineNs = Math.min(indexer.work(nowNs), mergesHeld ? Long.MAX_VALUE : merger.work(nowNs, tail.end()));
+        long logBytes = tail.end() - segments.missing().length();
+long deadlineNs = Math.min(indexer.work(nowNs), mergesHeld ? Long.MAX_VALUE : merger.work(nowNs, logBytes));
         runs.work();
         return Math.min(deadlineNs, probes.work(nowNs));
     }

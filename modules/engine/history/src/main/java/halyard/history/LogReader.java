@@ -5,7 +5,7 @@ import halyard.runtime.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,8 @@ final class LogReader implements BlockSource {
     private final boolean readsArchive;
     private @Nullable PackedFile format;
     private final @Nullable DiskFile[] files = new DiskFile[OPEN_FILES];
-    private final int[] segmentOfFile = new int[OPEN_FILES];
+    private final long[] startOfFile = new long[OPEN_FILES];
+private int nextSlot;
     private @Nullable IoBuffer window;
     private @Nullable EventBlock checker;
     private long windowStart;
@@ -51,9 +52,10 @@ final class LogReader implements BlockSource {
         if (at >= 0 && at < windowLength && isIntact((int) at)) {
             return (int) at;
         }
-        int segment = segments.indexOf(offset);
-        windowStart = offset;
-        windowLength = file(segment).read(segments.positionInFile(segment, offset), window().range(0, readAhead));
+        long segment = segments.startOfFileWith(offset);
+if (segment < 0 || segments.missing().includes(offset)) { throw new DamageException(offset); }
+windowStart = offset;
+        windowLength = file(segment).read(Segments.positionInFile(segment, offset), window().range(0, readAhead));
         if (isIntact(0)) {
             return 0;
         }
@@ -107,30 +109,29 @@ final class LogReader implements BlockSource {
     /** Durably writes good copies over those of the blocks from an offset that are bad in the files. */
     void mend(long offset, byte[] copies) {
         var blocks = new UnsafeBuffer(copies);
-        var written = new IntHashSet();
+        var written = new LongHashSet();
         for (int at = 0; at < copies.length; at += EventBlock.length(blocks, at)) {
             var block = ByteBuffer.wrap(copies, at, EventBlock.length(blocks, at));
             try {
                 windowLength = 0;
                 load(offset + at);
             } catch (DamageException e) {
-                int segment = segments.indexOf(offset + at);
+                long segment = segments.startOfFileWith(offset + at);
                 Stub stub = segments.stubs.at(offset + at);
                 if (stub != null) {
                     segments.stubs.patch(stub, offset + at, block);
                 } else {
-                    file(segment).write(segments.positionInFile(segment, offset + at), block);
+                    file(segment).write(Segments.positionInFile(segment, offset + at), block);
                     written.add(segment);
                 }
             }
         }
-        written.forEachInt(segment -> file(segment).sync());
+        written.forEachLong(segment -> file(segment).sync());
     }
 
     void close() {
-        for (int i = 0; i < OPEN_FILES; i++) {
-            close(i);
-        }
+        for (int i = 0; i < OPEN_FILES; i++) { close(i); }
+nextSlot = 0;
     }
 
     private void close(int slot) {
@@ -141,19 +142,20 @@ final class LogReader implements BlockSource {
         }
     }
 
-    private DiskFile file(int segment) {
-        int slot = segment % OPEN_FILES;
-        DiskFile file = files[slot];
-        if (file == null || segmentOfFile[slot] != segment) {
-            close(slot);
-            file = segments.open(segment);
-            files[slot] = file;
-            segmentOfFile[slot] = segment;
-        }
-        return file;
-    }
+    private DiskFile file(long start) {
+for (int slot = 0; slot < OPEN_FILES; slot++) {
+DiskFile file = files[slot];
+if (file != null && startOfFile[slot] == start) { return file; }
+}
+close(nextSlot);
+DiskFile file = segments.open(start);
+files[nextSlot] = file;
+startOfFile[nextSlot] = start;
+nextSlot = (nextSlot + 1) % OPEN_FILES;
+return file;
+}
 
-    private IoBuffer window() {
+private IoBuffer window() {
         if (window == null) {
             window = folder.allocate(readAhead);
         }

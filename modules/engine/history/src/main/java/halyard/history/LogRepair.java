@@ -67,8 +67,7 @@ final class LogRepair {
 
     /** One block is named at a time. Others are found again after its repair. */
     void report(long offset) {
-        if (damagedOffset < 0) {
-            damagedOffset = offset;
+        if (damagedOffset < 0 && !segments.missing().includes(offset)) { damagedOffset = offset;
             storage.loop.log("history: the block at offset " + offset + " is damaged");
             if (offset >= tail.start()) {
                 int block = tail.load(offset);
@@ -86,8 +85,9 @@ final class LogRepair {
         long first = at + damagedOffset - offset;
         boolean found = false;
         int end = at;
+long limit = Math.min(writer.durableEnd(), segments.unbrokenEnd(damagedOffset));
         while (checker.isIntact(blocks, end, at + length)
-                && offset + end - at + EventBlock.length(blocks, end) <= writer.durableEnd()) {
+                && offset + end - at + EventBlock.length(blocks, end) <= limit) {
             found |= end == first;
             end += EventBlock.length(blocks, end);
         }
@@ -110,8 +110,10 @@ final class LogRepair {
             scrubLimit = Math.min(gaps.element().end(), scrubbed + storage.settings.chunkBytes());
             lane.start();
         } else if (damagedOffset < 0 && nowNs >= scrubDueNs) {
-            if (scrubbed < writer.durableEnd()) {
-                scrubLimit = Math.min(writer.durableEnd(), scrubbed + storage.settings.chunkBytes() / 2);
+            if (segments.missing().includes(scrubbed)) { scrubbed = segments.missing().end(); }
+if (scrubbed < writer.durableEnd()) {
+long end = Math.min(writer.durableEnd(), segments.unbrokenEnd(scrubbed));
+scrubLimit = Math.min(end, scrubbed + storage.settings.chunkBytes() / 2);
                 scrubDueNs = nowNs + SCRUB_STEP_NS;
                 lane.start();
             } else {

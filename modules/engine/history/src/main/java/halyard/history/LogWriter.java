@@ -40,7 +40,10 @@ final class LogWriter {
         return durableEnd;
     }
 
-    void sync(Runnable then) {
+    /** The log must be empty. */
+void beginAt(long offset) { durableEnd = offset; }
+
+void sync(Runnable then) {
         if (afterSync != null) {
             throw new IllegalStateException("history is already being synced");
         }
@@ -86,22 +89,23 @@ final class LogWriter {
 
     private void write() {
         DiskFile target = fileWithRoom();
+long fileStart = segments.startOfFileWith(durableEnd);
         long offset = durableEnd;
         for (int i = 0; i < chunks.size(); i++) {
             Tail.Chunk chunk = chunks.get(i);
             long end = i + 1 < chunks.size() ? chunk.end() : writingEnd; // The last chunk may still be growing.
             ByteBuffer bytes = chunk.memory.range((int) (offset - chunk.start), (int) (end - offset));
-            target.write(segments.positionInFile(segments.count() - 1, offset), bytes);
+            target.write(Segments.positionInFile(fileStart, offset), bytes);
             offset = end;
         }
         target.sync();
     }
 
     private DiskFile fileWithRoom() {
-        int last = segments.count() - 1;
-        if (last < 0
+        long last = segments.startOfFileWith(durableEnd);
+if (last < segments.missing().end()
                 || segments.stubs.end() == durableEnd
-                || durableEnd - segments.start(last) >= storage.settings.segmentBytes()) {
+                || durableEnd - last >= storage.settings.segmentBytes()) {
             if (file != null) {
                 storage.close(file);
             }

@@ -14,6 +14,7 @@ final class PageReads {
 
     private final Storage storage;
     private final Tail tail;
+private final Segments segments;
     private final ArrayDeque<Request> fresh = new ArrayDeque<>();
     private final MutableDirectBuffer memoryPage = new ExpandableArrayBuffer();
     private final FilePages recent;
@@ -22,6 +23,7 @@ final class PageReads {
     PageReads(Storage storage, Segments segments, Tail tail, LogRepair repair) {
         this.storage = storage;
         this.tail = tail;
+this.segments = segments;
         archived = new FilePages(storage, segments, repair, null);
         recent = new FilePages(storage, segments, repair, archived);
     }
@@ -35,7 +37,7 @@ final class PageReads {
         for (int left = fresh.size(); left > 0; left--) {
             Request request = fresh.remove();
             long offset = request.position > 0 && tail.end() > 0 ? tail.find(request.position) : request.offset;
-            if (offset < tail.start() && tail.start() > 0 && request.offset >= 0) {
+            if (offset < tail.start() && tail.start() > 0 && request.offset >= 0 && !mayNeedMissing(request)) {
                 recent.add(request);
             } else {
                 storage.loop.wake(); // The caller may already have done its part of this turn.
@@ -46,7 +48,12 @@ final class PageReads {
         archived.work(tail.start());
     }
 
-    private int copyFromTail(long offset, int maxLength) {
+    private boolean mayNeedMissing(Request request) {
+Missing missing = segments.missing();
+return request.position > 0 ? missing.length() > 0 : missing.includes(request.offset);
+}
+
+private int copyFromTail(long offset, int maxLength) {
         int length = tail.copy(offset, memoryPage, 0, maxLength);
         if (length == 0 && offset < tail.end()) {
             int block = tail.load(offset);

@@ -29,34 +29,54 @@ final class Segments {
     private final Folder folder;
     private final List<Gap> gaps = new ArrayList<>();
     private volatile long[] starts = {};
+private volatile Missing missing = Missing.NOTHING;
 
     Segments(Folder folder) {
         this.folder = folder;
         stubs = new Stubs(folder);
     }
 
-    int count() {
-        return starts.length;
-    }
+    int count() { return starts.length; }
 
-    long start(int index) {
-        return starts[index];
-    }
+/** An index holds only until a {@link Backfill} adds a file, so a helper thread goes by {@link #startOfFileWith}. */
+long start(int index) { return starts[index]; }
 
-    int indexOf(long offset) {
-        int found = Arrays.binarySearch(starts, offset);
-        return found >= 0 ? found : -found - 2;
-    }
+int indexOf(long offset) { return indexIn(starts, offset); }
 
-    DiskFile open(int index) {
-        return folder.open(name(start(index)));
-    }
+/** The start of the last file that begins at or before an offset, or -1. */
+long startOfFileWith(long offset) {
+long[] now = starts;
+int index = indexIn(now, offset);
+return index < 0 ? -1 : now[index];
+}
 
-    long positionInFile(int index, long offset) {
-        return FileHeader.LENGTH + offset - start(index);
-    }
+/** Where the file with an offset ends. The last has no end yet. */
+long endOfFileWith(long offset) {
+long[] now = starts;
+int next = indexIn(now, offset) + 1;
+return Math.min(next < now.length ? now[next] : Long.MAX_VALUE, unbrokenEnd(offset));
+}
 
-    /** Adds an empty file at the end. Only the log's writer may. */
+private static int indexIn(long[] starts, long offset) {
+int found = Arrays.binarySearch(starts, offset);
+return found >= 0 ? found : -found - 2;
+}
+
+Missing missing() { return missing; }
+
+void setMissing(Missing now) { missing = now; }
+
+/** How far the log goes on from an offset before it reaches the {@link #missing} stretch. */
+long unbrokenEnd(long offset) {
+Missing now = missing;
+return offset < now.end() && now.length() > 0 ? now.start() : Long.MAX_VALUE;
+}
+
+DiskFile open(long start) { return folder.open(name(start)); }
+
+static long positionInFile(long start, long offset) { return FileHeader.LENGTH + offset - start; }
+
+/** Adds an empty file at the end. Only the log's writer may. */
     DiskFile create(long start) {
         DiskFile file = folder.open(name(start));
         FileHeader.write(file, start);
@@ -70,11 +90,15 @@ final class Segments {
      * durably cut off. Before it, a stretch that is missing becomes one of the {@link #gaps}.
      */
     long recover(long syncedOffset) {
+missing = Missing.load(folder.disk, syncedOffset);
         List<String> names = names();
         List<Found> found = new ArrayList<>();
         long size = 0;
         for (String name : names) {
-            Found file = examine(name);
+if (missing.includes(startOf(name))) {
+continue; // It was fetched, but not yet recorded.
+}
+Found file = examine(name);
             if (file.end > file.start && file.start <= Math.max(size, syncedOffset)) {
                 found.add(file);
                 add(file.start);
@@ -83,7 +107,8 @@ final class Segments {
                 stubs.dropFrom(file.start);
             }
         }
-        long end = intactEnd(syncedOffset <= size ? syncedOffset : count() == 0 ? 0 : start(count() - 1), size);
+        long sure = syncedOffset <= size ? syncedOffset : count() == 0 ? 0 : start(count() - 1);
+long end = intactEnd(Math.max(sure, missing.end()), size);
         starts = Arrays.copyOf(starts, indexOf(end - 1) + 1);
         stubs.dropFrom(end);
         for (int i = names.size() - 1; i >= 0; i--) {
@@ -92,14 +117,20 @@ final class Segments {
                 folder.disk.delete(names.get(i));
             }
         }
-        findGaps(found.subList(0, count()), end);
+        List<Found> kept = found.subList(0, count());
+findGaps(kept, 0, missing.start());
+findGaps(kept, missing.end(), end);
+for (Gap gap : gaps) {
+writeHeader(gap.start, LACKS_BLOCKS);
+add(gap.start);
+}
         if (!names.isEmpty()) {
             folder.disk.syncFolder();
         }
-        if (end > 0) {
+        if (end > missing.end()) {
             // What a killed process wrote may so far be only in the page cache.
-            DiskFile last = open(count() - 1);
-            last.truncate(Math.min(last.size(), positionInFile(count() - 1, end)));
+            DiskFile last = open(start(count() - 1));
+            last.truncate(Math.min(last.size(), positionInFile(start(count() - 1), end)));
             last.sync();
             folder.close(last);
         }
@@ -118,12 +149,12 @@ final class Segments {
 
     /** Looks at the file too, for a reader outside the replica, which is not told when one is archived. */
     @Nullable
-    Stub stubOf(int index, DiskFile file) {
-        Stub known = stubs.at(start(index));
-        return known != null ? known : Stubs.describedBy(FileHeader.read(file, name(start(index))), start(index));
-    }
+    Stub stubOf(long start, DiskFile file) {
+Stub known = stubs.at(start);
+return known != null ? known : Stubs.describedBy(FileHeader.read(file, name(start)), start);
+}
 
-    /** Takes up the files that have appeared, as they are, for a reader that must change nothing. */
+/** Takes up the files that have appeared, as they are, for a reader that must change nothing. */
     void survey() {
         starts = names().stream().mapToLong(Segments::startOf).toArray();
     }
@@ -176,12 +207,11 @@ final class Segments {
         return new Found(start, header[0] == start ? start + length : start, header[1] == LACKS_BLOCKS);
     }
 
-    private void findGaps(List<Found> files, long end) {
-        long firstStart = files.isEmpty() ? 0 : files.get(0).start;
-        if (firstStart > 0) {
-            gaps.add(new Gap(0, firstStart));
-        }
-        for (int i = 0; i < files.size(); i++) {
+    private void findGaps(List<Found> all, long from, long end) {
+List<Found> files = all.stream().filter(file -> file.start >= from && file.start < end).toList();
+long firstStart = files.isEmpty() ? end : files.get(0).start;
+if (firstStart > from) { gaps.add(new Gap(from, firstStart)); }
+for (int i = 0; i < files.size(); i++) {
             Found file = files.get(i);
             long next = i + 1 < files.size() ? files.get(i + 1).start : end;
             if (file.lacksBlocks || file.end < next) {
@@ -190,16 +220,9 @@ final class Segments {
                 gaps.add(new Gap(endsWell ? file.end : file.start, next));
             }
         }
-        for (Gap gap : gaps) {
-            writeHeader(gap.start, LACKS_BLOCKS);
         }
-        starts = LongStream.concat(Arrays.stream(starts), gaps.stream().mapToLong(Gap::start))
-                .distinct()
-                .sorted()
-                .toArray();
-    }
 
-    private void writeHeader(long start, long state) {
+private void writeHeader(long start, long state) {
         DiskFile file = folder.open(name(start));
         FileHeader.write(file, start, state);
         file.sync();
@@ -217,13 +240,17 @@ final class Segments {
         }
     }
 
-    private void add(long start) {
-        long[] longer = Arrays.copyOf(starts, count() + 1);
-        longer[count()] = start;
-        starts = longer;
-    }
+    synchronized void add(long start) {
+int before = indexOf(start);
+if (before < 0 || start(before) != start) {
+long[] longer = Arrays.copyOf(starts, count() + 1);
+System.arraycopy(starts, before + 1, longer, before + 2, count() - before - 1);
+longer[before + 1] = start;
+starts = longer;
+}
+}
 
-    static String name(long start) {
+static String name(long start) {
         return PREFIX + FileHeader.inName(start);
     }
 }

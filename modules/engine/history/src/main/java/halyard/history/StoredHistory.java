@@ -37,8 +37,8 @@ public final class StoredHistory implements AutoCloseable {
         end = 0;
         if (segments.count() > 0) {
             int last = segments.count() - 1;
-            DiskFile file = segments.open(last);
-            Stub stub = segments.stubOf(last, file);
+            DiskFile file = segments.open(segments.start(last));
+            Stub stub = segments.stubOf(segments.start(last), file);
             end = stub != null ? stub.end() : segments.start(last) + Math.max(0, file.size() - FileHeader.LENGTH);
             folder.close(file);
         }
@@ -68,8 +68,8 @@ public final class StoredHistory implements AutoCloseable {
             return end - offset < EventBlock.HEADER_LENGTH;
         }
         var header = ByteBuffer.allocate(EventBlock.HEADER_LENGTH);
-        DiskFile file = segments.open(segments.count() - 1);
-        file.read(segments.positionInFile(segments.count() - 1, offset), header);
+        DiskFile file = segments.open(segments.start(segments.count() - 1));
+        file.read(Segments.positionInFile(segments.start(segments.count() - 1), offset), header);
         folder.close(file);
         int length = EventBlock.length(new UnsafeBuffer(header), 0);
         return length <= EventBlock.MAX_LENGTH && length > end - offset;
@@ -94,9 +94,9 @@ public final class StoredHistory implements AutoCloseable {
         if (index < 0) {
             return Segments.name(0);
         }
-        DiskFile file = segments.open(index);
-        boolean past = segments.positionInFile(index, offset) >= file.size();
-        Stub stub = segments.stubOf(index, file);
+        DiskFile file = segments.open(segments.start(index));
+        boolean past = Segments.positionInFile(segments.start(index), offset) >= file.size();
+        Stub stub = segments.stubOf(segments.start(index), file);
         folder.close(file);
         if (stub != null) {
             return offset < stub.end() ? Archive.PATH + stub.nameInArchive() : Segments.name(offset);
@@ -114,7 +114,7 @@ public final class StoredHistory implements AutoCloseable {
         return IntStream.range(0, segments.indexOf(offset - 1) + 1)
                 .mapToObj(index -> new Part(
                         Segments.name(segments.start(index)),
-                        segments.positionInFile(index, Math.min(offset, nextFileAfter(segments.start(index))))))
+                        Segments.positionInFile(segments.start(index), Math.min(offset, nextFileAfter(segments.start(index))))))
                 .toList();
     }
 
@@ -126,7 +126,7 @@ public final class StoredHistory implements AutoCloseable {
         List<String> needed = new ArrayList<>();
         for (int index = 0; index <= segments.indexOf(offset - 1); index++) {
             try (DiskFile file = copy.open(Segments.name(segments.start(index)))) {
-                Stub stub = segments.stubOf(index, file);
+                Stub stub = segments.stubOf(segments.start(index), file);
                 if (stub == null) {
                     continue;
                 }
@@ -149,7 +149,7 @@ public final class StoredHistory implements AutoCloseable {
         for (int block = find(offset); offset < limit && block >= 0; block = find(offset)) {
             byte[] bytes = new byte[EventBlock.length(buffer(), block)];
             buffer().getBytes(block, bytes);
-            file.write(segments.positionInFile(index, offset), ByteBuffer.wrap(bytes));
+            file.write(Segments.positionInFile(segments.start(index), offset), ByteBuffer.wrap(bytes));
             offset += bytes.length;
         }
     }
@@ -158,8 +158,8 @@ public final class StoredHistory implements AutoCloseable {
     public long archivedBytes() {
         long bytes = 0;
         for (int index = 0; index < segments.count(); index++) {
-            DiskFile file = segments.open(index);
-            Stub stub = segments.stubOf(index, file);
+            DiskFile file = segments.open(segments.start(index));
+            Stub stub = segments.stubOf(segments.start(index), file);
             bytes += stub == null ? 0 : stub.end() - stub.start();
             folder.close(file);
         }
@@ -180,7 +180,7 @@ public final class StoredHistory implements AutoCloseable {
         List<String> bad = new ArrayList<>();
         for (int i = 0; i < segments.count(); i++) {
             String name = Segments.name(segments.start(i));
-            DiskFile file = segments.open(i);
+            DiskFile file = segments.open(segments.start(i));
             boolean justMade = i == segments.count() - 1 && file.size() <= FileHeader.LENGTH;
             long[] header = FileHeader.read(file, name);
             if (!justMade && (header == null || header[0] != segments.start(i))) {

@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.history.EventDigest;
 import halyard.book.Books;
 import halyard.book.FillListener;
 import halyard.events.EventBlock;
@@ -110,6 +111,6 @@ final class BatchMatcher {
         long offset = state.historyOffset;
         state.historyOffset += length; // First, because the sink may send the block on at once.
         sink.onBlock(block, length, offset);
-        state.eventDigest = MatchedState.digestAfter(state.eventDigest, EventBlock.checksum(block, 0));
+        state.eventDigest = EventDigest.after(state.eventDigest, EventBlock.checksum(block, 0));
     }
 }

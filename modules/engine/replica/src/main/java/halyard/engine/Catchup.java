@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.history.History;
 import halyard.orders.Site;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ final class Catchup {
     private final Checkpoints checkpoints;
     private final Need copy = new Need();
     private final Need repair = new Need();
+private final Need backfill = new Need();
     private long lastDamaged = -1;
 
     Catchup(MatcherParts parts, Checkpoints checkpoints) {
@@ -34,8 +36,17 @@ final class Catchup {
         if (damaged >= 0 && repair.isFree(nowNs)) {
             repair.call = new HistoryRepair(parts, repair.nextPeer(), damaged);
         }
-        return Math.min(copy.work(nowNs), repair.work(nowNs));
-    }
+        return Math.min(fetchOlderEvents(nowNs), Math.min(copy.work(nowNs), repair.work(nowNs))); }
+
+private long fetchOlderEvents(long nowNs) {
+History history = parts.history();
+if (history.isBackfillForeign() && !parts.sequencer().isDiverged()) {
+parts.sequencer().diverge("its peers' older events are not those of its checkpoint");
+} else if (history.backfillOffset() < history.backfillEnd() && backfill.isFree(nowNs)) {
+backfill.call = new BackfillCopy(parts, backfill.nextPeer());
+}
+return backfill.work(nowNs);
+}
 
     private final class Need {
         @Nullable

@@ -1,5 +1,7 @@
 package halyard.engine;
 
+import java.util.List;
+import java.util.ArrayList;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
 import halyard.runtime.DiskFile;
@@ -13,13 +15,19 @@ import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** For a replica that no peer's journal reaches back to: copies a checkpoint and the history up to it, and jumps there. */
+/**
+ * For a replica that no peer's journal reaches back to: copies a checkpoint and the history up to it, and jumps there.
+ *
+ * <p>An empty one jumps first, and leaves the history to a {@link BackfillCopy}, if both peers hold all of that. So what
+ * it lacks has two copies without it, and it may count as a copy of all that follows.
+ */
 final class CheckpointCopy extends HistoryCopy {
     private static final String NAME = "checkpoint.copy";
 
     private final Checkpoints checkpoints;
     private final long hashSeed;
     private final HistoryProof proof;
+private final List<HistoryHolder> holders = new ArrayList<>();
     private long fileLength = Long.MAX_VALUE;
     private long historyOffset = Long.MAX_VALUE;
 
@@ -37,11 +45,15 @@ final class CheckpointCopy extends HistoryCopy {
         this.checkpoints = checkpoints;
         proof = new HistoryProof(parts, this);
         hashSeed = parts.loop().random().nextLong();
+for (Site site : Site.values()) {
+if (site != parts.site() && parts.history().end() == 0) { holders.add(new HistoryHolder(parts, site)); }
+}
         parts.loop().log("copies a checkpoint from " + peer);
     }
 
     @Override
     boolean isOver() {
+if (super.isOver()) { holders.forEach(PeerCall::end); }
         if (super.isOver() && tasks == 0 && file != null) {
             onWorker(this::closeFile, () -> {});
         }
@@ -67,10 +79,14 @@ final class CheckpointCopy extends HistoryCopy {
                     .upTo(requested)
                     .limit());
         }
-        if (proof.isDone()) {
-            super.proceed(nowNs);
-        }
-    }
+        holders.forEach(holder -> holder.work(nowNs));
+if (mayJumpFirst()) {
+if (parts.history().canBeginLater() && holders.stream().allMatch(holder -> holder.holdsAllBefore(historyOffset))) { onGoalReached(); }
+} else if (proof.isDone()) { super.proceed(nowNs); } }
+
+private boolean mayJumpFirst() {
+return parts.history().end() == 0 && holders.stream().noneMatch(PeerCall::isOver);
+}
 
     @Override
     void onMessage(int templateId, DirectBuffer frame) {
@@ -109,7 +125,11 @@ final class CheckpointCopy extends HistoryCopy {
         checkpoints.install(NAME, state.journalOffset, state.historyOffset, fileLength, () -> {
             tasks--;
             if (state.journalOffset > parts.matcher().offset()) {
-                parts.sequencer().adopt(state.anchor());
+                if (parts.history().canBeginLater()) {
+parts.history().beginAt(state.historyOffset, state.eventDigest);
+parts.loop().log("leaves " + state.historyOffset + " bytes of older events for later");
+}
+parts.sequencer().adopt(state.anchor());
                 parts.matcher().jumpTo(state);
                 parts.loop().log("jumps to position " + state.position);
             }

@@ -30,26 +30,33 @@ class HistoryCopy extends PeerCall {
         return parts.matcher().state().historyOffset;
     }
 
-    void onGoalReached() {
+    /** The offset of the next block that is needed. */
+long reached() { return parts.history().end(); }
+
+boolean isBackedUp() { return parts.history().isBackedUp(); }
+
+void take(DirectBuffer frame, int block, int length) { parts.history().append(frame, block, length); }
+
+void onGoalReached() {
         end();
     }
 
     @Override
     void proceed(long nowNs) {
-        History history = parts.history();
-        if (history.end() >= goal()) {
+        
+        if (reached() >= goal()) {
             onGoalReached();
             return;
         }
-        long granted = Math.max(upTo, history.end());
-        long wanted = Math.min(goal(), Math.min(history.end() + window, granted + window / 4));
-        if (wanted > granted && nowNs >= nextGrantNs && !history.isBackedUp()) {
+        long granted = Math.max(upTo, reached());
+        long wanted = Math.min(goal(), Math.min(reached() + window, granted + window / 4));
+        if (wanted > granted && nowNs >= nextGrantNs && !isBackedUp()) {
             nextGrantNs = nowNs + (wanted - granted) * 1_000_000 / BYTES_PER_MS;
-            nextOffset = upTo == 0 ? history.end() : nextOffset;
+            nextOffset = upTo == 0 ? reached() : nextOffset;
             upTo = wanted;
             send(new CopyHistoryEncoder()
                     .wrapAndApplyHeader(claim(), 0, header)
-                    .historyOffset(history.end())
+                    .historyOffset(reached())
                     .upTo(upTo)
                     .limit());
         }
@@ -58,7 +65,7 @@ class HistoryCopy extends PeerCall {
     @Override
     boolean isServedBy(ReplicaStatusDecoder status) {
         return super.isServedBy(status)
-                && status.historyOffset() + status.lagBytes() > parts.history().end();
+                && status.historyOffset() + status.lagBytes() > reached();
     }
 
     @Override
@@ -74,8 +81,8 @@ class HistoryCopy extends PeerCall {
         }
         nextOffset += frame.capacity() - first;
         for (int block = first; block < frame.capacity(); block += EventBlock.length(frame, block)) {
-            if (events.historyOffset() + block - first == parts.history().end()) {
-                parts.history().append(frame, block, EventBlock.length(frame, block));
+            if (events.historyOffset() + block - first == reached()) {
+                take(frame, block, EventBlock.length(frame, block));
             }
         }
     }

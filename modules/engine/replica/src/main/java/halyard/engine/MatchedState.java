@@ -29,11 +29,6 @@ final class MatchedState {
         return new MatchedState(new Books(hashSeed), new Long2LongHashMap(0));
     }
 
-    /** The event digest after one more block. */
-    static long digestAfter(long digest, int blockChecksum) {
-        return (digest ^ blockChecksum) * 0x9E3779B97F4A7C15L + 1;
-    }
-
     Anchor anchor() {
         return new Anchor(journalOffset, journalChecksum, journalEpoch);
     }

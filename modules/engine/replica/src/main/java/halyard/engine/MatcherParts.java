@@ -29,6 +29,6 @@ record MatcherParts(
         return standing.hasCaughtUp()
                 && !standing.standsAside()
                 && !sequencer.isDiverged()
-                && matcher.hasWholeHistory();
+                && matcher.hasWholeHistory() && history.missingBytes() == 0;
     }
 }

@@ -175,7 +175,8 @@ final class MatchingStage implements Duty {
         progress.journalOffset = state.journalOffset;
         progress.position = state.position;
         progress.historyOffset = state.historyOffset;
-        progress.hasWholeHistory = matcher.hasWholeHistory();
+        progress.missingBytes = parts.history().missingBytes();
+progress.hasWholeHistory = matcher.hasWholeHistory() && progress.missingBytes == 0;
         progress.replayFrom = checkpoints.journalOffset();
         progress.neededByCopiesFrom = Long.MAX_VALUE;
         for (int i = 0; i < followers.size(); i++) {

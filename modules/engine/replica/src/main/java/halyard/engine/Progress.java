@@ -5,7 +5,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
 final class Progress {
-    static final int ENCODED_LENGTH = 9 * Long.BYTES;
+    static final int ENCODED_LENGTH = 10 * Long.BYTES;
 
     /** The end of the last batch that was matched. */
     long journalOffset;
@@ -14,6 +14,8 @@ final class Progress {
     long historyOffset;
     /** Whether the history has all that was matched. */
     boolean hasWholeHistory;
+/** The older events that an emptied replica has yet to fetch. */
+long missingBytes;
     /** Where a restart would begin to replay. */
     long replayFrom;
     /** What a peer will need of the journal once it has the checkpoint that it is copying. */
@@ -35,6 +37,7 @@ final class Progress {
         out.putLong(48, instrumentLimit);
         out.putLong(56, questionsSeen);
         out.putLong(64, questionsEnded);
+out.putLong(72, missingBytes);
     }
 
     void read(DirectBuffer in) {
@@ -47,5 +50,6 @@ final class Progress {
         instrumentLimit = (int) in.getLong(48);
         questionsSeen = in.getLong(56);
         questionsEnded = in.getLong(64);
+missingBytes = in.getLong(72);
     }
 }

@@ -65,7 +65,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
         return state.journalOffset;
     }
 
-    /** Whether the history has all that was matched. After damage it may not, until a peer has filled it. */
+    /** Whether the history reaches as far as was matched. After damage it may not, until a peer has filled it. */
     boolean hasWholeHistory() {
         return history.end() >= state.historyOffset;
     }

@@ -124,7 +124,8 @@ public final class ShardReplica implements Duty {
     public long work(long nowNs) {
         journal.poll();
         sequencer.seal();
-        replication.decide(nowNs, matcher.offset());
+        replication.setFollowsOnly(matcher.progress.missingBytes > 0);
+replication.decide(nowNs, matcher.offset());
         feedMatcher(nowNs);
         long deadline = replication.act(nowNs);
 
@@ -241,7 +242,10 @@ public final class ShardReplica implements Duty {
         if (!note.isEmpty()) {
             return note;
         }
-        String refusals = room.note();
+        if (matcher.progress.missingBytes > 0) {
+return "counts as a copy, and has " + ((matcher.progress.missingBytes >> 20) + 1) + " MB of older events to fetch before it serves";
+}
+String refusals = room.note();
         if (!refusals.isEmpty()) {
             return refusals;
         }

@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.history.EventDigest;
 import halyard.book.OrderFilter;
 import halyard.events.EventWriter;
 import halyard.journal.Anchor;
@@ -42,7 +43,7 @@ public final class StoredState {
 
     /** The digest of all events, once a block with this checksum has followed them. It starts at 0. */
     public static long digestAfter(long digest, int blockChecksum) {
-        return MatchedState.digestAfter(digest, blockChecksum);
+        return EventDigest.after(digest, blockChecksum);
     }
 
     public Anchor anchor() {

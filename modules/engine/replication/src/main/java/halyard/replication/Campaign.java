@@ -92,7 +92,7 @@ final class Campaign {
     }
 
     private void poll(long nowNs) {
-        if (self.life.isClaimed()
+        if (self.life.isClaimed() || self.followsOnly
                 || precedence.awaitsCopy(nowNs)
                 || self.silenceNs(nowNs) < timeouts.takeoverNs()
                 || !couldWin(nowNs)) {

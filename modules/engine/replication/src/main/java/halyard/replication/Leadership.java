@@ -101,7 +101,11 @@ final class Leadership {
     }
 
     /** Whether a peer could take over at once. */
-    boolean isFit(Peer peer, long nowNs) {
+    boolean couldLead(Peer peer, long nowNs) {
+        return isFit(peer, nowNs) && !peer.followsOnly();
+    }
+
+    private boolean isFit(Peer peer, long nowNs) {
         return isBacking(peer, nowNs) && lagOf(peer).keepsUp(nowNs);
     }
 
@@ -155,7 +159,7 @@ final class Leadership {
         long first = peers[0].said.diskWaitNs();
         long second = peers[1].said.diskWaitNs();
         long theirsNs = self.matched < journal.synced() ? Math.min(first, second) : Math.max(first, second);
-        return nowNs - ownWorkMovedNs > timeouts.patienceNs() + Timeouts.diskStepNs(theirsNs);
+        return self.followsOnly || nowNs - ownWorkMovedNs > timeouts.patienceNs() + Timeouts.diskStepNs(theirsNs);
     }
 
     /** A peer that could take over at once, or null. Room on disk counts first, then being ready, then home. */
@@ -163,7 +167,7 @@ final class Leadership {
     Peer fittest(long nowNs) {
         Peer best = null;
         for (Peer peer : peers) {
-            if (isFit(peer, nowNs) && (best == null || isPreferred(peer, best))) {
+            if (couldLead(peer, nowNs) && (best == null || isPreferred(peer, best))) {
                 best = peer;
             }
         }
@@ -229,6 +233,7 @@ final class Leadership {
         for (Peer peer : peers) {
             if ((peer.site == home || self.site == Site.WEST)
                     && isAnswering(peer, nowNs)
+                    && !peer.followsOnly()
                     && !peer.isDiskLow()
                     && !isSlow(peer)) {
                 return true;

@@ -65,7 +65,9 @@ final class Peer {
         return said.diskLowRaw() != 0;
     }
 
-    boolean leads(int epoch) {
+    boolean followsOnly() { return said.followsOnlyRaw() != 0; }
+
+boolean leads(int epoch) {
         boolean elected = said.proposedAfterEpoch() != 0 && said.campaign() == electedCampaign;
         return (said.role() == Role.PRIMARY || elected) && said.epoch() == epoch;
     }

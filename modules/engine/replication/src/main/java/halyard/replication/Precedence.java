@@ -51,9 +51,7 @@ final class Precedence {
         if (namesAnother(peers[0]) || namesAnother(peers[1])) {
             return timeouts.patienceNs();
         }
-        if (isFarAheadOfAll(nowNs)) {
-            return 0;
-        }
+        if (isFarAheadOfAll(nowNs) || isOnlyOneToLead(nowNs)) { return 0; }
         if (self.site == Site.WEST || (self.recovering && (peers[0].isSound() || peers[1].isSound()))) {
             return timeouts.lastResortNs();
         }
@@ -66,7 +64,7 @@ final class Precedence {
             }
         }
         for (Peer peer : peers) {
-            boolean homeCanGo = peer.site == home
+            boolean homeCanGo = peer.site == home && !peer.followsOnly()
                     && peer.heardWithin(nowNs, timeouts.takeoverNs())
                     && (peer.isSound() || self.recovering);
             if (homeCanGo) {
@@ -105,7 +103,11 @@ final class Precedence {
         return peer.heard && peer.said.successor() != Standing.NO_SITE && peer.said.epoch() == self.promised();
     }
 
-    private boolean isFarAheadOfAll(long nowNs) {
+    private boolean isOnlyOneToLead(long nowNs) {
+return (peers[0].followsOnly() && !peers[1].heardWithin(nowNs, timeouts.takeoverNs())) || (peers[1].followsOnly() && !peers[0].heardWithin(nowNs, timeouts.takeoverNs()));
+}
+
+private boolean isFarAheadOfAll(long nowNs) {
         for (Peer peer : peers) {
             if (peer.heardWithin(nowNs, timeouts.takeoverNs()) && !self.isFarAheadOf(peer)) {
                 return false;

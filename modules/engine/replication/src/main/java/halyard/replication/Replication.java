@@ -96,7 +96,10 @@ public final class Replication {
         self.diskLow = low;
     }
 
-    public Capacities capacities() {
+    /** Such a replica votes and confirms like any other, but stands in no election and is no successor. */
+public void setFollowsOnly(boolean only) { self.followsOnly = only; }
+
+public Capacities capacities() {
         return self.capacities;
     }
 
@@ -201,7 +204,7 @@ public final class Replication {
             return null;
         }
         Peer successor = to == null ? leadership.fittest(nowNs) : peers[peers[0].site == to ? 0 : 1];
-        if (successor == null || !leadership.isFit(successor, nowNs)) {
+        if (successor == null || !leadership.couldLead(successor, nowNs)) {
             return (to == null ? "each peer" : to) + " is down, recovering or behind";
         }
         if (to != null && successor.isDiskLow() && !self.diskLow) {

@@ -18,6 +18,8 @@ public enum Milestone {
     WITNESSED_LOSS("bad disks that a witness exposed", "is not the one that it last wrote"),
     JOURNAL_DAMAGE("damaged journals found", "the journal is damaged"),
     CHECKPOINT_COPY("checkpoints copied from a peer", "jumps to position"),
+JUMPED_FIRST("emptied replicas that left their older events for later", "older events for later"),
+BACKFILLED("older events fetched in full", "has all of its older events"),
     HISTORY_REPAIR("history blocks repaired from a peer", "repairs its history"),
     ARCHIVED("history files archived", "history: archived"),
     CRASH_MID_MOVE("crashes while a file was being archived", null),

@@ -1,0 +1,59 @@
+package halyard.history;
+
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stretch of the log that a {@link Backfill} has yet to fetch.
+ *
+ * @param startDigest the {@link EventDigest} of all before the stretch
+ * @param endDigest that of all through its end, from the checkpoint
+ */
+record Missing(long start, long startDigest, long end, long endDigest) {
+    static final Missing NOTHING = new Missing(0, 0, 0, 0);
+    static final String NAME = "missing";
+
+    private static final String UNFINISHED = NAME + RunWriter.UNFINISHED;
+
+    /**
+     * At start-up. Without the checkpoint that it was made for, or with a damaged file, it is dropped. The stretch is then
+     * fetched like any other damage.
+     */
+    static Missing load(Disk disk, long syncedOffset) {
+        if (!disk.list().contains(NAME)) {
+            return NOTHING;
+        }
+        long @Nullable [] fields;
+        try (DiskFile file = disk.open(NAME)) {
+            fields = FileHeader.read(file, NAME);
+        }
+        if (fields != null && fields[2] <= syncedOffset) {
+            return new Missing(fields[0], fields[1], fields[2], fields[3]);
+        }
+        NOTHING.save(disk);
+        return NOTHING;
+    }
+
+    long length() {
+        return end - start;
+    }
+
+    boolean includes(long offset) {
+        return offset >= start && offset < end;
+    }
+
+    /** Blocks until it is durable. */
+    void save(Disk disk) {
+        if (length() == 0) {
+            disk.delete(NAME);
+        } else {
+            try (DiskFile file = disk.open(UNFINISHED)) {
+                FileHeader.write(file, start, startDigest, end, endDigest);
+                file.sync();
+            }
+            disk.rename(UNFINISHED, NAME);
+        }
+        disk.syncFolder();
+    }
+}

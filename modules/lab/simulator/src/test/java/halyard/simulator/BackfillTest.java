@@ -1,0 +1,84 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.engine.ReplicaSettings;
+import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Action;
+import halyard.shardprotocol.sbe.Phase;
+import org.junit.jupiter.api.Test;
+
+/** An emptied replica counts as a copy before it has its older events. */
+final class BackfillTest extends Scenario {
+    private static final String JUMPED_FIRST = "older events for later";
+    private static final String FILLED = "has all of its older events";
+
+    @Override
+    ReplicaSettings settings() {
+        return ReplicaSettings.tiny().keepingRecent(8 << 10);
+    }
+
+    @Test
+    void itConfirmsAcksAndLetsWestLeadWhenThePrimaryIsLost() {
+        Action old = order();
+        Answer first = ack(north, old);
+        emptySouthAndSlowItsBackfill();
+
+        north.losePower();
+        trade(west, 20);
+        assertThat(ack(west, old).sequence()).isEqualTo(first.sequence());
+        assertThat(west.isIn(Phase.PRIMARY)).isTrue();
+        assertThat(south.isIn(Phase.RECOVERING)).isTrue();
+        assertThat(timesLogged(FILLED)).isZero();
+    }
+
+    @Test
+    void itIsNoSuccessorUntilItHasAllAndThenKnowsTheOldestId() {
+        Action old = order();
+        Answer first = ack(north, old);
+        emptySouthAndSlowItsBackfill();
+        isolate(west);
+        trade(north, 300);
+        north.replica().handOver();
+        world.runFor(500 * MS);
+        assertThat(north.isIn(Phase.PRIMARY)).isTrue();
+
+        healAndSettle();
+        north.losePower();
+        runUntil("South's lead", 2 * SECOND, () -> south.isIn(Phase.PRIMARY));
+        assertThat(ack(south, old).sequence()).isEqualTo(first.sequence());
+    }
+
+    @Test
+    void aRestartGoesOnFromTheLastFileThatWasFetched() {
+        emptySouthAndSlowItsBackfill();
+        runUntilLogged(south, "history: fetched events-0000000000000000");
+        south.losePower();
+        south.startIfDown();
+        runUntilLogged(south, FILLED);
+        assertThat(timesLogged("history: fetched events-0000000000000000")).isOne();
+        assertThat(timesLogged("blocks are missing")).isZero();
+    }
+
+    @Test
+    void itDoesNotCountWhileOnlyOnePeerHasWhatItLacks() {
+        trade(north, 100);
+        isolate(west);
+        trade(north, 1500);
+        restartWith(south, FakeDisk::wipe);
+        runUntilLogged(south, "jumps to position");
+        assertThat(timesLogged(JUMPED_FIRST)).isZero();
+    }
+
+    private void emptySouthAndSlowItsBackfill() {
+        trade(north, 1500);
+        world.runFor(SECOND);
+        restartWith(south, FakeDisk::wipe);
+        runUntilLogged(south, JUMPED_FIRST);
+        world.runFor(2 * MS);
+        south.loop().setWorkerLatency("backfill", SECOND, SECOND);
+        world.runFor(SECOND);
+    }
+}
