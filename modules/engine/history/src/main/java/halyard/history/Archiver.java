@@ -51,6 +51,7 @@ private long oldestAfterMissing;
 
     /** Whether fetching more older events now would pass the cap. */
 boolean isBehindBackfill(long logEnd) {
+oldest = firstRecentFrom(oldest);
 return recentBytes(logEnd) > storage.settings.recentBytes() / 2 && segments.missing().start() - oldest > storage.settings.segmentBytes() && !failing;
 }
 
