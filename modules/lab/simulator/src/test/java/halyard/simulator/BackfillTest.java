@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Action;
+import halyard.simulator.SimulatedClient.Answer;
 import halyard.shardprotocol.sbe.Phase;
 import org.junit.jupiter.api.Test;
 
