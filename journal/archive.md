@@ -25,8 +25,12 @@ all three would have dropped theirs. Now the old copy and the stub stay until a 
 **Half of the cap is slack for a spike.** At the default, 2 GB lie between the point at which moving may begin and that at which it must. That is seven minutes
 of a shard's peak.
 
-**What a restart needs is never archived.** That is the log since the counter marks were last saved, and saving 58 MB of them takes about 3 s. A cap of 17 MB was
-therefore passed, and the least is now 64 MB. One run at that cap still reached 86 MB, with a load average of 100 and an engine restarted halfway. Which of the two caused it is not known.
+**Archiving doesn't wait for the counter marks.** At first it kept the log since they were last saved, so that a start needed no archive. A million accounts have 58 MB of marks.
+Saving them takes 3 s at best, and the indexer does nothing else meanwhile, so at 9 MB/s of events two saves' worth, 54 MB, could not be moved. Under a small cap they were also saved
+after each quarter of it, which wrote more than the events did. A cap of 17 MB was missed, and the least was raised to 64 MB. That only hid the cause: 64 MB was passed by 171 and 214 MB at 200,000 actions a second.
+
+The marks only spare reads, so they now catch up after a start through the threads that may wait for the archive. And a pressed archiver syncs every 2 MB, not every 0.5. RESULT
+What can't move is the file being written and the events that have no run yet, which is up to 4.5 eighths of the cap.
 
 Zstandard at level 1, in frames of 64 KB, leaves 60 to 70% of the events. They are compact already, and a quarter of the accounts use random UUIDs.
 
@@ -34,27 +38,33 @@ Zstandard at level 1, in frames of 64 KB, leaves 60 to 70% of the events. They a
 
 It is a quarter of what a disk took, and it still grows: 48 GB for a day of 3.5 billion actions. Its entries are hashes, so they don't compress.
 
-Once the filter is full, a new UUID is proved new by reading one page of each run. With runs in the archive, new orders would wait for it. A filter on the fast
-disk for each old run, at 3 bytes an entry, would cut the growth to a fifth. Its false hits, about one in 20,000 for each run, would need the run's page from the archive, and peers
-can't stand in, because each merges its runs differently. That needs a way to ask a peer about an ID, and is not built.
+Proving a random ID new takes some bits for every old one. So with such IDs, a bounded fast disk and new orders that never wait for the archive exclude each other.
 
-## A rebuild that doesn't depend on age: not built
+| old runs | fast disk, bytes an action | what it costs, by calculation |
+| --- | --- | --- |
+| stay | 14 | Nothing else. |
+| move whole | bounded | A start can't load the filter without the archive. Past 426 million entries, 1 to 2% of new UUIDs read a page of each run there, and after a day most do. A hung archive holds those orders. |
+| move, and their hashes stay | about 3 | Each day of history sends one new UUID in 5,000 to the archive, as now. But peers can't stand in for a hung one, since each merges its runs differently. |
+| are thinned to a hash and a 64 KB stretch of the log | about 5 | An old lookup scans that stretch, from the archive or a peer. It needs a second page format. |
 
-An emptied replica still copies the whole history, at up to 100 MB/s for each shard, before it counts.
+Thinning is the only one that gives nothing up, and is not built.
 
-The short cut is to jump to the checkpoint first, since a replica can already run with a history that is behind its state. It is not safe as it stands.
+## A rebuild that doesn't depend on age
 
-- Such a replica can't match or checkpoint, so its journal grows for as long as the copy takes, which is hours on an old venue.
-- If it did match and checkpoint, it would drop the only record that it has of those events. North acks with it, West lags, North is lost: the fills are then nowhere.
-- It could win an election, and then admit nothing until it had handed over.
+An emptied replica copied the whole history before it counted: 14 minutes for each day at the full rate.
 
-The design that avoids these:
+Jumping to the checkpoint and copying as before is not enough. Such a replica can't match or checkpoint, so its journal grows for hours, and it could win an election and then admit nothing.
+So its log now begins at the checkpoint, and the stretch before that is filled from its start, a whole file at a time.
 
-1. Copy the checkpoint, and open the log at the checkpoint's offset, with all before it marked as a gap. `Segments` has gaps already, but they must be cut into files
-   and archived as they fill, or they overrun the cap.
-2. Match, write history and checkpoint from there. The replica now holds all that it confirms, so its syncs count.
-3. Fill the gap in the background, and index it. The index must learn to have a hole at its start without holding up the tail.
-4. Until the hole is closed, say so in the heartbeat. Such a replica votes and confirms, but gives its journal to a peer rather than lead, and answers no client.
-5. When the gap is filled, compare the digest of its events with the checkpoint's, since an override may have come between.
+| danger | what prevents it |
+| --- | --- |
+| North has the only copy of some events, acks go on with the emptied replica, and North is lost. | It jumps first only when both peers are serving and have matched up to the checkpoint. |
+| An old ID looks new. | The filter is unloaded and the index has a hole, so a miss is pending. It doesn't serve anyway. |
+| It leads. | It never stands, and its heartbeat says that it is no successor. It still votes and gives its journal. A replica may always fail to stand, so the model is unchanged. |
+| An override changes the peers' history meanwhile. | The last file joins the log only if all add up to the checkpoint's digest. |
+| The copy overruns the cap. | It waits for the index and for the archive, unless that has failed. |
+| A restart takes the stretch for damage, and serves. | Nothing is matched until the file `missing` is durable. |
 
-Meanwhile the old history has two copies, not three, so the rule of one bad disk at a time must last until the gap is filled. Step 4 changes elections, and should be modelled first.
+The path that repairs missing files was not reused: it takes a connection for each page, and makes one file of a gap of any length.
+
+Until the stretch is filled the old history has two copies, so the rule of one bad disk at a time lasts until the replica serves.

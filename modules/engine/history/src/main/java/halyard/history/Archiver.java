@@ -29,9 +29,9 @@ final class Archiver {
     private @Nullable UncheckedIOException failure;
     private volatile boolean failing;
     /** Where the files that are not archived begin: in all of the log, and after its missing stretch. */
-private long oldest;
+    private long oldest;
 
-private long oldestAfterMissing;
+    private long oldestAfterMissing;
     private int stepBytes;
     private long lastStepNs;
     private long logEndAtLastStep;
@@ -50,18 +50,22 @@ private long oldestAfterMissing;
     }
 
     /** Whether fetching more older events now would pass the cap. */
-boolean isBehindBackfill(long logEnd) {
-oldest = firstRecentFrom(oldest);
-return recentBytes(logEnd) > storage.settings.recentBytes() / 2 && segments.missing().start() - oldest > storage.settings.segmentBytes() && !failing;
-}
+    boolean isBehindBackfill(long logEnd) {
+        oldest = firstRecentFrom(oldest);
+        return recentBytes(logEnd) > storage.settings.recentBytes() / 2
+                && segments.missing().start() - oldest > storage.settings.segmentBytes()
+                && !failing;
+    }
 
-/** Files stay until the runs cover them. Returns the next deadline. */
-long work(long nowNs, long logEnd, Runs runs) {
-long recentBytes = recentBytes(logEnd);
-long cap = storage.settings.recentBytes();
-if (lane.isBusy() || nowNs < retryNs || (copy == null && (recentBytes <= cap / 2 || !begin(runs)))) { return Long.MAX_VALUE; }
-boolean pressed = recentBytes > cap / 4 * 3 || segments.missing().length() > 0;
-boolean quiet = logEnd - logEndAtLastStep < storage.settings.chunkBytes() / QUIET_PART;
+    /** Files stay until the runs cover them. Returns the next deadline. */
+    long work(long nowNs, long logEnd, Runs runs) {
+        long recentBytes = recentBytes(logEnd);
+        long cap = storage.settings.recentBytes();
+        if (lane.isBusy() || nowNs < retryNs || (copy == null && (recentBytes <= cap / 2 || !begin(runs)))) {
+            return Long.MAX_VALUE;
+        }
+        boolean pressed = recentBytes > cap / 4 * 3 || segments.missing().length() > 0;
+        boolean quiet = logEnd - logEndAtLastStep < storage.settings.chunkBytes() / QUIET_PART;
         long dueNs = lastStepNs + (pressed ? PRESSED_REST_NS : REST_NS);
         if (nowNs < dueNs && (quiet || !pressed)) {
             return dueNs;
@@ -76,29 +80,34 @@ boolean quiet = logEnd - logEndAtLastStep < storage.settings.chunkBytes() / QUIE
     }
 
     private long recentBytes(long logEnd) {
-return logEnd - segments.stubs.archivedBytes() - segments.missing().length();
-}
+        return logEnd - segments.stubs.archivedBytes() - segments.missing().length();
+    }
 
-private boolean begin(Runs runs) {
-oldest = firstRecentFrom(oldest);
-oldestAfterMissing = firstRecentFrom(Math.max(oldestAfterMissing, segments.missing().end()));
-return !repair.hasGaps() && (begin(oldest, runs) || begin(oldestAfterMissing, runs));
-}
+    private boolean begin(Runs runs) {
+        oldest = firstRecentFrom(oldest);
+        oldestAfterMissing =
+                firstRecentFrom(Math.max(oldestAfterMissing, segments.missing().end()));
+        return !repair.hasGaps() && (begin(oldest, runs) || begin(oldestAfterMissing, runs));
+    }
 
-private boolean begin(long start, Runs runs) {
-long end = segments.endOfFileWith(start);
-if (end <= start || end > runs.coveredFrom(start)) { return false; }
-copy = new ArchiveCopy(storage, reader, start, end);
-return true;
-}
+    private boolean begin(long start, Runs runs) {
+        long end = segments.endOfFileWith(start);
+        if (end <= start || end > runs.coveredFrom(start)) {
+            return false;
+        }
+        copy = new ArchiveCopy(storage, reader, start, end);
+        return true;
+    }
 
-private long firstRecentFrom(long from) {
-long offset = from;
-for (Stub stub = segments.stubs.at(offset); stub != null; stub = segments.stubs.at(offset)) { offset = stub.end(); }
-return offset;
-}
+    private long firstRecentFrom(long from) {
+        long offset = from;
+        for (Stub stub = segments.stubs.at(offset); stub != null; stub = segments.stubs.at(offset)) {
+            offset = stub.end();
+        }
+        return offset;
+    }
 
-private void step() {
+    private void step() {
         made = null;
         failure = null;
         try {

@@ -59,10 +59,10 @@ final class BlockFinder {
     }
 
     private long walk(long fileStart, long position, long limit) {
-long end = Math.min(limit, segments.endOfFileWith(fileStart));
-Landmarks marks = landmarks(fileStart);
-long offset = fileStart;
-long nextMark = offset;
+        long end = Math.min(limit, segments.endOfFileWith(fileStart));
+        Landmarks marks = landmarks(fileStart);
+        long offset = fileStart;
+        long nextMark = offset;
         for (int i = 0; i < marks.offsets.size(); i++) {
             if (marks.positions.getLong(i) <= position && marks.offsets.getLong(i) < end) {
                 offset = marks.offsets.getLong(i);

@@ -15,10 +15,10 @@ final class EventLog {
     final PageReads pages;
     final Recalls recalls;
     final Archiver archiver;
-final Backfill backfill;
+    final Backfill backfill;
 
     private final ArchiveScrub archiveScrub;
-private final int segmentBytes;
+    private final int segmentBytes;
     private final List<Lane> archiveLanes;
     private volatile boolean archiveHung;
 
@@ -30,8 +30,8 @@ private final int segmentBytes;
         pages = new PageReads(storage, segments, tail, repair);
         recalls = new Recalls(storage, segments, repair);
         archiver = new Archiver(storage, segments, repair);
-backfill = new Backfill(storage, segments);
-segmentBytes = storage.settings.segmentBytes();
+        backfill = new Backfill(storage, segments);
+        segmentBytes = storage.settings.segmentBytes();
         archiveScrub = new ArchiveScrub(storage, segments, repair);
         archiveLanes = storage.archiveLanes;
     }
@@ -42,13 +42,13 @@ segmentBytes = storage.settings.segmentBytes();
     }
 
     /** It must be empty. */
-void beginAt(long offset, long digest) {
-tail.beginAt(offset);
-writer.beginAt(offset);
-backfill.begin(offset, digest);
-}
+    void beginAt(long offset, long digest) {
+        tail.beginAt(offset);
+        writer.beginAt(offset);
+        backfill.begin(offset, digest);
+    }
 
-boolean isArchiveFailing() {
+    boolean isArchiveFailing() {
         return archiver.isFailing() || archiveScrub.isFailing();
     }
 
@@ -63,15 +63,18 @@ boolean isArchiveFailing() {
         repair.work(nowNs);
         recalls.work(nowNs);
         watchArchive(nowNs);
-if (segments.missing().length() > 0) { backfill.work(isAheadOfIndexOrArchive(runs)); }
+        if (segments.missing().length() > 0) {
+            backfill.work(isAheadOfIndexOrArchive(runs));
+        }
         return Math.min(archiver.work(nowNs, tail.end(), runs), archiveScrub.work(nowNs));
     }
 
     private boolean isAheadOfIndexOrArchive(Runs runs) {
-return segments.missing().start() - runs.coveredFrom(0) > segmentBytes || (archiver.isBehindBackfill(tail.end()) && !archiveHung);
-}
+        return segments.missing().start() - runs.coveredFrom(0) > segmentBytes
+                || (archiver.isBehindBackfill(tail.end()) && !archiveHung);
+    }
 
-private void watchArchive(long nowNs) {
+    private void watchArchive(long nowNs) {
         boolean hung = false;
         for (int i = 0; i < archiveLanes.size(); i++) {
             hung |= archiveLanes.get(i).isBusySince(nowNs - HUNG_NS);

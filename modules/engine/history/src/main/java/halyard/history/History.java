@@ -59,37 +59,53 @@ public final class History implements AutoCloseable {
     }
 
     /** Whether it is empty, and ready for {@link #beginAt}. */
-public boolean canBeginLater() { return end() == 0 && index.isIdle(); }
+    public boolean canBeginLater() {
+        return end() == 0 && index.isIdle();
+    }
 
-/**
- * Goes on from a durable checkpoint's offset, and leaves all before it to {@link #backfill}. Until that is done, a
- * lookup that could need it is pending, and a read fails.
- *
- * @param digest the {@link EventDigest} at the offset
- */
-public void beginAt(long offset, long digest) {
-if (!canBeginLater()) { throw new IllegalStateException("only an empty history can begin later"); }
-log.beginAt(offset, digest);
-index.beginAt(offset);
-}
+    /**
+     * Goes on from a durable checkpoint's offset, and leaves all before it to {@link #backfill}. Until that is done, a
+     * lookup that could need it is pending, and a read fails.
+     *
+     * @param digest the {@link EventDigest} at the offset
+     */
+    public void beginAt(long offset, long digest) {
+        if (!canBeginLater()) {
+            throw new IllegalStateException("only an empty history can begin later");
+        }
+        log.beginAt(offset, digest);
+        index.beginAt(offset);
+    }
 
-/** How much is still missing of what came before {@link #beginAt}. That outlasts a restart. */
-public long missingBytes() { return log.segments.missing().length(); }
+    /** How much is still missing of what came before {@link #beginAt}. That outlasts a restart. */
+    public long missingBytes() {
+        return log.segments.missing().length();
+    }
 
-/** The offset of the next block that {@link #backfill} takes. */
-public long backfillOffset() { return log.backfill.wanted(); }
+    /** The offset of the next block that {@link #backfill} takes. */
+    public long backfillOffset() {
+        return log.backfill.wanted();
+    }
 
-public long backfillEnd() { return log.segments.missing().end(); }
+    public long backfillEnd() {
+        return log.segments.missing().end();
+    }
 
-/** Takes one intact block. It is always accepted, even while {@link #isBackfillBackedUp}. */
-public void backfill(DirectBuffer buffer, int offset, int length) { log.backfill.take(buffer, offset, length); }
+    /** Takes one intact block. It is always accepted, even while {@link #isBackfillBackedUp}. */
+    public void backfill(DirectBuffer buffer, int offset, int length) {
+        log.backfill.take(buffer, offset, length);
+    }
 
-public boolean isBackfillBackedUp() { return log.backfill.isBackedUp(); }
+    public boolean isBackfillBackedUp() {
+        return log.backfill.isBackedUp();
+    }
 
-/** Whether the blocks that were fetched don't lead to the checkpoint's digest. The history then never gets whole. */
-public boolean isBackfillForeign() { return log.backfill.isForeign(); }
+    /** Whether the blocks that were fetched don't lead to the checkpoint's digest. The history then never gets whole. */
+    public boolean isBackfillForeign() {
+        return log.backfill.isForeign();
+    }
 
-/** Tells of an event in the block that is being made for {@link #appendNoted}, which spares reading it again. */
+    /** Tells of an event in the block that is being made for {@link #appendNoted}, which spares reading it again. */
     public void note(Action action, Result result, int startInBlock) {
         index.noted().addAction(action, result, Place.of(end(), startInBlock, 0));
     }

@@ -53,13 +53,13 @@ final class IdFilter {
     }
 
     /** Unloads it, so that it rules nothing out until the runs are whole. No job may be under way. */
-void clear() {
-view = new View(new Slab[view.directory.length], view.lineBits);
-slabCount = 0;
-nextHash = 0;
-}
+    void clear() {
+        view = new View(new Slab[view.directory.length], view.lineBits);
+        slabCount = 0;
+        nextHash = 0;
+    }
 
-View view() {
+    View view() {
         return view;
     }
 

@@ -13,7 +13,7 @@ final class IdIndex {
     final Landmarks landmarks;
 
     private final Tail tail;
-private final Segments segments;
+    private final Segments segments;
     private final IdHasher hasher;
     private final EntryScanner scanner;
     private final EntryScanner noted;
@@ -37,7 +37,7 @@ private final Segments segments;
 
     IdIndex(Storage storage, EventLog log, long hashSeed) {
         tail = log.tail;
-segments = log.segments;
+        segments = log.segments;
         landmarks = new Landmarks(storage.settings);
         hasher = new IdHasher(hashSeed, storage.settings.hashBits());
         scanner = new EntryScanner(hasher, null);
@@ -65,16 +65,18 @@ segments = log.segments;
         }
     }
 
-    boolean isIdle() { return indexer.isIdle(); }
+    boolean isIdle() {
+        return indexer.isIdle();
+    }
 
-/** For an empty log that now begins later. Every lookup that misses is pending until all before has been indexed. */
-void beginAt(long offset) {
-indexer.beginAt(offset);
-recent.startAt(offset);
-renewScreen();
-}
+    /** For an empty log that now begins later. Every lookup that misses is pending until all before has been indexed. */
+    void beginAt(long offset) {
+        indexer.beginAt(offset);
+        recent.startAt(offset);
+        renewScreen();
+    }
 
-/** Indexes the block that was just appended to the tail. */
+    /** Indexes the block that was just appended to the tail. */
     void add(DirectBuffer buffer, int block, long blockOffset) {
         boolean lacksInstrument = scanner.instrument() == 0 && EventBlock.continuesGroup(buffer, block);
         scanner.scan(buffer, block, blockOffset);
@@ -209,7 +211,7 @@ renewScreen();
         recent.release(runs.end());
         renewScreen();
         long logBytes = tail.end() - segments.missing().length();
-long deadlineNs = Math.min(indexer.work(nowNs), mergesHeld ? Long.MAX_VALUE : merger.work(nowNs, logBytes));
+        long deadlineNs = Math.min(indexer.work(nowNs), mergesHeld ? Long.MAX_VALUE : merger.work(nowNs, logBytes));
         runs.work();
         return Math.min(deadlineNs, probes.work(nowNs));
     }

@@ -15,7 +15,7 @@ final class Indexer {
     private final RecentIds recent;
     private final LogWriter writer;
     private final LogRepair repair;
-private final Segments segments;
+    private final Segments segments;
     private final IdFilter filter;
     private final CounterMarks marks;
     private final MarksFile marksFile;
@@ -37,8 +37,8 @@ private final Segments segments;
         this.recent = recent;
         writer = log.writer;
         repair = log.repair;
-segments = log.segments;
-runs.reach(segments.missing().end());
+        segments = log.segments;
+        runs.reach(segments.missing().end());
         filter = new IdFilter(storage, runs);
         marks = new CounterMarks(storage, hasher.seed());
         marksFile = new MarksFile(storage, marks);
@@ -53,15 +53,17 @@ runs.reach(segments.missing().end());
         return jobsEnded;
     }
 
-    boolean isIdle() { return job == null; }
+    boolean isIdle() {
+        return job == null;
+    }
 
-/** For an empty log that now begins later. It must be idle. */
-void beginAt(long offset) {
-runs.reach(offset);
-filter.clear();
-}
+    /** For an empty log that now begins later. It must be idle. */
+    void beginAt(long offset) {
+        runs.reach(offset);
+        filter.clear();
+    }
 
-/** Whether the runs reach to where the tail's tables begin. Until then, no miss counts. */
+    /** Whether the runs reach to where the tail's tables begin. Until then, no miss counts. */
     boolean hasCaughtUp() {
         return runs.end() >= recent.start();
     }
@@ -129,9 +131,11 @@ filter.clear();
 
     private @Nullable Job nextBatch() {
         // The latest events go first, since matching waits for them.
-Missing missing = segments.missing();
-Runs.Hole hole = runs.firstHole(missing.end(), Math.max(runs.end(), recent.indexTarget()));
-if (hole == null) { hole = runs.firstHole(0, missing.start()); }
+        Missing missing = segments.missing();
+        Runs.Hole hole = runs.firstHole(missing.end(), Math.max(runs.end(), recent.indexTarget()));
+        if (hole == null) {
+            hole = runs.firstHole(0, missing.start());
+        }
         if (hole == null) {
             return null;
         }

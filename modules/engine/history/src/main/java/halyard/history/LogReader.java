@@ -23,7 +23,7 @@ final class LogReader implements BlockSource {
     private @Nullable PackedFile format;
     private final @Nullable DiskFile[] files = new DiskFile[OPEN_FILES];
     private final long[] startOfFile = new long[OPEN_FILES];
-private int nextSlot;
+    private int nextSlot;
     private @Nullable IoBuffer window;
     private @Nullable EventBlock checker;
     private long windowStart;
@@ -53,8 +53,10 @@ private int nextSlot;
             return (int) at;
         }
         long segment = segments.startOfFileWith(offset);
-if (segment < 0 || segments.missing().includes(offset)) { throw new DamageException(offset); }
-windowStart = offset;
+        if (segment < 0 || segments.missing().includes(offset)) {
+            throw new DamageException(offset);
+        }
+        windowStart = offset;
         windowLength = file(segment).read(Segments.positionInFile(segment, offset), window().range(0, readAhead));
         if (isIntact(0)) {
             return 0;
@@ -130,8 +132,10 @@ windowStart = offset;
     }
 
     void close() {
-        for (int i = 0; i < OPEN_FILES; i++) { close(i); }
-nextSlot = 0;
+        for (int i = 0; i < OPEN_FILES; i++) {
+            close(i);
+        }
+        nextSlot = 0;
     }
 
     private void close(int slot) {
@@ -143,19 +147,21 @@ nextSlot = 0;
     }
 
     private DiskFile file(long start) {
-for (int slot = 0; slot < OPEN_FILES; slot++) {
-DiskFile file = files[slot];
-if (file != null && startOfFile[slot] == start) { return file; }
-}
-close(nextSlot);
-DiskFile file = segments.open(start);
-files[nextSlot] = file;
-startOfFile[nextSlot] = start;
-nextSlot = (nextSlot + 1) % OPEN_FILES;
-return file;
-}
+        for (int slot = 0; slot < OPEN_FILES; slot++) {
+            DiskFile file = files[slot];
+            if (file != null && startOfFile[slot] == start) {
+                return file;
+            }
+        }
+        close(nextSlot);
+        DiskFile file = segments.open(start);
+        files[nextSlot] = file;
+        startOfFile[nextSlot] = start;
+        nextSlot = (nextSlot + 1) % OPEN_FILES;
+        return file;
+    }
 
-private IoBuffer window() {
+    private IoBuffer window() {
         if (window == null) {
             window = folder.allocate(readAhead);
         }

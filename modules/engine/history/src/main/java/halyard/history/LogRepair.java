@@ -67,7 +67,8 @@ final class LogRepair {
 
     /** One block is named at a time. Others are found again after its repair. */
     void report(long offset) {
-        if (damagedOffset < 0 && !segments.missing().includes(offset)) { damagedOffset = offset;
+        if (damagedOffset < 0 && !segments.missing().includes(offset)) {
+            damagedOffset = offset;
             storage.loop.log("history: the block at offset " + offset + " is damaged");
             if (offset >= tail.start()) {
                 int block = tail.load(offset);
@@ -85,7 +86,7 @@ final class LogRepair {
         long first = at + damagedOffset - offset;
         boolean found = false;
         int end = at;
-long limit = Math.min(writer.durableEnd(), segments.unbrokenEnd(damagedOffset));
+        long limit = Math.min(writer.durableEnd(), segments.unbrokenEnd(damagedOffset));
         while (checker.isIntact(blocks, end, at + length)
                 && offset + end - at + EventBlock.length(blocks, end) <= limit) {
             found |= end == first;
@@ -110,10 +111,12 @@ long limit = Math.min(writer.durableEnd(), segments.unbrokenEnd(damagedOffset));
             scrubLimit = Math.min(gaps.element().end(), scrubbed + storage.settings.chunkBytes());
             lane.start();
         } else if (damagedOffset < 0 && nowNs >= scrubDueNs) {
-            if (segments.missing().includes(scrubbed)) { scrubbed = segments.missing().end(); }
-if (scrubbed < writer.durableEnd()) {
-long end = Math.min(writer.durableEnd(), segments.unbrokenEnd(scrubbed));
-scrubLimit = Math.min(end, scrubbed + storage.settings.chunkBytes() / 2);
+            if (segments.missing().includes(scrubbed)) {
+                scrubbed = segments.missing().end();
+            }
+            if (scrubbed < writer.durableEnd()) {
+                long end = Math.min(writer.durableEnd(), segments.unbrokenEnd(scrubbed));
+                scrubLimit = Math.min(end, scrubbed + storage.settings.chunkBytes() / 2);
                 scrubDueNs = nowNs + SCRUB_STEP_NS;
                 lane.start();
             } else {

@@ -41,9 +41,11 @@ final class LogWriter {
     }
 
     /** The log must be empty. */
-void beginAt(long offset) { durableEnd = offset; }
+    void beginAt(long offset) {
+        durableEnd = offset;
+    }
 
-void sync(Runnable then) {
+    void sync(Runnable then) {
         if (afterSync != null) {
             throw new IllegalStateException("history is already being synced");
         }
@@ -89,7 +91,7 @@ void sync(Runnable then) {
 
     private void write() {
         DiskFile target = fileWithRoom();
-long fileStart = segments.startOfFileWith(durableEnd);
+        long fileStart = segments.startOfFileWith(durableEnd);
         long offset = durableEnd;
         for (int i = 0; i < chunks.size(); i++) {
             Tail.Chunk chunk = chunks.get(i);
@@ -103,7 +105,7 @@ long fileStart = segments.startOfFileWith(durableEnd);
 
     private DiskFile fileWithRoom() {
         long last = segments.startOfFileWith(durableEnd);
-if (last < segments.missing().end()
+        if (last < segments.missing().end()
                 || segments.stubs.end() == durableEnd
                 || durableEnd - last >= storage.settings.segmentBytes()) {
             if (file != null) {

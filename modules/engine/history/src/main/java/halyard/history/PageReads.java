@@ -14,7 +14,7 @@ final class PageReads {
 
     private final Storage storage;
     private final Tail tail;
-private final Segments segments;
+    private final Segments segments;
     private final ArrayDeque<Request> fresh = new ArrayDeque<>();
     private final MutableDirectBuffer memoryPage = new ExpandableArrayBuffer();
     private final FilePages recent;
@@ -23,7 +23,7 @@ private final Segments segments;
     PageReads(Storage storage, Segments segments, Tail tail, LogRepair repair) {
         this.storage = storage;
         this.tail = tail;
-this.segments = segments;
+        this.segments = segments;
         archived = new FilePages(storage, segments, repair, null);
         recent = new FilePages(storage, segments, repair, archived);
     }
@@ -49,11 +49,11 @@ this.segments = segments;
     }
 
     private boolean mayNeedMissing(Request request) {
-Missing missing = segments.missing();
-return request.position > 0 ? missing.length() > 0 : missing.includes(request.offset);
-}
+        Missing missing = segments.missing();
+        return request.position > 0 ? missing.length() > 0 : missing.includes(request.offset);
+    }
 
-private int copyFromTail(long offset, int maxLength) {
+    private int copyFromTail(long offset, int maxLength) {
         int length = tail.copy(offset, memoryPage, 0, maxLength);
         if (length == 0 && offset < tail.end()) {
             int block = tail.load(offset);

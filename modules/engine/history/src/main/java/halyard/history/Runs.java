@@ -68,29 +68,37 @@ final class Runs {
     }
 
     /** Makes all before an offset a hole, as far as no run has it. */
-void reach(long offset) { end = Math.max(end, offset); }
+    void reach(long offset) {
+        end = Math.max(end, offset);
+    }
 
-/** How far the runs go on from an offset without a hole. */
-long coveredFrom(long offset) {
-long covered = offset;
-for (int i = 0; i < all.size() && all.get(i).start <= covered; i++) { covered = Math.max(covered, all.get(i).end); }
-return covered;
-}
+    /** How far the runs go on from an offset without a hole. */
+    long coveredFrom(long offset) {
+        long covered = offset;
+        for (int i = 0; i < all.size() && all.get(i).start <= covered; i++) {
+            covered = Math.max(covered, all.get(i).end);
+        }
+        return covered;
+    }
 
-/** The first stretch without a run between two offsets, or null. */
-@Nullable
-Hole firstHole(long from, long to) {
-long start = from <= wholeEnd ? wholeEnd : coveredFrom(from);
-if (start >= to) { return null; }
-int instrument = 0;
-for (Run run : all) {
-if (run.start > start) { return new Hole(start, Math.min(to, run.start), instrument); }
-instrument = run.lastInstrument;
-}
-return new Hole(start, to, instrument);
-}
+    /** The first stretch without a run between two offsets, or null. */
+    @Nullable
+    Hole firstHole(long from, long to) {
+        long start = from <= wholeEnd ? wholeEnd : coveredFrom(from);
+        if (start >= to) {
+            return null;
+        }
+        int instrument = 0;
+        for (Run run : all) {
+            if (run.start > start) {
+                return new Hole(start, Math.min(to, run.start), instrument);
+            }
+            instrument = run.lastInstrument;
+        }
+        return new Hole(start, to, instrument);
+    }
 
-/** Keeps the files of these runs open until {@link #release}. */
+    /** Keeps the files of these runs open until {@link #release}. */
     List<Run> hold(List<Run> runs) {
         for (int i = 0; i < runs.size(); i++) {
             runs.get(i).users++;

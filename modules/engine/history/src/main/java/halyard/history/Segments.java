@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The log's files. Each holds whole blocks and is named for the offset of its first. Any thread may look them up. */
@@ -29,54 +28,68 @@ final class Segments {
     private final Folder folder;
     private final List<Gap> gaps = new ArrayList<>();
     private volatile long[] starts = {};
-private volatile Missing missing = Missing.NOTHING;
+    private volatile Missing missing = Missing.NOTHING;
 
     Segments(Folder folder) {
         this.folder = folder;
         stubs = new Stubs(folder);
     }
 
-    int count() { return starts.length; }
+    int count() {
+        return starts.length;
+    }
 
-/** An index holds only until a {@link Backfill} adds a file, so a helper thread goes by {@link #startOfFileWith}. */
-long start(int index) { return starts[index]; }
+    /** An index holds only until a {@link Backfill} adds a file, so a helper thread goes by {@link #startOfFileWith}. */
+    long start(int index) {
+        return starts[index];
+    }
 
-int indexOf(long offset) { return indexIn(starts, offset); }
+    int indexOf(long offset) {
+        return indexIn(starts, offset);
+    }
 
-/** The start of the last file that begins at or before an offset, or -1. */
-long startOfFileWith(long offset) {
-long[] now = starts;
-int index = indexIn(now, offset);
-return index < 0 ? -1 : now[index];
-}
+    /** The start of the last file that begins at or before an offset, or -1. */
+    long startOfFileWith(long offset) {
+        long[] now = starts;
+        int index = indexIn(now, offset);
+        return index < 0 ? -1 : now[index];
+    }
 
-/** Where the file with an offset ends. The last has no end yet. */
-long endOfFileWith(long offset) {
-long[] now = starts;
-int next = indexIn(now, offset) + 1;
-return Math.min(next < now.length ? now[next] : Long.MAX_VALUE, unbrokenEnd(offset));
-}
+    /** Where the file with an offset ends. The last has no end yet. */
+    long endOfFileWith(long offset) {
+        long[] now = starts;
+        int next = indexIn(now, offset) + 1;
+        return Math.min(next < now.length ? now[next] : Long.MAX_VALUE, unbrokenEnd(offset));
+    }
 
-private static int indexIn(long[] starts, long offset) {
-int found = Arrays.binarySearch(starts, offset);
-return found >= 0 ? found : -found - 2;
-}
+    private static int indexIn(long[] starts, long offset) {
+        int found = Arrays.binarySearch(starts, offset);
+        return found >= 0 ? found : -found - 2;
+    }
 
-Missing missing() { return missing; }
+    Missing missing() {
+        return missing;
+    }
 
-void setMissing(Missing now) { missing = now; }
+    void setMissing(Missing now) {
+        missing = now;
+    }
 
-/** How far the log goes on from an offset before it reaches the {@link #missing} stretch. */
-long unbrokenEnd(long offset) {
-Missing now = missing;
-return offset < now.end() && now.length() > 0 ? now.start() : Long.MAX_VALUE;
-}
+    /** How far the log goes on from an offset before it reaches the {@link #missing} stretch. */
+    long unbrokenEnd(long offset) {
+        Missing now = missing;
+        return offset < now.end() && now.length() > 0 ? now.start() : Long.MAX_VALUE;
+    }
 
-DiskFile open(long start) { return folder.open(name(start)); }
+    DiskFile open(long start) {
+        return folder.open(name(start));
+    }
 
-static long positionInFile(long start, long offset) { return FileHeader.LENGTH + offset - start; }
+    static long positionInFile(long start, long offset) {
+        return FileHeader.LENGTH + offset - start;
+    }
 
-/** Adds an empty file at the end. Only the log's writer may. */
+    /** Adds an empty file at the end. Only the log's writer may. */
     DiskFile create(long start) {
         DiskFile file = folder.open(name(start));
         FileHeader.write(file, start);
@@ -90,15 +103,15 @@ static long positionInFile(long start, long offset) { return FileHeader.LENGTH +
      * durably cut off. Before it, a stretch that is missing becomes one of the {@link #gaps}.
      */
     long recover(long syncedOffset) {
-missing = Missing.load(folder.disk, syncedOffset);
+        missing = Missing.load(folder.disk, syncedOffset);
         List<String> names = names();
         List<Found> found = new ArrayList<>();
         long size = 0;
         for (String name : names) {
-if (missing.includes(startOf(name))) {
-continue; // It was fetched, but not yet recorded.
-}
-Found file = examine(name);
+            if (missing.includes(startOf(name))) {
+                continue; // It was fetched, but not yet recorded.
+            }
+            Found file = examine(name);
             if (file.end > file.start && file.start <= Math.max(size, syncedOffset)) {
                 found.add(file);
                 add(file.start);
@@ -108,7 +121,7 @@ Found file = examine(name);
             }
         }
         long sure = syncedOffset <= size ? syncedOffset : count() == 0 ? 0 : start(count() - 1);
-long end = intactEnd(Math.max(sure, missing.end()), size);
+        long end = intactEnd(Math.max(sure, missing.end()), size);
         starts = Arrays.copyOf(starts, indexOf(end - 1) + 1);
         stubs.dropFrom(end);
         for (int i = names.size() - 1; i >= 0; i--) {
@@ -118,12 +131,12 @@ long end = intactEnd(Math.max(sure, missing.end()), size);
             }
         }
         List<Found> kept = found.subList(0, count());
-findGaps(kept, 0, missing.start());
-findGaps(kept, missing.end(), end);
-for (Gap gap : gaps) {
-writeHeader(gap.start, LACKS_BLOCKS);
-add(gap.start);
-}
+        findGaps(kept, 0, missing.start());
+        findGaps(kept, missing.end(), end);
+        for (Gap gap : gaps) {
+            writeHeader(gap.start, LACKS_BLOCKS);
+            add(gap.start);
+        }
         if (!names.isEmpty()) {
             folder.disk.syncFolder();
         }
@@ -150,11 +163,11 @@ add(gap.start);
     /** Looks at the file too, for a reader outside the replica, which is not told when one is archived. */
     @Nullable
     Stub stubOf(long start, DiskFile file) {
-Stub known = stubs.at(start);
-return known != null ? known : Stubs.describedBy(FileHeader.read(file, name(start)), start);
-}
+        Stub known = stubs.at(start);
+        return known != null ? known : Stubs.describedBy(FileHeader.read(file, name(start)), start);
+    }
 
-/** Takes up the files that have appeared, as they are, for a reader that must change nothing. */
+    /** Takes up the files that have appeared, as they are, for a reader that must change nothing. */
     void survey() {
         starts = names().stream().mapToLong(Segments::startOf).toArray();
     }
@@ -208,10 +221,14 @@ return known != null ? known : Stubs.describedBy(FileHeader.read(file, name(star
     }
 
     private void findGaps(List<Found> all, long from, long end) {
-List<Found> files = all.stream().filter(file -> file.start >= from && file.start < end).toList();
-long firstStart = files.isEmpty() ? end : files.get(0).start;
-if (firstStart > from) { gaps.add(new Gap(from, firstStart)); }
-for (int i = 0; i < files.size(); i++) {
+        List<Found> files = all.stream()
+                .filter(file -> file.start >= from && file.start < end)
+                .toList();
+        long firstStart = files.isEmpty() ? end : files.get(0).start;
+        if (firstStart > from) {
+            gaps.add(new Gap(from, firstStart));
+        }
+        for (int i = 0; i < files.size(); i++) {
             Found file = files.get(i);
             long next = i + 1 < files.size() ? files.get(i + 1).start : end;
             if (file.lacksBlocks || file.end < next) {
@@ -220,9 +237,9 @@ for (int i = 0; i < files.size(); i++) {
                 gaps.add(new Gap(endsWell ? file.end : file.start, next));
             }
         }
-        }
+    }
 
-private void writeHeader(long start, long state) {
+    private void writeHeader(long start, long state) {
         DiskFile file = folder.open(name(start));
         FileHeader.write(file, start, state);
         file.sync();
@@ -241,16 +258,16 @@ private void writeHeader(long start, long state) {
     }
 
     synchronized void add(long start) {
-int before = indexOf(start);
-if (before < 0 || start(before) != start) {
-long[] longer = Arrays.copyOf(starts, count() + 1);
-System.arraycopy(starts, before + 1, longer, before + 2, count() - before - 1);
-longer[before + 1] = start;
-starts = longer;
-}
-}
+        int before = indexOf(start);
+        if (before < 0 || start(before) != start) {
+            long[] longer = Arrays.copyOf(starts, count() + 1);
+            System.arraycopy(starts, before + 1, longer, before + 2, count() - before - 1);
+            longer[before + 1] = start;
+            starts = longer;
+        }
+    }
 
-static String name(long start) {
+    static String name(long start) {
         return PREFIX + FileHeader.inName(start);
     }
 }

@@ -114,7 +114,8 @@ public final class StoredHistory implements AutoCloseable {
         return IntStream.range(0, segments.indexOf(offset - 1) + 1)
                 .mapToObj(index -> new Part(
                         Segments.name(segments.start(index)),
-                        Segments.positionInFile(segments.start(index), Math.min(offset, nextFileAfter(segments.start(index))))))
+                        Segments.positionInFile(
+                                segments.start(index), Math.min(offset, nextFileAfter(segments.start(index))))))
                 .toList();
     }
 

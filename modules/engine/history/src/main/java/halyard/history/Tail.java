@@ -54,9 +54,12 @@ final class Tail implements BlockSource {
     }
 
     /** It must be empty. */
-void beginAt(long offset) { start = offset; end = offset; }
+    void beginAt(long offset) {
+        start = offset;
+        end = offset;
+    }
 
-void append(DirectBuffer buffer, int offset, int length) {
+    void append(DirectBuffer buffer, int offset, int length) {
         Chunk chunk = chunks.isEmpty() ? addChunk() : chunks.get(chunks.size() - 1);
         if (chunk.length + length > chunk.memory.capacity()) {
             chunk = addChunk();

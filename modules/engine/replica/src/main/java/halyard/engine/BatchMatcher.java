@@ -1,10 +1,10 @@
 package halyard.engine;
 
-import halyard.history.EventDigest;
 import halyard.book.Books;
 import halyard.book.FillListener;
 import halyard.events.EventBlock;
 import halyard.events.EventWriter;
+import halyard.history.EventDigest;
 import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;

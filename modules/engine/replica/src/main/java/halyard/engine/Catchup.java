@@ -12,7 +12,7 @@ final class Catchup {
     private final Checkpoints checkpoints;
     private final Need copy = new Need();
     private final Need repair = new Need();
-private final Need backfill = new Need();
+    private final Need backfill = new Need();
     private long lastDamaged = -1;
 
     Catchup(MatcherParts parts, Checkpoints checkpoints) {
@@ -36,17 +36,18 @@ private final Need backfill = new Need();
         if (damaged >= 0 && repair.isFree(nowNs)) {
             repair.call = new HistoryRepair(parts, repair.nextPeer(), damaged);
         }
-        return Math.min(fetchOlderEvents(nowNs), Math.min(copy.work(nowNs), repair.work(nowNs))); }
+        return Math.min(fetchOlderEvents(nowNs), Math.min(copy.work(nowNs), repair.work(nowNs)));
+    }
 
-private long fetchOlderEvents(long nowNs) {
-History history = parts.history();
-if (history.isBackfillForeign() && !parts.sequencer().isDiverged()) {
-parts.sequencer().diverge("its peers' older events are not those of its checkpoint");
-} else if (history.backfillOffset() < history.backfillEnd() && backfill.isFree(nowNs)) {
-backfill.call = new BackfillCopy(parts, backfill.nextPeer());
-}
-return backfill.work(nowNs);
-}
+    private long fetchOlderEvents(long nowNs) {
+        History history = parts.history();
+        if (history.isBackfillForeign() && !parts.sequencer().isDiverged()) {
+            parts.sequencer().diverge("its peers' older events are not those of its checkpoint");
+        } else if (history.backfillOffset() < history.backfillEnd() && backfill.isFree(nowNs)) {
+            backfill.call = new BackfillCopy(parts, backfill.nextPeer());
+        }
+        return backfill.work(nowNs);
+    }
 
     private final class Need {
         @Nullable

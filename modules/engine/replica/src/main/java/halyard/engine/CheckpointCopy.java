@@ -1,7 +1,5 @@
 package halyard.engine;
 
-import java.util.List;
-import java.util.ArrayList;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
 import halyard.runtime.DiskFile;
@@ -11,6 +9,8 @@ import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ final class CheckpointCopy extends HistoryCopy {
     private final Checkpoints checkpoints;
     private final long hashSeed;
     private final HistoryProof proof;
-private final List<HistoryHolder> holders = new ArrayList<>();
+    private final List<HistoryHolder> holders = new ArrayList<>();
     private long fileLength = Long.MAX_VALUE;
     private long historyOffset = Long.MAX_VALUE;
 
@@ -45,15 +45,19 @@ private final List<HistoryHolder> holders = new ArrayList<>();
         this.checkpoints = checkpoints;
         proof = new HistoryProof(parts, this);
         hashSeed = parts.loop().random().nextLong();
-for (Site site : Site.values()) {
-if (site != parts.site() && parts.history().end() == 0) { holders.add(new HistoryHolder(parts, site)); }
-}
+        for (Site site : Site.values()) {
+            if (site != parts.site() && parts.history().end() == 0) {
+                holders.add(new HistoryHolder(parts, site));
+            }
+        }
         parts.loop().log("copies a checkpoint from " + peer);
     }
 
     @Override
     boolean isOver() {
-if (super.isOver()) { holders.forEach(PeerCall::end); }
+        if (super.isOver()) {
+            holders.forEach(PeerCall::end);
+        }
         if (super.isOver() && tasks == 0 && file != null) {
             onWorker(this::closeFile, () -> {});
         }
@@ -80,13 +84,19 @@ if (super.isOver()) { holders.forEach(PeerCall::end); }
                     .limit());
         }
         holders.forEach(holder -> holder.work(nowNs));
-if (mayJumpFirst()) {
-if (parts.history().canBeginLater() && holders.stream().allMatch(holder -> holder.holdsAllBefore(historyOffset))) { onGoalReached(); }
-} else if (proof.isDone()) { super.proceed(nowNs); } }
+        if (mayJumpFirst()) {
+            if (parts.history().canBeginLater()
+                    && holders.stream().allMatch(holder -> holder.holdsAllBefore(historyOffset))) {
+                onGoalReached();
+            }
+        } else if (proof.isDone()) {
+            super.proceed(nowNs);
+        }
+    }
 
-private boolean mayJumpFirst() {
-return parts.history().end() == 0 && holders.stream().noneMatch(PeerCall::isOver);
-}
+    private boolean mayJumpFirst() {
+        return parts.history().end() == 0 && holders.stream().noneMatch(PeerCall::isOver);
+    }
 
     @Override
     void onMessage(int templateId, DirectBuffer frame) {
@@ -126,10 +136,10 @@ return parts.history().end() == 0 && holders.stream().noneMatch(PeerCall::isOver
             tasks--;
             if (state.journalOffset > parts.matcher().offset()) {
                 if (parts.history().canBeginLater()) {
-parts.history().beginAt(state.historyOffset, state.eventDigest);
-parts.loop().log("leaves " + state.historyOffset + " bytes of older events for later");
-}
-parts.sequencer().adopt(state.anchor());
+                    parts.history().beginAt(state.historyOffset, state.eventDigest);
+                    parts.loop().log("leaves " + state.historyOffset + " bytes of older events for later");
+                }
+                parts.sequencer().adopt(state.anchor());
                 parts.matcher().jumpTo(state);
                 parts.loop().log("jumps to position " + state.position);
             }

@@ -1,7 +1,6 @@
 package halyard.engine;
 
 import halyard.events.EventBlock;
-import halyard.history.History;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.CopyHistoryEncoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
@@ -31,19 +30,25 @@ class HistoryCopy extends PeerCall {
     }
 
     /** The offset of the next block that is needed. */
-long reached() { return parts.history().end(); }
+    long reached() {
+        return parts.history().end();
+    }
 
-boolean isBackedUp() { return parts.history().isBackedUp(); }
+    boolean isBackedUp() {
+        return parts.history().isBackedUp();
+    }
 
-void take(DirectBuffer frame, int block, int length) { parts.history().append(frame, block, length); }
+    void take(DirectBuffer frame, int block, int length) {
+        parts.history().append(frame, block, length);
+    }
 
-void onGoalReached() {
+    void onGoalReached() {
         end();
     }
 
     @Override
     void proceed(long nowNs) {
-        
+
         if (reached() >= goal()) {
             onGoalReached();
             return;
@@ -64,8 +69,7 @@ void onGoalReached() {
 
     @Override
     boolean isServedBy(ReplicaStatusDecoder status) {
-        return super.isServedBy(status)
-                && status.historyOffset() + status.lagBytes() > reached();
+        return super.isServedBy(status) && status.historyOffset() + status.lagBytes() > reached();
     }
 
     @Override

@@ -29,6 +29,7 @@ record MatcherParts(
         return standing.hasCaughtUp()
                 && !standing.standsAside()
                 && !sequencer.isDiverged()
-                && matcher.hasWholeHistory() && history.missingBytes() == 0;
+                && matcher.hasWholeHistory()
+                && history.missingBytes() == 0;
     }
 }

@@ -14,8 +14,8 @@ final class Progress {
     long historyOffset;
     /** Whether the history has all that was matched. */
     boolean hasWholeHistory;
-/** The older events that an emptied replica has yet to fetch. */
-long missingBytes;
+    /** The older events that an emptied replica has yet to fetch. */
+    long missingBytes;
     /** Where a restart would begin to replay. */
     long replayFrom;
     /** What a peer will need of the journal once it has the checkpoint that it is copying. */
@@ -37,7 +37,7 @@ long missingBytes;
         out.putLong(48, instrumentLimit);
         out.putLong(56, questionsSeen);
         out.putLong(64, questionsEnded);
-out.putLong(72, missingBytes);
+        out.putLong(72, missingBytes);
     }
 
     void read(DirectBuffer in) {
@@ -50,6 +50,6 @@ out.putLong(72, missingBytes);
         instrumentLimit = (int) in.getLong(48);
         questionsSeen = in.getLong(56);
         questionsEnded = in.getLong(64);
-missingBytes = in.getLong(72);
+        missingBytes = in.getLong(72);
     }
 }

@@ -125,7 +125,7 @@ public final class ShardReplica implements Duty {
         journal.poll();
         sequencer.seal();
         replication.setFollowsOnly(matcher.progress.missingBytes > 0);
-replication.decide(nowNs, matcher.offset());
+        replication.decide(nowNs, matcher.offset());
         feedMatcher(nowNs);
         long deadline = replication.act(nowNs);
 
@@ -243,9 +243,10 @@ replication.decide(nowNs, matcher.offset());
             return note;
         }
         if (matcher.progress.missingBytes > 0) {
-return "counts as a copy, and has " + ((matcher.progress.missingBytes >> 20) + 1) + " MB of older events to fetch before it serves";
-}
-String refusals = room.note();
+            return "counts as a copy, and has " + ((matcher.progress.missingBytes >> 20) + 1)
+                    + " MB of older events to fetch before it serves";
+        }
+        String refusals = room.note();
         if (!refusals.isEmpty()) {
             return refusals;
         }

@@ -1,8 +1,8 @@
 package halyard.engine;
 
-import halyard.history.EventDigest;
 import halyard.book.OrderFilter;
 import halyard.events.EventWriter;
+import halyard.history.EventDigest;
 import halyard.journal.Anchor;
 import halyard.journal.Batch;
 import halyard.orders.Action;

@@ -92,7 +92,8 @@ final class Campaign {
     }
 
     private void poll(long nowNs) {
-        if (self.life.isClaimed() || self.followsOnly
+        if (self.life.isClaimed()
+                || self.followsOnly
                 || precedence.awaitsCopy(nowNs)
                 || self.silenceNs(nowNs) < timeouts.takeoverNs()
                 || !couldWin(nowNs)) {

@@ -65,9 +65,11 @@ final class Peer {
         return said.diskLowRaw() != 0;
     }
 
-    boolean followsOnly() { return said.followsOnlyRaw() != 0; }
+    boolean followsOnly() {
+        return said.followsOnlyRaw() != 0;
+    }
 
-boolean leads(int epoch) {
+    boolean leads(int epoch) {
         boolean elected = said.proposedAfterEpoch() != 0 && said.campaign() == electedCampaign;
         return (said.role() == Role.PRIMARY || elected) && said.epoch() == epoch;
     }

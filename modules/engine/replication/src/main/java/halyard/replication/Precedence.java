@@ -51,7 +51,9 @@ final class Precedence {
         if (namesAnother(peers[0]) || namesAnother(peers[1])) {
             return timeouts.patienceNs();
         }
-        if (isFarAheadOfAll(nowNs) || isOnlyOneToLead(nowNs)) { return 0; }
+        if (isFarAheadOfAll(nowNs) || isOnlyOneToLead(nowNs)) {
+            return 0;
+        }
         if (self.site == Site.WEST || (self.recovering && (peers[0].isSound() || peers[1].isSound()))) {
             return timeouts.lastResortNs();
         }
@@ -64,7 +66,8 @@ final class Precedence {
             }
         }
         for (Peer peer : peers) {
-            boolean homeCanGo = peer.site == home && !peer.followsOnly()
+            boolean homeCanGo = peer.site == home
+                    && !peer.followsOnly()
                     && peer.heardWithin(nowNs, timeouts.takeoverNs())
                     && (peer.isSound() || self.recovering);
             if (homeCanGo) {
@@ -104,10 +107,11 @@ final class Precedence {
     }
 
     private boolean isOnlyOneToLead(long nowNs) {
-return (peers[0].followsOnly() && !peers[1].heardWithin(nowNs, timeouts.takeoverNs())) || (peers[1].followsOnly() && !peers[0].heardWithin(nowNs, timeouts.takeoverNs()));
-}
+        return (peers[0].followsOnly() && !peers[1].heardWithin(nowNs, timeouts.takeoverNs()))
+                || (peers[1].followsOnly() && !peers[0].heardWithin(nowNs, timeouts.takeoverNs()));
+    }
 
-private boolean isFarAheadOfAll(long nowNs) {
+    private boolean isFarAheadOfAll(long nowNs) {
         for (Peer peer : peers) {
             if (peer.heardWithin(nowNs, timeouts.takeoverNs()) && !self.isFarAheadOf(peer)) {
                 return false;

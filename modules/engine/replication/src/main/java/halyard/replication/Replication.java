@@ -97,9 +97,11 @@ public final class Replication {
     }
 
     /** Such a replica votes and confirms like any other, but stands in no election and is no successor. */
-public void setFollowsOnly(boolean only) { self.followsOnly = only; }
+    public void setFollowsOnly(boolean only) {
+        self.followsOnly = only;
+    }
 
-public Capacities capacities() {
+    public Capacities capacities() {
         return self.capacities;
     }
 

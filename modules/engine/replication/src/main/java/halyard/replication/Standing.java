@@ -31,7 +31,7 @@ final class Standing {
     boolean diverged;
 
     boolean diskLow;
-boolean followsOnly;
+    boolean followsOnly;
     /** How many have a link to this replica. */
     int gateways;
 

@@ -67,7 +67,7 @@ final class StatusSender {
                 .successor((short) self.successor)
                 .pinned(flag(self.pinned))
                 .diskLow(flag(self.diskLow))
-.followsOnly(flag(self.followsOnly))
+                .followsOnly(flag(self.followsOnly))
                 .waived((short) self.waived);
     }
 

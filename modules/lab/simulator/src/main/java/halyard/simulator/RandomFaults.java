@@ -65,7 +65,7 @@ final class RandomFaults {
             "goes on by its witness",
             "copies a checkpoint",
             "jumps to position",
-"history: fetched");
+            "history: fetched");
 
     private static final int MAX_AIMED = 12;
     private static final long HALT_NS = 2000 * MS;
@@ -98,7 +98,7 @@ final class RandomFaults {
         }
         disks = new DiskTampering(venue, narrator);
         venue.onLog(this::aim);
-venue.onLog(this::slowBackfill);
+        venue.onLog(this::slowBackfill);
         meanGapNs = random.nextLong(40, 600) * MS;
         meanOutageNs = random.nextLong(20, random.nextBoolean() ? 300 : 1200) * MS;
     }
@@ -145,13 +145,16 @@ venue.onLog(this::slowBackfill);
     }
 
     /** A real backfill takes hours, so most here are made to last through the next faults. */
-private void slowBackfill(LogLine line) {
-if (!stopped && line.text().endsWith("older events for later") && random.nextInt(4) > 0) {
-venue.replicas.stream().filter(replica -> replica.wrote(line)).forEach(replica -> world.after(2 * MS, () -> replica.loop().setWorkerLatency("backfill", 50 * MS, 1000 * MS)));
-}
-}
+    private void slowBackfill(LogLine line) {
+        if (!stopped && line.text().endsWith("older events for later") && random.nextInt(4) > 0) {
+            venue.replicas.stream()
+                    .filter(replica -> replica.wrote(line))
+                    .forEach(replica ->
+                            world.after(2 * MS, () -> replica.loop().setWorkerLatency("backfill", 50 * MS, 1000 * MS)));
+        }
+    }
 
-/** Strikes in the same instant as a step, or a sync or a trip later, at its replica or at one of the peers. */
+    /** Strikes in the same instant as a step, or a sync or a trip later, at its replica or at one of the peers. */
     private void aim(LogLine line) {
         if (aimed == MAX_AIMED || aimedSteps.stream().noneMatch(line.text()::startsWith) || random.nextBoolean()) {
             return;

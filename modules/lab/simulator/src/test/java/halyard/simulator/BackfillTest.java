@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Action;
-import halyard.simulator.SimulatedClient.Answer;
 import halyard.shardprotocol.sbe.Phase;
+import halyard.simulator.SimulatedClient.Answer;
 import org.junit.jupiter.api.Test;
 
 /** An emptied replica counts as a copy before it has its older events. */
