@@ -12,7 +12,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [storage](storage.md) | The journal and checkpoints. |
 | [commit-log](commit-log.md) | One write for all of a node's journals. |
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
-| [archive](archive.md) | Moving old events to slow storage, why the index stays, and rebuilds that count before they have the history. |
+| [archive](archive.md) | Moving old events to slow storage, why the index is thinned and stays, and rebuilds that count before they have the history. |
 | [order-book](order-book.md) | The books' structures. |
 | [gateway](gateway.md) | Slow readers, and attempts in doubt. |
 | [fresh-queries](fresh-queries.md) | Queries that reflect every ack, with no lease and no primary. |

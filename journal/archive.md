@@ -34,9 +34,9 @@ What can't move is the file being written and the events that have no run yet, w
 
 Zstandard at level 1, in frames of 64 KB, leaves 60 to 70% of the events. They are compact already, and a quarter of the accounts use random UUIDs.
 
-## The index stays
+## The index stays, thinned
 
-It is a quarter of what a disk took, and it still grows: 48 GB for a day of 3.5 billion actions. Its entries are hashes, so they don't compress.
+It was a quarter of what a disk took: 48 GB for a day of 3.5 billion actions.
 
 Proving a random ID new takes some bits for every old one. So with such IDs, a bounded fast disk and new orders that never wait for the archive exclude each other.
 
@@ -45,9 +45,11 @@ Proving a random ID new takes some bits for every old one. So with such IDs, a b
 | stay | 14 | Nothing else. |
 | move whole | bounded | A start can't load the filter without the archive. Past 426 million entries, 1 to 2% of new UUIDs read a page of each run there, and after a day most do. A hung archive holds those orders. |
 | move, and their hashes stay | about 3 | Each day of history sends one new UUID in 5,000 to the archive, as now. But peers can't stand in for a hung one, since each merges its runs differently. |
-| are thinned to a hash and a 64 KB stretch of the log | about 5 | An old lookup scans that stretch, from the archive or a peer. It needs a second page format. |
+| are thinned to a hash and a 32 KB stretch of the log | about 5 | An old lookup scans that stretch, from the archive or a peer. It needs a second page format. |
 
-Thinning is the only one that gives nothing up, and is not built.
+Thinning was chosen, since only it changes nothing for new orders or under faults. The fast disk still grows, by about 17 GB a day at the full rate.
+
+A first plan kept recent runs out of merges with thin ones. With some caps that strands small runs between large ones for ever, so a merge with any thin source is now thin.
 
 ## A rebuild that doesn't depend on age
 

@@ -67,7 +67,7 @@ final class BatchIndexer {
         if (output == null) {
             output = storage.allocate(storage.settings.chunkBytes());
         }
-        return new RunWriter(storage, hasher, output, hole.start(), end, batch.count(), scanner.instrument());
+        return new RunWriter(storage, hasher, output, hole.start(), end, batch.count(), scanner.instrument(), 0);
     }
 
     private long scan(long start, long limit) {

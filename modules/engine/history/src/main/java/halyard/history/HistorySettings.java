@@ -104,6 +104,12 @@ public record HistorySettings(
         return Math.min(PackedFile.MAX_FRAME_BYTES, chunkBytes / 2);
     }
 
+    /** A thin run knows an event's offset to within 2 to this power bytes. */
+    int stretchBits() {
+        return Math.min(
+                ThinFormat.MAX_STRETCH_BITS, Integer.numberOfTrailingZeros(Integer.highestOneBit(8 * pageBytes)));
+    }
+
     /** How much of the archive may be back on the fast disk. */
     long maxPatchedBytes() {
         return Math.max(recentBytes / 8, 32L * chunkBytes);

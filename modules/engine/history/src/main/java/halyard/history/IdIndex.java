@@ -46,8 +46,8 @@ final class IdIndex {
         recent = new RecentIds(storage, tail);
         runs = new Runs(storage, hasher, tail.end());
         indexer = new Indexer(storage, log, hasher, runs, recent);
-        merger = new Merger(storage, hasher, runs);
-        probes = new Probes(storage, log, runs);
+        merger = new Merger(storage, hasher, runs, segments.stubs);
+        probes = new Probes(storage, log, hasher, runs);
         Arrays.setAll(prefetched, i -> new IdKey());
         screen = indexer.screen(hasher);
     }

@@ -72,12 +72,16 @@ final class LogReader implements BlockSource {
         return 0;
     }
 
-    /** Puts an archived block back on the fast disk for a while. */
+    /** Puts archived blocks back on the fast disk for a while: the one at an offset, and as many more as one read gives. */
     void recall(long offset) {
-        int block = load(offset);
+        windowLength = 0;
+        int end = load(offset);
+        while (end < windowLength && isIntact(end)) {
+            end += EventBlock.length(buffer(), end);
+        }
         Stub stub = segments.stubs.at(offset);
         if (stub != null) {
-            segments.stubs.patch(stub, offset, window().range(block, EventBlock.length(buffer(), block)));
+            segments.stubs.patch(stub, offset, window().range(0, end));
         }
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Merges neighbouring runs into one. */
+/** Merges neighbouring runs into one, which may be thin. */
 final class Merge implements Job {
     final long span;
 
@@ -14,6 +14,7 @@ final class Merge implements Job {
     private final IdHasher hasher;
     private final Runs runs;
     private final List<Run> sources;
+    private final int stretchBits;
     private final ArrayDeque<IoBuffer> freeBuffers;
     private final List<IoBuffer> buffers = new ArrayList<>();
     private final RunCursor[] cursors;
@@ -24,12 +25,22 @@ final class Merge implements Job {
     private @Nullable Run made;
 
     /** Only the merges' thread uses {@code freeBuffers}. */
-    Merge(Storage storage, IdHasher hasher, Runs runs, List<Run> sources, ArrayDeque<IoBuffer> freeBuffers) {
+    Merge(
+            Storage storage,
+            IdHasher hasher,
+            Runs runs,
+            List<Run> sources,
+            boolean thins,
+            ArrayDeque<IoBuffer> freeBuffers) {
         this.storage = storage;
         this.hasher = hasher;
         this.runs = runs;
         this.sources = runs.hold(List.copyOf(sources));
         this.freeBuffers = freeBuffers;
+        // A thin source's stretches can be joined, but never split.
+        stretchBits = sources.stream()
+                .mapToInt(run -> run.thin == null ? 0 : run.thin.stretchBits)
+                .reduce(thins ? storage.settings.stretchBits() : 0, Math::max);
         span = sources.get(sources.size() - 1).end - sources.get(0).start;
         cursors = new RunCursor[sources.size()];
         heads = new long[sources.size()];
@@ -68,6 +79,9 @@ final class Merge implements Job {
         }
         if (runs.all().containsAll(sources)) {
             runs.replace(sources, made);
+            if (made.thin != null) {
+                storage.loop.log("history: " + made.name + " is thin");
+            }
         } else {
             runs.retire(made); // A lookup found a source damaged, and its stretch may have new runs by now.
         }
@@ -76,7 +90,8 @@ final class Merge implements Job {
     private RunWriter newWriter() {
         Run last = sources.get(sources.size() - 1);
         long entries = sources.stream().mapToLong(run -> run.entries).sum();
-        return new RunWriter(storage, hasher, takeBuffer(), last.end - span, last.end, entries, last.lastInstrument);
+        return new RunWriter(
+                storage, hasher, takeBuffer(), last.end - span, last.end, entries, last.lastInstrument, stretchBits);
     }
 
     private void openCursors() {
@@ -89,8 +104,18 @@ final class Merge implements Job {
                 at = 0;
             }
             cursors[i] = new RunCursor(new IoBuffer(shared.range(at, shareBytes).slice(), shareBytes));
+            copyTable(sources.get(i), cursors[i]);
             cursors[i].seek(sources.get(i), 0, IdHasher.MAX_HASH);
             advance(i);
+        }
+    }
+
+    private void copyTable(Run source, RunCursor cursor) {
+        for (int stretch = 0; source.thin != null && stretch < source.thin.stretches; stretch++) {
+            long offset = cursor.firstBlockOf(source, stretch);
+            if (offset >= 0) {
+                Objects.requireNonNull(writer).noteBlock(offset);
+            }
         }
     }
 

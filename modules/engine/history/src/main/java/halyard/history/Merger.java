@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the runs few by merging those of like size. Merges write at the pace at which the log grows, so that they never
- * come as a burst, and the smallest goes first, so that a huge one doesn't let small runs pile up.
+ * come as a burst, and the smallest goes first, so that a huge one doesn't let small runs pile up. A run whose events have all been archived is rewritten {@link ThinFormat thin}.
  */
 final class Merger {
     private static final int MAX_MERGES = 4;
@@ -20,15 +20,18 @@ final class Merger {
     private final Storage storage;
     private final IdHasher hasher;
     private final Runs runs;
+    private final Stubs stubs;
     private final List<Merge> merges = new ArrayList<>();
     private final ArrayDeque<IoBuffer> freeBuffers = new ArrayDeque<>();
     private final Lane lane;
     private List<Run> considered = List.of();
+    private long consideredArchivedBytes;
     private boolean complete;
     private long dueNs;
     private long dueLogEnd;
 
-    Merger(Storage storage, IdHasher hasher, Runs runs) {
+    Merger(Storage storage, IdHasher hasher, Runs runs, Stubs stubs) {
+        this.stubs = stubs;
         this.storage = storage;
         this.hasher = hasher;
         this.runs = runs;
@@ -40,7 +43,8 @@ final class Merger {
         if (lane.isBusy()) {
             return Long.MAX_VALUE;
         }
-        if (considered != runs.all()) {
+        if (considered != runs.all() || consideredArchivedBytes != stubs.archivedBytes()) {
+            consideredArchivedBytes = stubs.archivedBytes();
             considered = runs.all();
             plan(considered);
         }
@@ -59,8 +63,13 @@ final class Merger {
     private void plan(List<Run> all) {
         for (int first = 0; first < all.size() && merges.size() < MAX_MERGES; first++) {
             int count = mergeableFrom(all, first);
+            Run run = all.get(first);
+            if (count == 0 && !run.merging && run.thin == null && isArchived(run)) {
+                count = 1;
+            }
             if (count > 0) {
-                merges.add(new Merge(storage, hasher, runs, all.subList(first, first + count), freeBuffers));
+                List<Run> sources = all.subList(first, first + count);
+                merges.add(new Merge(storage, hasher, runs, sources, isArchived(sources.get(count - 1)), freeBuffers));
             }
         }
         merges.sort(Comparator.comparingLong(merge -> merge.span));
@@ -85,6 +94,10 @@ final class Merger {
             }
         }
         return 0;
+    }
+
+    private boolean isArchived(Run run) {
+        return stubs.at(run.end - 1) != null;
     }
 
     private void onStep(@Nullable DamageException damage) {

@@ -10,6 +10,8 @@ final class Place {
     static final int RESERVATION = 1;
     /** The event that ended an order which had rested, and which has filled something. */
     static final int ENDING = 2;
+    /** Events of any kind, somewhere in the stretch that starts at the offset. See {@link ThinFormat}. */
+    static final int STRETCH = 3;
 
     private static final int KIND_BITS = 2;
     private static final int BLOCK_SHIFT = KIND_BITS + Integer.numberOfTrailingZeros(EventBlock.MAX_LENGTH);

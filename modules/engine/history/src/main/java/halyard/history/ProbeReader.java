@@ -13,18 +13,21 @@ final class ProbeReader {
 
     private final Storage storage;
     private final Runs runs;
+    private final IdHasher hasher;
     private final Consumer<Probe> onRead;
     private final LogReader files;
     private final PlaceReader reader;
     private final Lane lane;
     private final List<Probe> batch = new ArrayList<>();
     private @Nullable RunCursor cursor;
+    private @Nullable StretchSearch stretches;
     private List<Run> held = List.of();
     private long durableEnd;
 
-    ProbeReader(Storage storage, Segments segments, Runs runs, Consumer<Probe> onRead) {
+    ProbeReader(Storage storage, Segments segments, IdHasher hasher, Runs runs, Consumer<Probe> onRead) {
         this.storage = storage;
         this.runs = runs;
+        this.hasher = hasher;
         this.onRead = onRead;
         files = new LogReader(storage, segments, EventBlock.MAX_LENGTH);
         reader = new PlaceReader(files);
@@ -69,11 +72,24 @@ final class ProbeReader {
         }
         findings.clear();
         for (int i = held.size() - 1; i >= 0 && findings.lacks(Place.ACTION); i--) {
-            cursor.seek(held.get(i), key.hash, key.hash);
-            while (cursor.next()) {
-                reader.confirm(key, cursor.place, findings);
+            Run run = held.get(i);
+            cursor.seek(run, key.hash, key.hash);
+            for (long last = -1; cursor.next(); last = cursor.place) {
+                if (run.thin == null) {
+                    reader.confirm(key, cursor.place, findings);
+                } else if (cursor.place != last) {
+                    int instrumentBefore = i == 0 ? 0 : held.get(i - 1).lastInstrument;
+                    stretches().search(run, run.thin, cursor.place, instrumentBefore, key, findings);
+                }
             }
         }
+    }
+
+    private StretchSearch stretches() {
+        if (stretches == null) {
+            stretches = new StretchSearch(storage, hasher, files);
+        }
+        return stretches;
     }
 
     private void finish() {

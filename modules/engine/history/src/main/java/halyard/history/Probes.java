@@ -33,14 +33,14 @@ final class Probes {
     private long progress;
     private long started;
 
-    Probes(Storage storage, EventLog log, Runs runs) {
+    Probes(Storage storage, EventLog log, IdHasher hasher, Runs runs) {
         this.storage = storage;
         this.log = log;
         this.runs = runs;
         tailReader = new PlaceReader(log.tail);
         buckets = new Probe[BitUtil.findNextPositivePowerOfTwo(2 * storage.settings.maxProbes())];
         summaries = new short[buckets.length];
-        Arrays.setAll(readers, i -> new ProbeReader(storage, log.segments, runs, this::onRead));
+        Arrays.setAll(readers, i -> new ProbeReader(storage, log.segments, hasher, runs, this::onRead));
     }
 
     long progress() {

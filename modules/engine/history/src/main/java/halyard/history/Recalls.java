@@ -30,7 +30,8 @@ final class Recalls {
     Recalls(Storage storage, Segments segments, LogRepair repair) {
         this.storage = storage;
         this.repair = repair;
-        reader = LogReader.withArchive(storage, segments, EventBlock.MAX_LENGTH);
+        reader =
+                LogReader.withArchive(storage, segments, (1 << storage.settings.stretchBits()) + EventBlock.MAX_LENGTH);
         lane = new Lane(storage, "archive-recall", this::recallAll, this::onDone).onArchive();
     }
 

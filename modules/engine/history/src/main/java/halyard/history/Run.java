@@ -29,6 +29,9 @@ final class Run {
     final int lastInstrument;
 
     final int pageBytes;
+    /** Null if its entries have their whole places. */
+    final @Nullable ThinFormat thin;
+
     /** Set once the file is complete. */
     long pages;
     /** How many tasks may be reading it. Only the loop's thread uses this and {@link #merging}. */
@@ -38,7 +41,15 @@ final class Run {
 
     private final long homePages;
 
-    Run(String name, DiskFile file, long start, long end, long entries, int lastInstrument, int pageBytes) {
+    Run(
+            String name,
+            DiskFile file,
+            long start,
+            long end,
+            long entries,
+            int lastInstrument,
+            int pageBytes,
+            int stretchBits) {
         this.name = name;
         this.file = file;
         this.start = start;
@@ -46,7 +57,8 @@ final class Run {
         this.entries = entries;
         this.lastInstrument = lastInstrument;
         this.pageBytes = pageBytes;
-        homePages = entries * 10 / (entriesPerPage() * 9L) + 1;
+        thin = stretchBits == 0 ? null : new ThinFormat(start, end, entries, pageBytes, stretchBits);
+        homePages = thin != null ? thin.homePages : entries * 10 / (entriesPerPage() * 9L) + 1;
     }
 
     /** Opens a run, or returns null if it is cut short, has a bad header, or was made with other settings. */
@@ -66,9 +78,10 @@ final class Run {
 
     /** The run that an intact header describes, or null if the file is not of that size. */
     static @Nullable Run described(String name, DiskFile file, long[] header) {
-        var run = new Run(name, file, header[3], header[4], header[5], (int) header[6], (int) header[2]);
+        var run =
+                new Run(name, file, header[3], header[4], header[5], (int) header[6], (int) header[2], (int) header[8]);
         run.pages = header[7];
-        return file.size() == run.positionOf(run.pages) ? run : null;
+        return file.size() == run.positionOf(run.allPages()) ? run : null;
     }
 
     static IdHasher hasherOf(long[] header) {
@@ -76,7 +89,22 @@ final class Run {
     }
 
     void writeHeader(IdHasher hasher) {
-        FileHeader.write(file, hasher.seed(), hasher.usedBits(), pageBytes, start, end, entries, lastInstrument, pages);
+        FileHeader.write(
+                file,
+                hasher.seed(),
+                hasher.usedBits(),
+                pageBytes,
+                start,
+                end,
+                entries,
+                lastInstrument,
+                pages,
+                thin == null ? 0 : thin.stretchBits);
+    }
+
+    /** Those with entries, and a thin run's table. */
+    long allPages() {
+        return pages + (thin == null ? 0 : thin.tablePages());
     }
 
     int entriesPerPage() {

@@ -20,6 +20,9 @@ final class RunCursor {
     private int count;
     private boolean full;
     private int index;
+    // The present page of a thin run, unpacked.
+    private long[] hashes = {};
+    private long[] places = {};
 
     /** The buffer holds at least a page, and limits how far the cursor reads ahead. */
     RunCursor(IoBuffer buffer) {
@@ -48,7 +51,9 @@ final class RunCursor {
                 high = middle;
             }
         }
-        load(low);
+        if (page != low) {
+            load(low);
+        }
         for (int above = count; index < above; ) {
             int middle = (index + above) >>> 1;
             if (hashAt(middle) < firstHash) {
@@ -61,9 +66,21 @@ final class RunCursor {
 
     void checkEveryPage(Run run) {
         lastHomePage = run.pages;
-        for (long number = 0; number < run.pages; number += buffered) {
+        for (long number = 0; number < run.allPages(); number += buffered) {
             fill(run, number);
         }
+    }
+
+    /** The offset of the first block with an entry in a thin run's stretch, or -1. The cursor then needs a new seek. */
+    long firstBlockOf(Run source, int stretch) {
+        ThinFormat thin = Objects.requireNonNull(source.thin);
+        long number = source.pages + stretch / thin.stretchesPerPage();
+        if (!source.equals(run) || number != firstBuffered || buffered == 0) {
+            run = source;
+            fill(source, number);
+        }
+        char start = buffer.view.getChar(Run.ENTRIES_OFFSET + stretch % thin.stretchesPerPage() * Character.BYTES);
+        return start == ThinFormat.NO_BLOCK ? -1 : thin.startOf(stretch) + start;
     }
 
     boolean next() {
@@ -72,6 +89,11 @@ final class RunCursor {
                 return false;
             }
             load(page + 1);
+        }
+        if (isThin()) {
+            hash = hashes[index];
+            place = places[index++];
+            return hash <= lastHash;
         }
         int at = pageAt + Run.ENTRIES_OFFSET + index++ * Run.ENTRY_BYTES;
         long word = buffer.view.getLong(at);
@@ -86,7 +108,14 @@ final class RunCursor {
         return full && hashAt(count - 1) < wanted;
     }
 
+    private boolean isThin() {
+        return Objects.requireNonNull(run).thin != null;
+    }
+
     private long hashAt(int entry) {
+        if (isThin()) {
+            return hashes[entry];
+        }
         return buffer.view.getLong(pageAt + Run.ENTRIES_OFFSET + entry * Run.ENTRY_BYTES) >>> Run.HASH_SHIFT;
     }
 
@@ -103,7 +132,21 @@ final class RunCursor {
             pageAt = (int) (number - firstBuffered) * source.pageBytes;
             count = buffer.view.getInt(pageAt + Run.COUNT_OFFSET);
         }
-        full = count == source.entriesPerPage();
+        if (source.thin == null) {
+            full = count == source.entriesPerPage();
+        } else {
+            unpack(source.thin);
+        }
+    }
+
+    private void unpack(ThinFormat thin) {
+        full = (count & ThinFormat.FULL) != 0;
+        count &= ~ThinFormat.FULL;
+        if (count > hashes.length) {
+            hashes = new long[2 * count];
+            places = new long[2 * count];
+        }
+        thin.read(buffer.view, pageAt, count, hashes, places);
     }
 
     private void fill(Run source, long number) {
@@ -117,6 +160,7 @@ final class RunCursor {
             intact = buffer.view.getInt(at) == source.checksum(buffer, at, number + i);
         }
         if (!intact) {
+            buffered = 0;
             throw new DamageException(source);
         }
     }

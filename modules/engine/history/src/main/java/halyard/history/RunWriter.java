@@ -1,6 +1,8 @@
 package halyard.history;
 
 import halyard.runtime.DiskFile;
+import java.util.Arrays;
+import java.util.Objects;
 
 /** Writes a run from entries in the order of their hashes, syncing each chunk. For one helper thread. */
 final class RunWriter {
@@ -15,16 +17,29 @@ final class RunWriter {
     private int pageAt;
     private int count;
     private long pagesWritten;
+    // For a thin run.
+    private final char[] firstBlocks;
+    private int usedBits;
+    private long lastHash;
 
-    /** The buffer holds at least a page. {@code entries} must be exact. */
+    /** The buffer holds at least a page. {@code entries} must be exact. With {@code stretchBits} above 0 it is thin. */
     RunWriter(
-            Storage storage, IdHasher hasher, IoBuffer buffer, long start, long end, long entries, int lastInstrument) {
+            Storage storage,
+            IdHasher hasher,
+            IoBuffer buffer,
+            long start,
+            long end,
+            long entries,
+            int lastInstrument,
+            int stretchBits) {
         this.storage = storage;
         this.hasher = hasher;
         this.buffer = buffer;
         String name = storage.freshName(Run.PREFIX + FileHeader.inName(start) + "-" + FileHeader.inName(end));
         DiskFile file = storage.open(name + UNFINISHED);
-        run = new Run(name, file, start, end, entries, lastInstrument, storage.settings.pageBytes());
+        run = new Run(name, file, start, end, entries, lastInstrument, storage.settings.pageBytes(), stretchBits);
+        firstBlocks = new char[run.thin == null ? 0 : run.thin.stretches];
+        Arrays.fill(firstBlocks, ThinFormat.NO_BLOCK);
         entriesPerPage = run.entriesPerPage();
         buffer.zero();
     }
@@ -32,6 +47,10 @@ final class RunWriter {
     /** Returns true if a chunk went to disk meanwhile. */
     boolean add(long hash, long place) {
         long before = pagesWritten;
+        if (run.thin != null) {
+            addThin(run.thin, hash, place);
+            return pagesWritten != before;
+        }
         for (long home = run.homePage(hash); page < home || count == entriesPerPage; ) {
             endPage();
         }
@@ -40,6 +59,13 @@ final class RunWriter {
         buffer.view.putLong(at, hash << Run.HASH_SHIFT | relative >>> Integer.SIZE);
         buffer.view.putInt(at + Long.BYTES, (int) relative);
         return pagesWritten != before;
+    }
+
+    /** Tells a thin run of a block that has entries. */
+    void noteBlock(long offset) {
+        ThinFormat thin = Objects.requireNonNull(run.thin);
+        int stretch = thin.stretchOf(offset);
+        firstBlocks[stretch] = (char) Math.min(firstBlocks[stretch], offset - thin.startOf(stretch));
     }
 
     /** About how much is still to be written. */
@@ -51,6 +77,9 @@ final class RunWriter {
     Run finish() {
         endPage();
         run.pages = page;
+        if (run.thin != null) {
+            writeTable(run.thin);
+        }
         run.writeHeader(hasher);
         writeChunk();
         storage.disk.rename(run.name + UNFINISHED, run.name);
@@ -63,11 +92,38 @@ final class RunWriter {
         storage.disk.delete(run.name + UNFINISHED);
     }
 
+    private void addThin(ThinFormat thin, long hash, long place) {
+        for (long home = run.homePage(hash); page < home; ) {
+            endPage();
+        }
+        if (count > 0 && !thin.fits(usedBits, hash - lastHash)) {
+            count |= ThinFormat.FULL;
+            endPage();
+        }
+        long offset = Place.blockOffset(place);
+        if (Place.kind(place) != Place.STRETCH) {
+            noteBlock(offset);
+        }
+        usedBits = thin.write(buffer.view, pageAt, usedBits, lastHash, hash, thin.stretchOf(offset));
+        lastHash = hash;
+        count++;
+    }
+
+    private void writeTable(ThinFormat thin) {
+        for (int stretch = 0; stretch < thin.stretches; stretch++) {
+            buffer.view.putChar(pageAt + Run.ENTRIES_OFFSET + count++ * Character.BYTES, firstBlocks[stretch]);
+            if (count == thin.stretchesPerPage() || stretch + 1 == thin.stretches) {
+                endPage();
+            }
+        }
+    }
+
     private void endPage() {
         buffer.view.putInt(pageAt + Run.COUNT_OFFSET, count);
         buffer.view.putInt(pageAt, run.checksum(buffer, pageAt, page));
         page++;
         count = 0;
+        usedBits = 0;
         pageAt += run.pageBytes;
         if (pageAt + run.pageBytes > buffer.capacity()) {
             writeChunk();

@@ -80,6 +80,6 @@ public final class StoredIndex {
         while (cursor.next()) {
             first = Math.min(first, Place.blockOffset(cursor.place));
         }
-        return first;
+        return run.thin == null || first == run.end ? first : cursor.firstBlockOf(run, run.thin.stretchOf(first));
     }
 }

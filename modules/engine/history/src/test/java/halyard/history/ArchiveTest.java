@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -144,6 +145,58 @@ final class ArchiveTest {
                 .isPositive();
         replica.trade(1000);
         replica.checkSome(200);
+    }
+
+    @Test
+    void theIndexOfArchivedEventsTakesUnderHalfTheSpace() {
+        var whole = new Replica(12);
+        var thinned = new Replica(12, CAPPED);
+        for (Replica replica : List.of(whole, thinned)) {
+            replica.trade(20_000);
+            replica.world.runFor(60 * SECOND);
+        }
+        assertThat(indexBytes(thinned)).isLessThan(indexBytes(whole) / 2);
+        thinned.repairs = false;
+        thinned.restart();
+        thinned.checkSome(2000);
+    }
+
+    @Test
+    void archivedFillsOfLongSweepsKeepTheirInstruments() {
+        for (int hashBits : new int[] {8, IdHasher.BITS}) {
+            var replica =
+                    new Replica(13, Replica.tiny(2 << 10, 2 << 10, hashBits).keepingRecent(CAP));
+            replica.repairs = false;
+            for (int fills : new int[] {900, 3, 400, 1500}) {
+                replica.market.sweep(fills);
+                replica.trade(50);
+            }
+            replica.trade(1500);
+            replica.world.runFor(60 * SECOND);
+            replica.restart();
+            replica.checkAll();
+            for (int maker = 1; maker < 1500; maker += 7) {
+                replica.check(Market.key(2, 1, "maker-" + maker));
+            }
+        }
+    }
+
+    @Test
+    void aBitFlippedAnywhereInAThinRunChangesNoAnswer() {
+        for (int fromEnd : new int[] {250, 600, 1000}) {
+            Replica replica = archived(14);
+            replica.world.runFor(60 * SECOND);
+            replica.loop.kill();
+            String oldest = replica.files("ids-").get(0);
+            try (DiskFile file = replica.disk.open(oldest)) {
+                assertThat(Objects.requireNonNull(FileHeader.read(file, oldest))[8])
+                        .isPositive();
+                replica.disk.flipBit(oldest, (int) file.size() - fromEnd, 3);
+            }
+            replica.restart();
+            replica.checkAll();
+            assertThat(logged(replica, oldest + " is damaged")).isTrue();
+        }
     }
 
     @Test
@@ -295,6 +348,16 @@ final class ArchiveTest {
         for (String name : replica.files("events-")) {
             try (DiskFile file = replica.disk.open(name)) {
                 bytes += file.size() - FileHeader.LENGTH;
+            }
+        }
+        return bytes;
+    }
+
+    private static long indexBytes(Replica replica) {
+        long bytes = 0;
+        for (String name : replica.files("ids-")) {
+            try (DiskFile file = replica.disk.open(name)) {
+                bytes += file.size();
             }
         }
         return bytes;

@@ -22,6 +22,7 @@ public enum Milestone {
     BACKFILLED("older events fetched in full", "has all of its older events"),
     HISTORY_REPAIR("history blocks repaired from a peer", "repairs its history"),
     ARCHIVED("history files archived", "history: archived"),
+    THINNED("index runs written thin", "is thin"),
     CRASH_MID_MOVE("crashes while a file was being archived", null),
     ARCHIVE_FAILURE("archives that could not be written", "can't archive"),
     ARCHIVE_MENDED("archived files found whole again", "is whole in the archive again"),
