@@ -76,7 +76,9 @@ final class SendOrderAudit {
         if (causes.stream().allMatch(cause -> overtakerOf(cause, shard) != null)) {
             throw new SimulationFailure(overtakerOf(last, shard) + " overtook " + last);
         }
-        for (Line line : List.of(new Line(shard, first.connection), new Line(shard, ANY_CONNECTION))) {
+        // If a later connection may have caused it, the first one's order says nothing.
+        int connectionOfCause = first.connection == last.connection ? first.connection : ANY_CONNECTION;
+        for (Line line : List.of(new Line(shard, connectionOfCause), new Line(shard, ANY_CONNECTION))) {
             newest.merge(line, first, (one, other) -> one.number > other.number ? one : other);
         }
         tally.add(Milestone.PIPELINED_IN_ORDER, last.number <= sentAtAckByShard.getOrDefault(shard, 0L) ? 1 : 0);
