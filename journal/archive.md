@@ -27,9 +27,9 @@ of a shard's peak.
 
 **Archiving doesn't wait for the counter marks.** At first it kept the log since they were last saved, so that a start needed no archive. A million accounts have 58 MB of marks.
 Saving them takes 3 s at best, and the indexer does nothing else meanwhile, so at 9 MB/s of events two saves' worth, 54 MB, could not be moved. Under a small cap they were also saved
-after each quarter of it, which wrote more than the events did. A cap of 17 MB was missed, and the least was raised to 64 MB. That only hid the cause: 64 MB was passed by 171 and 214 MB at 200,000 actions a second.
+after each quarter of it, which wrote more than the events did. A cap of 17 MB was missed, and the least was raised to 64 MB. That only hid the cause: at 200,000 actions a second, a replica with that cap held 171 MB in one run and 214 in another.
 
-The marks only spare reads, so they now catch up after a start through the threads that may wait for the archive. And a pressed archiver syncs every 2 MB, not every 0.5. RESULT
+The marks only spare reads, so they now catch up after a start through the threads that may wait for the archive. And a pressed archiver syncs every 2 MB, not every 0.5. In two runs at that rate on a busy machine, the most was then 51 MB under a cap of 64, and 55 under 68.
 What can't move is the file being written and the events that have no run yet, which is up to 4.5 eighths of the cap.
 
 Zstandard at level 1, in frames of 64 KB, leaves 60 to 70% of the events. They are compact already, and a quarter of the accounts use random UUIDs.
@@ -47,7 +47,7 @@ Proving a random ID new takes some bits for every old one. So with such IDs, a b
 | move, and their hashes stay | about 3 | Each day of history sends one new UUID in 5,000 to the archive, as now. But peers can't stand in for a hung one, since each merges its runs differently. |
 | are thinned to a hash and a 32 KB stretch of the log | about 5 | An old lookup scans that stretch, from the archive or a peer. It needs a second page format. |
 
-Thinning was chosen, since only it changes nothing for new orders or under faults. The fast disk still grows, by about 17 GB a day at the full rate.
+Thinning was chosen, since only it changes nothing for new orders or under faults. The fast disk still grows, by about 17 GB a day at the full rate. After 20 million actions the index took 109 to 113 MB.
 
 A first plan kept recent runs out of merges with thin ones. With some caps that strands small runs between large ones for ever, so a merge with any thin source is now thin.
 
@@ -57,6 +57,7 @@ An emptied replica copied the whole history before it counted: 14 minutes for ea
 
 Jumping to the checkpoint and copying as before is not enough. Such a replica can't match or checkpoint, so its journal grows for hours, and it could win an election and then admit nothing.
 So its log now begins at the checkpoint, and the stretch before that is filled from its start, a whole file at a time.
+With 20 million actions, on a busy machine, it had fetched those 866 MB 24 s after it counted as a copy.
 
 | danger | what prevents it |
 | --- | --- |
