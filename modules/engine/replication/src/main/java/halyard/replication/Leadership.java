@@ -102,11 +102,7 @@ final class Leadership {
 
     /** Whether a peer could take over at once. */
     boolean couldLead(Peer peer, long nowNs) {
-        return isFit(peer, nowNs) && !peer.followsOnly();
-    }
-
-    private boolean isFit(Peer peer, long nowNs) {
-        return isBacking(peer, nowNs) && lagOf(peer).keepsUp(nowNs);
+        return isBacking(peer, nowNs) && lagOf(peer).keepsUp(nowNs) && !peer.followsOnly();
     }
 
     private boolean isBacking(Peer peer, long nowNs) {
