@@ -193,7 +193,8 @@ final class Doorkeeper {
                     Sockets.abort(oldest);
                 }
                 strangers.add(channel);
-                channel.closeFuture().addListener(closed -> strangers.remove(channel));
+                // By the time that it closes, it may be on another loop.
+                channel.closeFuture().addListener(closed -> loop.execute(() -> strangers.remove(channel)));
                 String caller = String.valueOf(channel.remoteAddress());
                 Handshake.begin(
                         channel,

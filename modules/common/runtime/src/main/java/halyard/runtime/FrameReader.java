@@ -41,6 +41,15 @@ final class FrameReader {
         }
     }
 
+    int maxFrameLength() {
+        return maxFrameLength;
+    }
+
+    /** Valid while it is being delivered. */
+    DirectBuffer lastFrame() {
+        return view;
+    }
+
     void release() {
         if (partial != null) {
             partial.release();

@@ -41,6 +41,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private @Nullable SocketChannel channel;
     private @Nullable LinkHandler handler;
     private @Nullable InputClock inputClock;
+    private @Nullable MovingLink moving;
     private Set<Role> roles = Set.of();
     private String memberName = "";
     private boolean awaitsFlush;
@@ -69,6 +70,21 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     NettyLink acceptClient(SocketChannel accepted, Function<Link, LinkHandler> acceptor) {
         maxReadPerTurn = CLIENT_READ_PER_TURN;
         return accept(accepted, acceptor);
+    }
+
+    /** Goes on with a channel that is open already, and first reads what came with it. */
+    void resume(ByteBuf input) {
+        ChannelHandlerContext context = channel().pipeline().context(this);
+        channelActive(context);
+        channelRead(context, input);
+    }
+
+    /** See {@link NettyLoop#takeOver}. */
+    void moveTo(NettyLoop to, Function<Link, LinkHandler> acceptor) {
+        writer.writeTo(channel());
+        moving = new MovingLink(channel(), to, reader.maxFrameLength(), acceptor);
+        moving.keep(reader.lastFrame());
+        end();
     }
 
     @Override
@@ -217,6 +233,11 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
         }
         try {
             reader.read(input);
+            if (moving != null) {
+                moving.keep(input);
+                context.pipeline().replace(this, null, moving);
+                moving.leave();
+            }
         } catch (Throwable failure) {
             loop.fail(failure);
         } finally {

@@ -1,6 +1,8 @@
 package halyard.runtime;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.invoke.VarHandle;
 import java.security.SecureRandom;
@@ -139,6 +141,20 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** Byte streams on this loop, for code that never runs in the simulator. */
     public Sockets sockets() {
         return sockets;
+    }
+
+    /**
+     * Takes a client's link from another loop. Call it on that loop, while a frame of the link is being delivered. The link
+     * closes there, and the handler that the acceptor gives here hears that frame again, and all that follows it.
+     */
+    public void takeOver(Link link, Function<Link, LinkHandler> acceptor) {
+        ((NettyLink) link).moveTo(this, acceptor);
+    }
+
+    void acceptMoved(SocketChannel channel, int maxFrameLength, Function<Link, LinkHandler> acceptor, ByteBuf input) {
+        new NettyLink(this, links, maxFrameLength)
+                .acceptClient(channel, acceptor)
+                .resume(input);
     }
 
     /** Stops the loop for good, as an exception from a callback does. Safe from any thread. */

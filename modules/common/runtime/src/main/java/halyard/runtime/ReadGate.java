@@ -45,6 +45,12 @@ public final class ReadGate extends ChannelDuplexHandler {
         }
     }
 
+    /** Its socket has gone to another loop, and a turn that is still to come here must leave it alone. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        waits = false;
+    }
+
     /** A decoder that has passed nothing on asks for more, even while reading is paused. */
     @Override
     public void read(ChannelHandlerContext context) {

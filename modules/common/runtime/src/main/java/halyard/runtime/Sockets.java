@@ -206,6 +206,21 @@ public final class Sockets {
         events.register(channel);
     }
 
+    /** Takes an accepted channel that another loop has let go of. {@code onArrival} runs unless it closes first. */
+    void takeIn(SocketChannel channel, long emptyNs, Runnable onArrival) {
+        events.register(channel).addListener(registered -> {
+            if (channel.isActive()) {
+                watchInput(channel, emptyNs);
+                loop.guard(onArrival);
+            }
+        });
+    }
+
+    private void watchInput(SocketChannel channel, long emptyNs) {
+        var clock = new InputClock(loop, emptyNs);
+        channel.pipeline().addFirst(clock, new ReadGate(readTurns, channel, clock));
+    }
+
     private static InetSocketAddress resolve(Address address) {
         return new InetSocketAddress(address.host(), address.port());
     }
@@ -225,9 +240,7 @@ public final class Sockets {
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             var channel = (SocketChannel) accepted;
             // Its input may have waited with it in the listener's backlog.
-            long emptyNs = InputClock.of(context.channel()).sinceNs();
-            var clock = new InputClock(loop, emptyNs);
-            channel.pipeline().addLast(clock, new ReadGate(readTurns, channel, clock));
+            watchInput(channel, InputClock.of(context.channel()).sinceNs());
             if (gapNs == 0) {
                 adopt(channel, setUp);
             } else if (Transport.hasHungUp(channel)) {

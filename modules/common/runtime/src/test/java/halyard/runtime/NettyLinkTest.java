@@ -20,10 +20,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(booleans = {true, false})
 class NettyLinkTest {
+    private final Transport transport;
     private final TestLoop test;
 
     NettyLinkTest(boolean nativeIfAvailable) {
-        test = new TestLoop(nativeIfAvailable ? Transport.best() : Transport.NIO, 0);
+        transport = nativeIfAvailable ? Transport.best() : Transport.NIO;
+        test = new TestLoop(transport, 0);
     }
 
     @AfterEach
@@ -48,6 +50,48 @@ class NettyLinkTest {
             test.expect(texts);
             test.expect("closed");
         }
+    }
+
+    @Test
+    void aLinkThatMovesToAnotherLoopLosesAndRepeatsNoFrameEitherWay() throws Exception {
+        String farewell = "f".repeat(8_000_000);
+        try (var other = new TestLoop(transport, 0)) {
+            other.loop.start(started -> TestLoop.IDLE);
+            Thread otherThread = other.call(Thread::currentThread);
+            LinkHandler echo = other.onFrames((from, frame, length) -> {
+                assertThat(Thread.currentThread()).isSameAs(otherThread);
+                send(from, frame.getStringWithoutLengthAscii(0, length));
+            });
+            test.loop.start(started -> {
+                started.listenForClients(
+                        test.address,
+                        100_000,
+                        link -> test.onFrames((from, frame, length) -> {
+                            if (length == 0) {
+                                send(from, farewell);
+                            } else {
+                                other.loop.takeOver(from, arrived -> echo);
+                            }
+                        }));
+                return TestLoop.IDLE;
+            });
+            for (String first : List.of("move", "m".repeat(40_000))) {
+                byte[] echoed = frames(first, "a", "b".repeat(30_000), "c");
+                try (Socket socket = test.dial()) {
+                    socket.getOutputStream().write(frames(""));
+                    socket.getOutputStream().write(echoed);
+                    test.expect("closed");
+                    assertThat(socket.getInputStream().readNBytes(4 + farewell.length()))
+                            .isEqualTo(frames(farewell));
+                    assertThat(socket.getInputStream().readNBytes(echoed.length))
+                            .isEqualTo(echoed);
+                    socket.getOutputStream().write(frames("later"));
+                    assertThat(socket.getInputStream().readNBytes(9)).isEqualTo(frames("later"));
+                }
+                other.expect("closed");
+            }
+        }
+        test.closeAndExpectNoMore();
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * What an adapter knows of the node that it runs in. Safe from any thread.
  *
- * @param meters of each interface of a gateway, by its name: {@code binary}, {@code http} or {@code fix}
+ * @param meters of each interface of a gateway, by its name: {@code binary}, {@code feed}, {@code http} or {@code fix}
  * @param folders those that an engine fills, by their use: {@code data} or {@code archive}
  * @param onFailure hears the exception that stopped an adapter's loop
  */
@@ -45,7 +45,11 @@ public record Host(
 
     /** Not yet started. It has the node's credentials. */
     public NettyLoop newLoop(Service service) {
-        var loop = new NettyLoop(name + "-" + service, 0, onFailure);
+        return newLoop(service.toString());
+    }
+
+    NettyLoop newLoop(String job) {
+        var loop = new NettyLoop(name + "-" + job, 0, onFailure);
         loop.secureWith(venue.securityOf(name));
         return loop;
     }

@@ -41,11 +41,15 @@ public final class OnDemandCore implements Duty {
     private long usedNs;
 
     public OnDemandCore(Host host, Service service, NettyLoop loop) {
+        this(host, service.toString(), loop);
+    }
+
+    OnDemandCore(Host host, String interfaceName, NettyLoop loop) {
         this.host = host;
         this.loop = loop;
         trunks = host.venue().forDialling().waysOfGateway(host.site()).on(loop);
         turn = trunks.around(this::workCore);
-        meters = host.metersOf(service.toString());
+        meters = host.metersOf(interfaceName);
         logins = new Logins(host.venue().current());
         host.venue().listen(changed -> loop.execute(() -> update(changed)));
     }
@@ -68,7 +72,8 @@ public final class OnDemandCore implements Duty {
         patient.enter(demand(), user);
     }
 
-    private GatewayCore demand() {
+    /** The core, which may be so new that it knows nothing yet. */
+    GatewayCore demand() {
         usedNs = loop.nanoTime();
         if (core == null) {
             core = new GatewayCore(host.venue().forDialling(), host.site(), trunks, GatewaySettings.DEFAULT, meters);

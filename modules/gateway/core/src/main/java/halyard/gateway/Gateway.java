@@ -1,6 +1,7 @@
 package halyard.gateway;
 
 import halyard.gateway.binary.BinaryServer;
+import halyard.gateway.binary.FeedDesk;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
 import halyard.runtime.Duty;
@@ -21,14 +22,15 @@ public final class Gateway implements Duty {
     private long nextReachNs;
 
     public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings) {
-        this(venue, node, loop, settings, new Meters());
+        this(venue, node, loop, settings, new Meters(), FeedDesk.NONE);
     }
 
-    public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings, Meters meters) {
+    public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings, Meters meters, FeedDesk feeds) {
         this.meters = meters;
         shardCount = venue.shardCount();
         core = new GatewayCore(venue, node.site(), loop, settings, meters);
-        binary = new BinaryServer(venue, node, loop, settings, core);
+        binary = new BinaryServer(venue, node.site(), loop, settings, core, feeds);
+        binary.listen(node.address());
     }
 
     /** See {@link GatewayCore#update}. */

@@ -1,5 +1,6 @@
 package halyard.gateway;
 
+import halyard.gateway.binary.FeedDesk;
 import halyard.gateway.core.Meters;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Trunks;
@@ -15,7 +16,7 @@ public final class GatewayProcess {
     private GatewayProcess() {}
 
     /** Serves clients. It ends only by throwing. */
-    public static void run(VenueWatch watch, GatewayNode node, Meters meters) {
+    public static void run(VenueWatch watch, GatewayNode node, Meters meters, FeedDesk feeds) {
         Venue venue = watch.current();
         var failure = new CompletableFuture<Throwable>();
         try (var loop = new NettyLoop(node.name(), venue.tuning().spinNs(node.site()), failure::complete)) {
@@ -25,7 +26,7 @@ public final class GatewayProcess {
             loop.logLongTurns();
             loop.start(started -> {
                 Trunks trunks = venue.waysOfGateway(node.site()).on(started);
-                var gateway = new Gateway(venue, node, trunks, GatewaySettings.DEFAULT, meters);
+                var gateway = new Gateway(venue, node, trunks, GatewaySettings.DEFAULT, meters, feeds);
                 watch.listen(changed -> loop.execute(() -> gateway.update(changed)));
                 watch.vetWith(changed -> vet(changed, gateway, loop));
                 return trunks.around(nowNs -> {

@@ -1,5 +1,6 @@
 package halyard.node;
 
+import halyard.adapter.FeedThread;
 import halyard.adapter.Host;
 import halyard.engine.EngineProcess;
 import halyard.gateway.GatewayProcess;
@@ -88,7 +89,7 @@ public class NodeCommand implements Runnable {
                 adapters.join();
                 var host = new Host(name, gateway.site(), watch, this::halt);
                 startServices(host, gateway.services());
-                GatewayProcess.run(watch, gateway, host.metersOf("binary"));
+                GatewayProcess.run(watch, gateway, host.metersOf("binary"), FeedThread.start(host));
             }));
         }
         return runners;

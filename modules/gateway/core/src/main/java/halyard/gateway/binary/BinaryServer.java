@@ -3,10 +3,11 @@ package halyard.gateway.binary;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
+import halyard.orders.Site;
+import halyard.runtime.Address;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import halyard.venue.GatewayNode;
 import halyard.venue.Venue;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -26,17 +27,28 @@ public final class BinaryServer {
     final FeedWriter feed = new FeedWriter();
     final SessionWriter sessions;
     final EarlyLogons earlyLogons;
+    final FeedDesk feeds;
+    private final Loop loop;
 
     /** Connections that have not logged on, oldest first. */
     private final Set<Connection> strangers = new LinkedHashSet<>();
 
-    public BinaryServer(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings, GatewayCore core) {
+    public BinaryServer(Venue venue, Site site, Loop loop, GatewaySettings settings, GatewayCore core, FeedDesk feeds) {
         this.core = core;
+        this.loop = loop;
         this.settings = settings;
+        this.feeds = feeds;
         shardCount = venue.shardCount();
-        sessions = new SessionWriter(venue, node.site(), core.instruments(), loop);
+        sessions = new SessionWriter(venue, site, core.instruments(), loop);
         earlyLogons = new EarlyLogons(core);
-        loop.listenForClients(node.address(), MAX_FRAME_LENGTH, this::accept);
+    }
+
+    public void listen(Address address) {
+        loop.listenForClients(address, MAX_FRAME_LENGTH, this::accept);
+    }
+
+    public LinkHandler adopt(Link link, Subscriber subscriber) {
+        return new Connection(this, link, subscriber);
     }
 
     public void serveStrangers() {
@@ -56,7 +68,7 @@ public final class BinaryServer {
         if (strangers.size() >= settings.strangers()) {
             oldestStranger().close(CloseCode.UNAVAILABLE, "too many connections have not logged on");
         }
-        var connection = new Connection(this, link);
+        var connection = new Connection(this, link, null);
         strangers.add(connection);
         return connection;
     }

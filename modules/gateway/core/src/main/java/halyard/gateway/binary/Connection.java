@@ -45,6 +45,8 @@ final class Connection implements LinkHandler, Client {
     private final BinaryServer server;
     private final Link link;
     private final SocketQueue queue = new SocketQueue();
+    private final @Nullable Subscriber moved;
+    private RequestReader.@Nullable Logon logon;
     private @Nullable Session session;
     private long heardNs;
     private boolean closed;
@@ -52,7 +54,9 @@ final class Connection implements LinkHandler, Client {
     /** A client of version 2 gets the nearest cause that it knows, and no trading status. */
     private boolean isOfVersion2;
 
-    Connection(BinaryServer server, Link link) {
+    /** {@code moved} is set if the client has logged on at another thread. */
+    Connection(BinaryServer server, Link link, @Nullable Subscriber moved) {
+        this.moved = moved;
         this.server = server;
         this.link = link;
         heardNs = server.core.awakeNs();
@@ -78,6 +82,20 @@ final class Connection implements LinkHandler, Client {
         return Expiry.ofInputSince(link.inputSinceNs());
     }
 
+    /** Returns whether the link has gone, with the frame being read, to the thread that serves feeds. */
+    boolean leavesForFeed() {
+        boolean leaves = !server.earlyLogons.isReleasing()
+                && server.feeds.takes(
+                        link,
+                        new Subscriber(
+                                Objects.requireNonNull(logon),
+                                server.core.instruments().all()));
+        if (leaves) {
+            onClosed(link);
+        }
+        return leaves;
+    }
+
     void close(CloseCode cause, String reason) {
         if (!closed) {
             server.sessions.close(link, cause, reason);
@@ -89,6 +107,9 @@ final class Connection implements LinkHandler, Client {
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
         if (closed || (session == null && server.earlyLogons.holds(this, from, frame, length))) {
+            return;
+        }
+        if (session == null && moved != null && !logOn(moved.logon)) {
             return;
         }
         heardNs = server.core.awakeNs();
@@ -154,7 +175,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onListed(List<Instrument> instruments) {
-        server.sessions.listed(link, instruments);
+        server.sessions.listed(link, moved == null ? instruments : moved.newAmong(instruments));
     }
 
     @Override
@@ -239,24 +260,31 @@ final class Connection implements LinkHandler, Client {
         close(code, reason);
     }
 
-    private void logOn(RequestReader.Logon logon) {
+    /** Returns whether a session has opened. */
+    private boolean logOn(RequestReader.Logon logon) {
         Login login = server.core.authenticate(logon.key());
         String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
         if (login == null) {
             close(CloseCode.BAD_KEY, "no firm has this key");
         } else if (cursorProblem != null) {
             close(CloseCode.BAD_CURSOR, cursorProblem);
-        } else if (!server.core.hasListingsToTell()) {
+        } else if (moved == null && !server.core.hasListingsToTell()) {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
         } else if (server.core.isFull()) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else {
+            this.logon = logon;
             isOfVersion2 = logon.isOfVersion2();
             server.forgetStranger(this);
             link.setOwner(login.firm().id());
-            server.sessions.accept(link, login.firm());
+            if (moved == null) {
+                server.sessions.accept(link, login.firm());
+            } else {
+                onListed(server.core.instruments().all());
+            }
             session = server.core.open(login, logon.session(), logon.cursors(), this);
             sendHeartbeat();
         }
+        return session != null;
     }
 }

@@ -55,6 +55,11 @@ final class EarlyLogons {
         return true;
     }
 
+    /** Whether the frame being read is one that was held. */
+    boolean isReleasing() {
+        return releasing;
+    }
+
     void forget(Connection connection) {
         waiting.remove(connection);
     }

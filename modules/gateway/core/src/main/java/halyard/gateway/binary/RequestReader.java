@@ -219,8 +219,11 @@ final class RequestReader {
         for (var cursor : subscribe.cursors()) {
             cursors.add(new Cursor(cursor.shard(), cursor.position(), 0, cursor.era(), cursor.seen()));
         }
-        session.subscribe(subscribe.request(), instruments.toIntArray(), cursors, subscribe.snapshot() == Bool.YES);
-        connection.sendHeartbeat();
+        int[] wanted = instruments.toIntArray();
+        if (!session.holdsNothing() || session.problemOfFeed(wanted, cursors) != null || !connection.leavesForFeed()) {
+            session.subscribe(subscribe.request(), wanted, cursors, subscribe.snapshot() == Bool.YES);
+            connection.sendHeartbeat();
+        }
     }
 
     private boolean hasDeadlines() {

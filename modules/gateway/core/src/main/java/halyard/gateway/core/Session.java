@@ -256,9 +256,7 @@ public final class Session {
      * @param snapshot whether shards without a cursor start with a snapshot, or just from now
      */
     public void subscribe(long request, int[] instruments, List<Cursor> cursors, boolean snapshot) {
-        String problem = Arrays.stream(instruments).allMatch(core::mayBeListed)
-                ? Cursor.problem(cursors, core.shards.length)
-                : NOT_LISTED;
+        String problem = problemOfFeed(instruments, cursors);
         if (problem != null) {
             client.onInvalid(request, problem);
             return;
@@ -266,6 +264,18 @@ public final class Session {
         unsubscribe();
         client.onSubscribed(request);
         subscription = new Subscription(this, request, core.shards, instruments, cursors, snapshot);
+    }
+
+    /** Why {@link #subscribe} would refuse, or null. */
+    public @Nullable String problemOfFeed(int[] instruments, List<Cursor> cursors) {
+        return Arrays.stream(instruments).allMatch(core::mayBeListed)
+                ? Cursor.problem(cursors, core.shards.length)
+                : NOT_LISTED;
+    }
+
+    /** Whether it has no name and is owed nothing, so that a new session on another core could take its place. */
+    public boolean holdsNothing() {
+        return !isNamed() && subscription == null && pendingQueries == 0 && pendingMassCancels == 0;
     }
 
     public void unsubscribe() {
