@@ -35,7 +35,7 @@ final class Submissions {
     private final PriorityQueue<Submission> resends =
             new PriorityQueue<>(Comparator.<Submission>comparingLong(submission -> submission.notBeforeNs)
                     .thenComparingLong(submission -> submission.serial));
-    /** How many in doubt wait to be sent again, for each account and instrument. */
+    /** How many in doubt have no answer yet, for each account and instrument. */
     private final Long2LongCounterMap blockers = new Long2LongCounterMap(0);
 
     private @Nullable Connection connection;
@@ -234,6 +234,7 @@ final class Submissions {
         if (submission.state != Submission.State.IN_FLIGHT) {
             giveUp(submission);
         } else if (!submission.overdue) {
+            unblock(submission);
             submission.overdue = true;
             overdue++;
             observer.onUnknown(submission.tag, submission.action, submission.attempts);
@@ -295,8 +296,8 @@ final class Submissions {
         submission.state = Submission.State.QUEUED;
         submission.notBeforeNs = notBeforeNs;
         resends.add(submission);
-        submission.blocks = submission.inDoubt && submission.action.kind != ActionKind.CANCEL;
-        if (submission.blocks) {
+        if (submission.inDoubt && !submission.blocks && submission.action.kind != ActionKind.CANCEL) {
+            submission.blocks = true;
             blockers.incrementAndGet(ownerOf(submission.action));
         }
     }
@@ -315,12 +316,11 @@ final class Submissions {
             table.recycle(submission);
             return false;
         }
-        unblock(submission);
         submission.state = Submission.State.LISTENING;
         return true;
     }
 
-    /** Otherwise a replace that is sent again could undo a later one. */
+    /** Otherwise a replace that is sent again, or whose first attempt is still on its way, could undo a later one. */
     private boolean isBlocked(Action action) {
         return !blockers.isEmpty() && action.kind != ActionKind.CANCEL && blockers.containsKey(ownerOf(action));
     }

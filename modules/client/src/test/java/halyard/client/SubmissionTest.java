@@ -114,6 +114,25 @@ class SubmissionTest {
     }
 
     @Test
+    void nothingPassesAnActionInDoubtWhileItsResubmissionMayYetBeRejected() {
+        scene.start().submit(action(ActionKind.REPLACE, 1, 1, "first"));
+        scene.run(1);
+        north.unknown(north.last());
+        scene.run(100);
+
+        scene.submit(action(ActionKind.REPLACE, 1, 1, "second"));
+        scene.run(1);
+        assertThat(north.attemptedIds()).containsExactly("first", "first");
+        assertThat(scene.answers).containsExactly("2 second REJECTED");
+
+        north.ack(north.last());
+        scene.run(1);
+        scene.submit(action(ActionKind.REPLACE, 1, 1, "third"));
+        scene.run(1);
+        assertThat(north.attemptedIds()).containsExactly("first", "first", "third");
+    }
+
+    @Test
     void byDefaultARejectGoesStraightToTheCaller() {
         north.onAttempt = north::reject;
         scene.start().order("new");
