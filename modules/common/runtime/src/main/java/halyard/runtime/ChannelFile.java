@@ -13,10 +13,12 @@ final class ChannelFile implements DiskFile {
     private final @Nullable FileChannel writeThrough;
 
     private final boolean durable;
+    private final Trickle trickle;
 
     ChannelFile(Path path, FileChannel cached, @Nullable FileChannel writeThrough, boolean durable) {
         this.durable = durable;
         this.path = path;
+        trickle = new Trickle(path);
         this.cached = cached;
         this.writeThrough = writeThrough;
     }
@@ -53,18 +55,32 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void write(long position, ByteBuffer from) {
-        FileChannel channel = cached;
-        if (writeThrough != null) {
-            requireAligned(position, from);
-            channel = writeThrough;
-        }
         try {
-            long next = position;
-            while (from.hasRemaining()) {
-                next += channel.write(from, next);
+            if (writeThrough != null) {
+                requireAligned(position, from);
+                writeAll(writeThrough, position, from);
+            } else if (durable) {
+                writeInPieces(position, from);
+            } else {
+                writeAll(cached, position, from);
             }
         } catch (IOException e) {
             throw FileDisk.failure("write", path, e);
+        }
+    }
+
+    private void writeInPieces(long position, ByteBuffer from) throws IOException {
+        int end = from.limit();
+        for (long next = position; from.position() < end; next += Trickle.PIECE_BYTES) {
+            int length = Math.min(Trickle.PIECE_BYTES, end - from.position());
+            writeAll(cached, next, from.limit(from.position() + length));
+            trickle.onWritten(length);
+        }
+    }
+
+    private static void writeAll(FileChannel channel, long position, ByteBuffer from) throws IOException {
+        for (long next = position; from.hasRemaining(); ) {
+            next += channel.write(from, next);
         }
     }
 
@@ -104,6 +120,7 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void close() {
+        trickle.close();
         try (cached) {
             if (writeThrough != null) {
                 writeThrough.close();

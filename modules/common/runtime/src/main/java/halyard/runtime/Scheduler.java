@@ -1,7 +1,5 @@
 package halyard.runtime;
 
-import com.sun.jna.Function;
-import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -42,14 +40,6 @@ final class Scheduler {
     }
 
     private static boolean call(String name, Object... arguments) {
-        if (!Platform.isLinux() || !Platform.is64Bit() || !(Platform.isIntel() || Platform.isARM())) {
-            return false;
-        }
-        try {
-            Function function = NativeLibrary.getProcess().getFunction(name);
-            return function.invokeInt(arguments) == 0;
-        } catch (LinkageError noNativeCode) {
-            return false;
-        }
+        return Linux.call(name, arguments) == 0;
     }
 }
