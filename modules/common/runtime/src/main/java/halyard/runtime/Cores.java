@@ -6,19 +6,23 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps a process off the core that takes the disk's interrupts. A disk with one queue sends them all to one core, where
- * the journals' syncs leave a thread a third of its speed, and Linux may not move it away for 100 ms.
- */
+/** Says which cores threads may use. It pins none, so processes that know nothing of each other can share a machine. */
 public final class Cores {
     /** With fewer, the core is worth more than the trouble that it gives. */
     private static final int MIN_CORES = 12;
 
+    /** With fewer, a quarter is too few for the work that goes there. */
+    private static final int MIN_CORES_TO_SET_ASIDE = 24;
+
+    private static final int THIS_THREAD = 0;
     private static final String ALLOWED = "Cpus_allowed_list:";
     private static final String DISK_WORK = "BLOCK:";
 
     private static final int AT_START = Runtime.getRuntime().availableProcessors();
+
+    private static @Nullable BitSet aside;
 
     private Cores() {}
 
@@ -27,7 +31,10 @@ public final class Cores {
         return AT_START;
     }
 
-    /** Applies to every thread, present and future. It does nothing where the interrupts are spread, or off Linux. */
+    /**
+     * Keeps every thread, present and future, off the core that takes the disk's interrupts. A disk with one queue sends them
+     * all to one core, where the journals' syncs leave a thread a third of its speed, and Linux may not move it away for 100 ms.
+     */
     public static void avoidDiskInterrupts() {
         try {
             BitSet cores = allowed(Files.readAllLines(Path.of("/proc/self/status")));
@@ -39,6 +46,42 @@ public final class Cores {
         } catch (IOException notLinux) {
             // The tail of the latency is then merely longer.
         }
+    }
+
+    /**
+     * Keeps the calling thread, for which no ack waits, to the last quarter of the cores. On a busy machine Linux gives up
+     * looking for an idle core, and wakes an ack's thread behind another. Gathered, such work leaves more cores idle.
+     */
+    public static void stepAside() {
+        Scheduler.confine(THIS_THREAD, aside());
+    }
+
+    /** The same for every thread, present and future. */
+    public static void putProcessAside() {
+        try {
+            confineTo(aside());
+        } catch (IOException notLinux) {
+            // The tail of the latency is then merely longer.
+        }
+    }
+
+    static BitSet lastQuarterOf(BitSet cores) {
+        int count = cores.cardinality();
+        var last = new BitSet();
+        cores.stream().skip(count < MIN_CORES_TO_SET_ASIDE ? 0 : count * 3 / 4).forEach(last::set);
+        return last;
+    }
+
+    /** Empty where it can't be known, which Linux refuses. */
+    private static synchronized BitSet aside() {
+        if (aside == null) {
+            try {
+                aside = lastQuarterOf(allowed(Files.readAllLines(Path.of("/proc/self/status"))));
+            } catch (IOException notLinux) {
+                aside = new BitSet();
+            }
+        }
+        return aside;
     }
 
     static BitSet allowed(List<String> status) {

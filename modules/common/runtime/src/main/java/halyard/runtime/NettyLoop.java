@@ -221,16 +221,19 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public Worker worker(String workerName) {
-        ThreadWorker worker = new ThreadWorker(this, name + "-" + workerName);
-        workers.add(worker);
-        worker.start();
-        return worker;
+        return startWorker(workerName, Cores::stepAside);
     }
 
     @Override
     public Worker promptWorker(String workerName) {
-        Worker worker = worker(workerName);
-        worker.run(Scheduler::wakePromptly, () -> {});
+        return startWorker(workerName, Scheduler::wakePromptly);
+    }
+
+    private Worker startWorker(String workerName, Runnable first) {
+        ThreadWorker worker = new ThreadWorker(this, name + "-" + workerName);
+        workers.add(worker);
+        worker.start();
+        worker.run(first, () -> {});
         return worker;
     }
 

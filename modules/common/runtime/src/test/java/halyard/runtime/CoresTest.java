@@ -14,6 +14,15 @@ class CoresTest {
     }
 
     @Test
+    void setsAQuarterAsideOnlyOnALargeMachine() {
+        assertThat(Cores.lastQuarterOf(Cores.allowed(List.of("Cpus_allowed_list:\t0-27,29-31"))).stream())
+                .containsExactly(23, 24, 25, 26, 27, 29, 30, 31);
+        assertThat(Cores.lastQuarterOf(Cores.allowed(List.of("Cpus_allowed_list:\t4-19")))
+                        .cardinality())
+                .isEqualTo(16);
+    }
+
+    @Test
     void namesACoreOnlyIfItTakesMostOfTheDisksInterrupts() {
         assertThat(Cores.takingDiskInterrupts(List.of("  NET_RX:  900  1  1", "   BLOCK:   3   0   800")))
                 .isEqualTo(2);

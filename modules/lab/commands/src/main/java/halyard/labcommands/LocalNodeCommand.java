@@ -2,14 +2,18 @@ package halyard.labcommands;
 
 import halyard.node.NodeCommand;
 import halyard.node.NodeKind;
+import halyard.orders.Site;
 import halyard.relay.RelayProcess;
+import halyard.runtime.Cores;
 import halyard.testbed.ClusterPaths;
 import halyard.testbed.OwnerWatch;
 import halyard.testbed.SiteLink;
 import halyard.venue.Venue;
 import halyard.venue.VenueWatch;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,10 +29,29 @@ public final class LocalNodeCommand extends NodeCommand {
     protected Map<String, Runner> runnersByName(Path venueFile, VenueWatch watch) {
         Map<String, Runner> runners = super.runnersByName(venueFile, watch);
         Venue venue = watch.current();
+        Set<String> western = new HashSet<>();
         for (SiteLink link : ClusterPaths.beside(venueFile).readLinks()) {
             runners.put(link.name(), new Runner(NodeKind.LINK, () -> RelayProcess.run(venue, link.relaySettings())));
+            if (link.first() == Site.WEST || link.second() == Site.WEST) {
+                western.add(link.name());
+            }
         }
+        if (!western.isEmpty()) {
+            venue.engines().stream().filter(node -> node.site() == Site.WEST).forEach(node -> western.add(node.name()));
+            venue.gateways().stream()
+                    .filter(node -> node.site() == Site.WEST)
+                    .forEach(node -> western.add(node.name()));
+        }
+        runners.replaceAll((name, runner) -> western.contains(name) ? putAside(runner) : runner);
         return runners;
+    }
+
+    /** Where relays stand in for the distance, West shares the machine with sites whose acks don't wait for it. */
+    private static Runner putAside(Runner runner) {
+        return new Runner(runner.kind(), () -> {
+            Cores.putProcessAside();
+            runner.process().run();
+        });
     }
 
     @Override

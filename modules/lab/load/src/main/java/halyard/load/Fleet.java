@@ -6,6 +6,7 @@ import halyard.client.ClientSettings;
 import halyard.client.Cursors;
 import halyard.client.Subscription;
 import halyard.orders.Site;
+import halyard.runtime.Cores;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +61,7 @@ final class Fleet implements AutoCloseable {
         if (record != null) {
             SUBSCRIBER_SITES.stream()
                     .filter(settings.part::subscribesIn)
-                    .forEach(site -> subscribe(site, samples.length == 1 ? threads.get(0) : newThread("feed-" + site)));
+                    .forEach(site -> subscribe(site, samples.length == 1 ? threads.get(0) : newFeedThread(site)));
         }
     }
 
@@ -116,6 +117,12 @@ final class Fleet implements AutoCloseable {
     private ClientThread newThread(String name) {
         var thread = new ClientThread(name, settings, troubles, record);
         threads.add(thread);
+        return thread;
+    }
+
+    private ClientThread newFeedThread(Site site) {
+        ClientThread thread = newThread("feed-" + site);
+        thread.post(Cores::stepAside);
         return thread;
     }
 

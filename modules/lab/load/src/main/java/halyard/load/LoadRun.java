@@ -1,6 +1,7 @@
 package halyard.load;
 
 import halyard.flow.FlowSource;
+import halyard.runtime.Cores;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -241,7 +242,11 @@ public final class LoadRun {
 
     /** A daemon, because the feeder may be stuck reading standard input when the run ends. */
     private void startThread(String name, Runnable work) {
-        var thread = new Thread(work, name);
+        Runnable aside = () -> {
+            Cores.stepAside();
+            work.run();
+        };
+        var thread = new Thread(aside, name);
         thread.setDaemon(true);
         thread.setUncaughtExceptionHandler((failed, cause) -> troubles.onCrash(cause));
         thread.start();
