@@ -49,10 +49,6 @@ final class Submission {
     /** What its caller hears if it ends now and is not in doubt. */
     Failure lastReject = Failure.NO_GATEWAY;
 
-    /** In the table's chain. */
-    @Nullable
-    Submission next;
-
     // Among the open ones, in the session's order.
     @Nullable
     Submission older;

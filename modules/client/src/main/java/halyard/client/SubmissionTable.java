@@ -1,11 +1,10 @@
 package halyard.client;
 
 import halyard.orders.Action;
-import halyard.runtime.ChainHeads;
+import halyard.runtime.HashChains;
 import halyard.runtime.Slots;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The pool of submissions, with the open ones found by ID or by request number. It grows only as far as it is used. */
@@ -17,7 +16,7 @@ final class SubmissionTable {
     private final List<Submission> slots = new ArrayList<>();
     private final Slots places = new Slots();
 
-    private final ChainHeads heads = new ChainHeads();
+    private final HashChains chains = new HashChains();
     private @Nullable Submission oldest;
     private @Nullable Submission newest;
     private int size;
@@ -48,8 +47,8 @@ final class SubmissionTable {
         submission.hash = action.clientId.quickHash(seed, action.account, action.instrument);
         submission.reused = false;
         size++;
-        submission.next = at(heads.put((int) submission.hash, slot));
-        for (Submission other = submission.next; other != null; other = other.next) {
+        chains.add((int) submission.hash, slot);
+        for (Submission other = after(submission); other != null; other = after(other)) {
             if (other.hasId(submission.hash, action.account, action.instrument, action.clientId)) {
                 other.reused = true;
                 submission.reused = true;
@@ -71,7 +70,7 @@ final class SubmissionTable {
     Submission answeredBy(Ack ack, long lastSerial) {
         long hash = ack.clientId.quickHash(seed, ack.account, ack.instrument);
         Submission first = null;
-        for (Submission other = at(heads.get((int) hash)); other != null; other = other.next) {
+        for (Submission other = at(chains.first((int) hash)); other != null; other = after(other)) {
             if (other.wasSent
                     && other.serial <= (first == null ? lastSerial : first.serial)
                     && other.hasId(hash, ack.account, ack.instrument, ack.clientId)) {
@@ -112,18 +111,7 @@ final class SubmissionTable {
     }
 
     void close(Submission submission) {
-        int hash = (int) submission.hash;
-        Submission before = slots.get(heads.get(hash));
-        if (before == submission && submission.next == null) {
-            heads.remove(hash);
-        } else if (before == submission) {
-            heads.put(hash, Objects.requireNonNull(submission.next).slot);
-        } else {
-            while (before.next != submission) {
-                before = Objects.requireNonNull(before.next);
-            }
-            before.next = submission.next;
-        }
+        chains.remove(submission.slot);
         if (submission.older == null) {
             oldest = submission.newer;
         } else {
@@ -143,7 +131,11 @@ final class SubmissionTable {
         places.free(submission.slot);
     }
 
+    private @Nullable Submission after(Submission submission) {
+        return at(chains.after(submission.slot));
+    }
+
     private @Nullable Submission at(int slot) {
-        return slot == ChainHeads.NONE ? null : slots.get(slot);
+        return slot == HashChains.NONE ? null : slots.get(slot);
     }
 }

@@ -53,10 +53,6 @@ final class Attempt {
     boolean isHeldCancel;
 
     // For the AttemptTable.
-    int hash;
-
-    @Nullable
-    Attempt nextAlike;
 
     @Nullable
     Attempt older;

@@ -2,7 +2,7 @@ package halyard.gateway.core;
 
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
-import halyard.runtime.ChainHeads;
+import halyard.runtime.HashChains;
 import halyard.runtime.Slots;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,7 @@ final class AttemptTable {
     private final int shard;
     private final int capacity;
     private final long seed;
-    private final ChainHeads heads = new ChainHeads();
+    private final HashChains chains = new HashChains();
 
     private final List<Attempt> slots = new ArrayList<>();
     private final Slots places = new Slots();
@@ -73,7 +73,7 @@ final class AttemptTable {
         return session.pendingAttempts[shard] <= Math.min(QUIET_PENDING, capacity / 32);
     }
 
-    Attempt add(Session session, Action action) {
+    Attempt add(Session session, Action action, int hash) {
         int slot = places.take();
         if (slot == slots.size()) {
             // Many at once lie side by side.
@@ -87,8 +87,7 @@ final class AttemptTable {
         shareOf(session).count(action, 1);
         all.count(action, 1);
         attempt.action.set(action);
-        attempt.hash = hashOf(action);
-        attempt.nextAlike = at(heads.put(attempt.hash, slot));
+        chains.add(hash, slot);
         attempt.older = newest;
         attempt.newer = null;
         if (newest == null) {
@@ -114,7 +113,12 @@ final class AttemptTable {
     /** The start of a chain, newest first, that holds all attempts at this action among others. */
     @Nullable
     Attempt candidatesFor(Action action) {
-        return at(heads.get(hashOf(action)));
+        return at(chains.first(hashOf(action)));
+    }
+
+    @Nullable
+    Attempt candidateAfter(Attempt attempt) {
+        return at(chains.after(slotOf(attempt.number)));
     }
 
     @Nullable
@@ -123,17 +127,7 @@ final class AttemptTable {
     }
 
     void remove(Attempt attempt) {
-        Attempt before = null;
-        for (Attempt at = at(heads.get(attempt.hash)); at != null && !at.equals(attempt); at = at.nextAlike) {
-            before = at;
-        }
-        if (before != null) {
-            before.nextAlike = attempt.nextAlike;
-        } else if (attempt.nextAlike != null) {
-            heads.put(attempt.hash, slotOf(attempt.nextAlike.number));
-        } else {
-            heads.remove(attempt.hash);
-        }
+        chains.remove(slotOf(attempt.number));
         if (attempt.older == null) {
             oldest = attempt.newer;
         } else {
@@ -153,9 +147,9 @@ final class AttemptTable {
     }
 
     /** Whether so many attempts at this very action are pending that more would only lengthen their chain. */
-    boolean isCrowded(Action action, int limit) {
+    boolean isCrowded(Action action, int hash, int limit) {
         int count = 0;
-        for (Attempt at = candidatesFor(action); at != null; at = at.nextAlike) {
+        for (Attempt at = at(chains.first(hash)); at != null; at = candidateAfter(at)) {
             count += at.isFor(action) ? 1 : 0;
         }
         return count >= limit;
@@ -166,7 +160,7 @@ final class AttemptTable {
     }
 
     private @Nullable Attempt at(int slot) {
-        return slot == ChainHeads.NONE ? null : slots.get(slot);
+        return slot == HashChains.NONE ? null : slots.get(slot);
     }
 
     private Share shareOf(Session session) {
@@ -178,7 +172,7 @@ final class AttemptTable {
         return share;
     }
 
-    private int hashOf(Action action) {
+    int hashOf(Action action) {
         return (int) action.clientId.quickHash(seed + action.session, action.account, action.instrument);
     }
 }

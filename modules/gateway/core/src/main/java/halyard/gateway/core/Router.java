@@ -57,12 +57,13 @@ final class Router {
         boolean withinRate = urgent || rules.passes(session);
         boolean admitted =
                 withinRate && (urgent || isInTime(session, action, expiresNs - nowNs)) && table.admits(session, urgent);
+        int hash = table.hashOf(action);
         if (!(admitted || (resubmission && table.admitsLookup(session)))
-                || table.isCrowded(action, MAX_ATTEMPTS_AT_ONE_ACTION)) {
+                || table.isCrowded(action, hash, MAX_ATTEMPTS_AT_ONE_ACTION)) {
             reject(session, request, action, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
             return;
         }
-        Attempt attempt = table.add(session, action);
+        Attempt attempt = table.add(session, action, hash);
         attempt.request = request;
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
@@ -150,7 +151,7 @@ final class Router {
 
     /** A session that was behind has been sent this action's ack. */
     void onLateAck(Action action) {
-        for (Attempt attempt = table.candidatesFor(action); attempt != null; attempt = attempt.nextAlike) {
+        for (Attempt attempt = table.candidatesFor(action); attempt != null; attempt = table.candidateAfter(attempt)) {
             if (attempt.epoch == AWAITING_REPORT
                     && attempt.isFor(action)
                     && attempt.owner().isOpen()) {
@@ -250,7 +251,7 @@ final class Router {
     private void settle(Session session, EventReader event, Streams streams) {
         boolean reportIsAnswer = streams.sentLiveAck() || streams.reportsSoon(session.reports(shard), event);
         for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
-            next = attempt.nextAlike;
+            next = table.candidateAfter(attempt);
             if (!attempt.isFor(event.action)) {
                 continue;
             }
