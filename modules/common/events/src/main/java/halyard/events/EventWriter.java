@@ -1,6 +1,7 @@
 package halyard.events;
 
 import halyard.orders.Action;
+import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;
@@ -50,10 +51,16 @@ public final class EventWriter {
         makeRoom();
         int start = out.offset();
         action.write(out);
-        result.write(out);
-        out.writeVarLong(reportNumber);
-        fillsLeft = result.fillCount;
-        endGroupIfDone();
+        endAction(result, reportNumber);
+        return start;
+    }
+
+    /** The same for an action that lies encoded between two offsets, which a reader has passed. */
+    public int action(ByteReader entries, int from, int to, Result result, long reportNumber) {
+        makeRoom();
+        int start = out.offset();
+        out.copy(entries, from, to);
+        endAction(result, reportNumber);
         return start;
     }
 
@@ -101,6 +108,13 @@ public final class EventWriter {
             out.wrap(block, 0);
             sink.onBlock(block, length);
         }
+    }
+
+    private void endAction(Result result, long reportNumber) {
+        result.write(out);
+        out.writeVarLong(reportNumber);
+        fillsLeft = result.fillCount;
+        endGroupIfDone();
     }
 
     private void makeRoom() {

@@ -58,6 +58,13 @@ public final class ByteWriter {
         offset += count;
     }
 
+    /** Copies what a reader has already passed, from one of its offsets to another. */
+    public void copy(ByteReader in, int from, int to) {
+        for (int at = from; at < to; at += Long.BYTES) {
+            writeWord(in.peekWord(at - in.offset()), Math.min(Long.BYTES, to - at));
+        }
+    }
+
     /** The buffer's own calls make it grow, or throw. */
     private void writeAtEnd(long word, int count) {
         for (int i = 0; i < count; i++) {

@@ -39,10 +39,13 @@ final class BatchMatcher {
     private final ControlMatcher controls;
     private final ByteReader entries = new ByteReader();
     private final Action[] group = new Action[Books.PREFETCH_GROUP];
+    /** Where each action of the group starts among the entries, and then where the last ends. */
+    private final int[] bounds = new int[Books.PREFETCH_GROUP + 1];
+
     private final Result result = new Result();
     // An ack goes before its fills, and is known only after them.
     private final ExpandableArrayBuffer heldFills = new ExpandableArrayBuffer();
-    private final ByteWriter fillsOut = new ByteWriter();
+    private final ByteWriter fillsOut = new ByteWriter().wrap(heldFills, 0);
     private final ByteReader fillsIn = new ByteReader();
     private final FillListener holdFill = made -> made.write(fillsOut);
     private final Fill fill = new Fill();
@@ -80,30 +83,40 @@ final class BatchMatcher {
 
     private void matchGroup(MatchedState state) {
         int count = 0;
+        bounds[0] = entries.offset();
         do {
             group[count++].read(entries);
+            bounds[count] = entries.offset();
         } while (count < group.length && entries.hasMore() && !Control.isNext(entries));
         state.books.prefetch(group, count);
         for (int i = 0; i < count; i++) {
-            matchAction(state, group[i], state.position + 1 + i);
+            matchAction(state, i, state.position + 1 + i);
         }
         state.position += count;
     }
 
-    private void matchAction(MatchedState state, Action action, long position) {
-        fillsOut.wrap(heldFills, 0);
+    private void matchAction(MatchedState state, int index, long position) {
+        Action action = group[index];
         state.books.apply(action, result, holdFill);
-        int start = events.action(action, result, state.nextReportNumber(action.session));
+        long report = state.nextReportNumber(action.session);
+        int start = events.action(entries, bounds[index], bounds[index + 1], result, report);
         sink.note(action, result, start);
         if (position % ACTIONS_A_POSITION_NOTE == 0) {
             sink.notePosition(start, position);
         }
+        if (result.fillCount > 0) {
+            writeHeldFills(state, action);
+        }
+    }
+
+    private void writeHeldFills(MatchedState state, Action action) {
         fillsIn.wrap(heldFills, 0, fillsOut.offset());
         while (fillsIn.hasMore()) {
             fill.read(fillsIn);
             long takerReport = state.nextReportNumber(action.session);
             sink.note(fill, events.fill(fill, takerReport, state.nextReportNumber(fill.makerSession)));
         }
+        fillsOut.wrap(heldFills, 0);
     }
 
     private void onBlock(DirectBuffer block, int length) {

@@ -27,6 +27,7 @@ final class Dealer {
 
     private static final long ALL_SEATS = -1;
     private static final long NO_PIECE = -1;
+    private static final int NO_SESSION = -1;
 
     private final Long2LongHashMap seatsByTopic = new Long2LongHashMap(0);
     private final EventReader event = new EventReader();
@@ -40,6 +41,8 @@ final class Dealer {
     private int fillsToCome;
     private boolean wasDealt;
     private int wideTopics;
+    private int lastSession = NO_SESSION;
+    private long lastSeats;
     private long pieceOffset = NO_PIECE;
     private int pieceLength;
     private long taken;
@@ -71,6 +74,7 @@ final class Dealer {
         if (Topic.isWiderThanASession(topic)) {
             wideTopics += Long.bitCount(seats) - Long.bitCount(before);
         }
+        lastSession = NO_SESSION;
         pieceOffset = NO_PIECE;
     }
 
@@ -195,8 +199,13 @@ final class Dealer {
                 | (wideTopics == 0 ? 0 : seatsByTopic.get(Topic.ofInstrument(action.instrument)));
     }
 
+    /** A session's actions come in runs. */
     private long seatsOfSession(int session) {
-        return seatsByTopic.get(session)
-                | (wideTopics == 0 ? 0 : seatsByTopic.get(SessionKey.of(SessionKey.firm(session), 0)));
+        if (session != lastSession) {
+            lastSession = session;
+            lastSeats = seatsByTopic.get(session)
+                    | (wideTopics == 0 ? 0 : seatsByTopic.get(SessionKey.of(SessionKey.firm(session), 0)));
+        }
+        return lastSeats;
     }
 }
