@@ -25,6 +25,10 @@ public final class NodeJvm {
                 "-XX:+ExitOnOutOfMemoryError",
                 // The shared counters are a mapped file, so a busy disk can stall a safepoint.
                 "-XX:+PerfDisableSharedMem",
+                "-XX:+UnlockDiagnosticVMOptions",
+                // A safepoint stops every thread until the slowest has reached it, which may be clearing new memory for
+                // 50 ms.
+                "-XX:GuaranteedSafepointInterval=0",
                 "-XX:CICompilerCount=" + (machine.isSmall() ? 2 : 4)));
         long memoryMb = machine.memoryMb();
         flags.addAll(
@@ -76,7 +80,6 @@ public final class NodeJvm {
                 // Less inlining of large methods, which shortens the warm-up.
                 "-XX:InlineSmallCode=1000",
                 // The warm-up's compiler directives would print a line for each method that they cover.
-                "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-DisplayVMOutput",
                 "-XX:+AlwaysPreTouch",
                 "-Xms" + Math.min(heapMb / firstHeapDivisor, MAX_FIRST_HEAP_MB) + "m",
