@@ -13,7 +13,7 @@ public final class Cores {
     /** With fewer, the core is worth more than the trouble that it gives. */
     private static final int MIN_CORES = 12;
 
-    /** With fewer, a quarter is too few for the work that goes there. */
+    /** With fewer, a third is too few for the work that goes there. */
     private static final int MIN_CORES_TO_SET_ASIDE = 24;
 
     private static final int THIS_THREAD = 0;
@@ -49,7 +49,7 @@ public final class Cores {
     }
 
     /**
-     * Keeps the calling thread, for which no ack waits, to the last quarter of the cores. On a busy machine Linux gives up
+     * Keeps the calling thread, for which no ack waits, to the last third of the cores. On a busy machine Linux gives up
      * looking for an idle core, and wakes an ack's thread behind another. Gathered, such work leaves more cores idle.
      */
     public static void stepAside() {
@@ -65,10 +65,10 @@ public final class Cores {
         }
     }
 
-    static BitSet lastQuarterOf(BitSet cores) {
+    static BitSet lastThirdOf(BitSet cores) {
         int count = cores.cardinality();
         var last = new BitSet();
-        cores.stream().skip(count < MIN_CORES_TO_SET_ASIDE ? 0 : count * 3 / 4).forEach(last::set);
+        cores.stream().skip(count < MIN_CORES_TO_SET_ASIDE ? 0 : count * 2 / 3).forEach(last::set);
         return last;
     }
 
@@ -76,7 +76,7 @@ public final class Cores {
     private static synchronized BitSet aside() {
         if (aside == null) {
             try {
-                aside = lastQuarterOf(allowed(Files.readAllLines(Path.of("/proc/self/status"))));
+                aside = lastThirdOf(allowed(Files.readAllLines(Path.of("/proc/self/status"))));
             } catch (IOException notLinux) {
                 aside = new BitSet();
             }

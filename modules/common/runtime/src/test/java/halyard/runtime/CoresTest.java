@@ -14,10 +14,10 @@ class CoresTest {
     }
 
     @Test
-    void setsAQuarterAsideOnlyOnALargeMachine() {
-        assertThat(Cores.lastQuarterOf(Cores.allowed(List.of("Cpus_allowed_list:\t0-27,29-31"))).stream())
-                .containsExactly(23, 24, 25, 26, 27, 29, 30, 31);
-        assertThat(Cores.lastQuarterOf(Cores.allowed(List.of("Cpus_allowed_list:\t4-19")))
+    void setsAThirdAsideOnlyOnALargeMachine() {
+        assertThat(Cores.lastThirdOf(Cores.allowed(List.of("Cpus_allowed_list:\t0-27,29-31"))).stream())
+                .containsExactly(20, 21, 22, 23, 24, 25, 26, 27, 29, 30, 31);
+        assertThat(Cores.lastThirdOf(Cores.allowed(List.of("Cpus_allowed_list:\t4-19")))
                         .cardinality())
                 .isEqualTo(16);
     }

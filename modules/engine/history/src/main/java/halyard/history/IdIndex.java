@@ -208,6 +208,7 @@ final class IdIndex {
 
     long work(long nowNs) {
         finishPrefetches();
+        recent.prepareFirstFullTable();
         recent.release(runs.end());
         renewScreen();
         long logBytes = tail.end() - segments.missing().length();

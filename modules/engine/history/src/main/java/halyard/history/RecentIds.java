@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The index of the tail: a row of tables, of which the last is being filled. */
 final class RecentIds {
-    /** The first table is this much smaller than the others, so that a quiet replica stays small. */
+    /** The first table is this much smaller than the others, so that opening is quick. */
     private static final int SMALL_TABLE_DIVISOR = 16;
 
     private final Storage storage;
@@ -156,6 +156,13 @@ final class RecentIds {
         int count = unindexedTables();
         boolean halfFull = active.count > active.capacity / 2 || active.end - active.start > settings.batchBytes() / 2;
         return count > 3 || (count == 3 && halfFull);
+    }
+
+    /** A first spike fills the small table before a full one can be made, and a row of small ones soon counts as backed up. */
+    void prepareFirstFullTable() {
+        if (active.capacity < settings.batchEntries()) {
+            prepareSpare();
+        }
     }
 
     /** Lets go of the tables that the runs cover and whose blocks have left the tail. */

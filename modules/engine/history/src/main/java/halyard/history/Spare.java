@@ -11,7 +11,7 @@ final class Spare<T> {
 
     /** The maker runs on a helper thread. */
     Spare(Storage storage, String name, Supplier<T> maker) {
-        lane = new Lane(storage, name, () -> made = maker.get(), damage -> ready = made);
+        lane = new Lane(storage, name, () -> made = maker.get(), damage -> ready = made).prompt();
     }
 
     /** Whether none is ready or being made. */

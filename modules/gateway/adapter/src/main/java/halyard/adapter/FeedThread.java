@@ -5,7 +5,6 @@ import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.binary.FeedDesk;
 import halyard.gateway.binary.Subscriber;
 import halyard.gateway.core.GatewayCore;
-import halyard.runtime.Cores;
 import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -34,7 +33,7 @@ public final class FeedThread implements Duty {
         NettyLoop loop = host.newLoop(NAME);
         loop.setBeat(Math.max(BEAT_NS, host.venue().current().tuning().beatNs(host.site())));
         loop.wakePromptly();
-        loop.execute(Cores::stepAside);
+
         loop.logLongTurns();
         var thread = new FeedThread(host, loop);
         loop.start(started -> thread);
