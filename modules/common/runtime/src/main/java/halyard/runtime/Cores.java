@@ -22,6 +22,7 @@ public final class Cores {
 
     private static final int AT_START = Runtime.getRuntime().availableProcessors();
 
+    private static volatile int diskCore = -1;
     private static @Nullable BitSet aside;
 
     private Cores() {}
@@ -41,10 +42,23 @@ public final class Cores {
             int busy = takingDiskInterrupts(Files.readAllLines(Path.of("/proc/softirqs")));
             if (busy >= 0 && cores.get(busy) && cores.cardinality() >= MIN_CORES) {
                 cores.clear(busy);
+                diskCore = busy;
                 confineTo(cores);
             }
         } catch (IOException notLinux) {
             // The tail of the latency is then merely longer.
+        }
+    }
+
+    /**
+     * Moves the calling thread to the core that the others avoid, if there is one. A synced write sleeps two or three times,
+     * and there it is woken without a call to another core, and behind no busy thread.
+     */
+    static void joinDiskInterrupts() {
+        if (diskCore >= 0) {
+            var core = new BitSet();
+            core.set(diskCore);
+            Scheduler.confine(THIS_THREAD, core);
         }
     }
 

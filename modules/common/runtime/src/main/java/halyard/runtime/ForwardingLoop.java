@@ -48,6 +48,11 @@ public interface ForwardingLoop extends Loop {
     }
 
     @Override
+    default Worker syncWorker(String name) {
+        return loop().syncWorker(name);
+    }
+
+    @Override
     default Loop spawn(String name, Function<Loop, Duty> dutyFactory) {
         return loop().spawn(name, dutyFactory);
     }

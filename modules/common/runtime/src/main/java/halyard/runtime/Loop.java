@@ -45,6 +45,11 @@ public interface Loop {
         return worker(name);
     }
 
+    /** Like {@link #promptWorker}, for tasks that do little but wait for the disk. */
+    default Worker syncWorker(String name) {
+        return promptWorker(name);
+    }
+
     /**
      * Starts a second loop, which shares this one's log and fate: if either stops, both do. The factory runs as that
      * loop, and this call waits for it. The two talk through {@link Mailbox}es.

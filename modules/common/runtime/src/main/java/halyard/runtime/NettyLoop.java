@@ -229,6 +229,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return startWorker(workerName, Scheduler::wakePromptly);
     }
 
+    @Override
+    public Worker syncWorker(String workerName) {
+        Worker worker = promptWorker(workerName);
+        worker.run(Cores::joinDiskInterrupts, () -> {});
+        return worker;
+    }
+
     private Worker startWorker(String workerName, Runnable first) {
         ThreadWorker worker = new ThreadWorker(this, name + "-" + workerName);
         workers.add(worker);

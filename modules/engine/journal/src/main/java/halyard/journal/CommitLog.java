@@ -197,7 +197,7 @@ public final class CommitLog {
         private Lane(Loop loop, Witness witness) {
             this.witness = witness;
             this.loop = loop;
-            worker = loop.promptWorker("sync-log");
+            worker = loop.syncWorker("sync-log");
         }
 
         /** How far what was offered under the present tag is on disk. */

@@ -47,7 +47,7 @@ final class SegmentWriter {
         this.state = state;
         this.ring = ring;
         this.segments = segments;
-        worker = loop.promptWorker("sync");
+        worker = loop.syncWorker("sync");
         staged = disk.allocateAligned(settings.maxTransfer());
         stagedView = new UnsafeBuffer(staged);
     }

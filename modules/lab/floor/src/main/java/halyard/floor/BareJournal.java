@@ -37,7 +37,7 @@ final class BareJournal {
             preWrite(disk);
         }
         for (int i = 0; i < settings.writesInFlight(); i++) {
-            idle.add(new Write(loop.promptWorker("disk-" + i), disk.allocateAligned(MAX_WRITE_LENGTH)));
+            idle.add(new Write(loop.syncWorker("disk-" + i), disk.allocateAligned(MAX_WRITE_LENGTH)));
         }
     }
 
