@@ -44,7 +44,7 @@ final class GroupCommit {
         this.ring = ring;
         this.writer = writer;
         this.lane = lane;
-        mostForTheLog = 2 * settings.maxBatch();
+        mostForTheLog = settings.maxTransfer() / 4;
         mostUnfiled = settings.maxTransfer() / 4;
     }
 

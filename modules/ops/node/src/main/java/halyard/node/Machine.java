@@ -11,7 +11,7 @@ public record Machine(int cores, long memoryMb) {
     /** With fewer, the four sequencers and four gateways that would poll take cores that others need. */
     private static final int CORES_TO_SPIN = 24;
 
-    private static final int SPIN_MICROS = 300;
+    private static final int SPIN_MICROS = 50;
 
     public static Machine here() {
         long bytes =
