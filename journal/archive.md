@@ -71,3 +71,7 @@ With 20 million actions, on a busy machine, it had fetched those 866 MB 24 s aft
 The path that repairs missing files was not reused: it takes a connection for each page, and makes one file of a gap of any length.
 
 Until the stretch is filled the old history has two copies, so the rule of one bad disk at a time lasts until the replica serves.
+
+## Moving a file
+
+Archiving writes a copy, reads it back, renames and syncs it, and only then puts a stub in the file's place. After a crash it begins again.

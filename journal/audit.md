@@ -28,3 +28,18 @@ a gentle close sent no `close_notify`, and a dropped reader kept its unsent byte
 A gateway's first HTTP answer takes 83 to 103 ms, and its first FIX logon and order 64 to 74 ms (four gateways each, on a shared 32-vCPU machine).
 Fifty actions over each interface in the warm-up made that 20 to 29 and 34 to 41 ms, and each gateway's start 2.5 s longer. A longer rehearsal
 would have made the shared core's call sites polymorphic for gateways that only ever serve the binary protocol. Neither was kept.
+
+## The evidence
+
+| about | evidence |
+| --- | --- |
+| survival | At the end, each site repeats every ack and replays the whole feed. |
+| order | Sequence and report numbers have no gap, across moves and resumes. Epochs never fall. An action sent after an ack comes after it, and none but a cancel changes places with another of its session. |
+| IDs | All acks of an ID are equal, with the same fills. A rejected or invalid attempt is never sequenced. |
+| time | Each attempt and mass cancel is answered within 2 s of its submission, unless its gateway is frozen. No order enters later. With one site lost, no shard goes 2 s without an ack. |
+| overload | Cancels are shed less than new orders, and never as OVERLOAD. The quiet are shed less than the flood. |
+| right answers | Every ack, fill, feed event, snapshot and query equals the audit's own books at its position, on every interface. A query covers every earlier ack. |
+| FIX | Each session and drop copy gets exactly the reports that are due, in order, across logons. |
+| controls | Mass cancels and cancel-on-disconnect take just their orders, once and in time. A halt holds through faults, and each feed tells it between the right actions. |
+| recovery | A restarted site answers from no old position, and a halted shard acks nothing. No node exits by itself. |
+| cursors | After an acked order is lost on purpose, just the lost and future cursors are refused. |

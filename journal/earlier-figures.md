@@ -97,6 +97,8 @@ throughput for each machine: the largest has 52%. Packets bound it, and at about
 
 ### What the peak used
 
+On 0.1.0, each site's disk took 2.9 GB for 36 million actions, journal files included.
+
 | machine | in each site | cores | in use | sent |
 | --- | ---: | ---: | --- | ---: |
 | engine, with four replicas | 1 | 8 | 0.2 to 0.4 of a core for a backup, 0.4 to 0.5 for a primary, and 0.6 to 0.7 for the hot one | 40 to 60 MB/s |

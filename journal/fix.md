@@ -105,3 +105,25 @@ on its own thread but in the heap that the binary path shares.
 | Messages behind a gap were dropped and asked for again. QuickFIX/J filled over one that it had sent during its own resend, in 2 sessions of 4. | Ask again after every gap fill; or keep them. | Keep them, and serve them even when a gap fill passes over their numbers. Asking again gets the same gap fill. |
 | An invalid request was refused at once with OrdStatus 8, unless the gateway happened to know the order. | Refuse with a message that has no status; or find the status out. | Find it out. It costs a lookup, but firms keep the message types that they handle, and a used ClOrdID gets its first reports. |
 | Philadelphia's parser ends a field at the first delimiter, so a data field looked garbled each time that it was resent. | Blank the data before parsing; or split the fields ourselves. | Split them. A message with the right length and checksum then always uses up its number, and gets a Reject if it can't be read. |
+
+## Departures from the standard
+
+48 of QuickFIX's 59 acceptance definitions pass, leaving aside texts, receipts and a Logout before a disconnect. The other 11 are in brackets.
+
+| case | the venue | why |
+| --- | --- | --- |
+| A Logon's number is too high (1a) or low | Accepts it, asks for the gap, and may skip its own numbers. | Sites share only a ceiling for them. |
+| A second logon (1b, AlreadyLoggedOn) | Ends the first. | That is usually dead, and waiting would delay cancels. |
+| An unknown SenderCompID (1c) | Starts a session. | The key identifies the firm. |
+| A wrong or missing SendingTime (1d, 2o) | Accepts it. OrigSendingTime is checked only in a duplicate. | A wrong clock must not stop cancels. |
+| BodyLength is too long (2m) | Reads the messages that it covered. | One may be a cancel. |
+| An unreadable field in a sound frame | Sends a Reject. | A resend would be the same. |
+| A wrong value in an ignored tag (14e), a header field in the body, a stray tag in a session message but Heartbeat or TestRequest, a ResendRequest with too low a number | Accepts it. | It changes nothing. |
+| A wrong value in an unsupported tag (RejectResentMessage) | Gives reason 2, not 6. | No value would do. |
+| PossResend with a used ClOrdID (19a) | Repeats the first reports. | The firm may lack them. |
+| SecurityDefinition (21) | Sends a BusinessMessageReject. | It has no such request. |
+| A ResendRequest for an earlier connection | Fills the gap, and replays reports under new numbers. | Only reports are kept. |
+| OnBehalfOf and DeliverTo | Returns them only in a Reject, or for an unsupported type. | The journal lacks them. |
+| EncryptMethod other than 0; Signature | Refuses it; ignores it. | TLS does that. |
+
+Each logon makes one mark on each shard. A mark is in nobody's reports.

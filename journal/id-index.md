@@ -78,3 +78,8 @@ histories that each took 100,000 actions a second. It is one run, on a disk that
 
 So growing files with a sync after each 512 KB stay within the noise up to p99.9. Pre-writing them would double the
 bytes, and wasn't tried.
+
+## The order of a lookup
+
+A primary keeps the latest IDs whole. For the rest it tries the log's tail, which is in memory with hash tables over it, then the Bloom filter over all runs, then the counters, and then one page of each run, on a worker thread.
+The filter loads in the background at each start. An account's third lagging stem has no counter, and relies on the filter as a UUID does.

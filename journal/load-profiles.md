@@ -41,3 +41,8 @@ We expected the formatting of IDs to be the generator's main cost. A profile put
 (535 samples), ahead of making and parsing UUID text (232). So the wheel's heads went from 2 MB to 512 KB, the next 16
 buckets' lists are walked side by side so that their misses overlap, and UUIDs are drawn in their packed form. The three
 changes were measured together. One thread is then enough, so a profile is not split among threads.
+
+## The shape of `normal` and `spike`
+
+They make a trade for every 16 to 19 actions, and every second has exactly the rate. The hot instrument changes in mid-peak. The other instruments follow Zipf's law, as do accounts.
+Accounts that don't use UUIDs count up. `ProfileTest` checks the shape.

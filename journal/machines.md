@@ -100,7 +100,7 @@ Of six pairs, the beat had the better p99 in three and the worse in three, so th
 ### Larger venues
 
 Build `5145b22`, with one firm and `load --profile spike --rate R --hot-share H --sample 100 --no-whole-feed --threads 4`. The load's beat was 2,000, or 1,000 in the first two lines. Latencies are the worse site's.
-The 18 machines were 6 engines with 8 shards, 7 for gateways and 5 for the load. The 59 had 32 shards, and 20 gateways in each of North and South.
+The 18 machines were 6 engines with 8 shards, 7 for gateways and 5 for the load. The 59 were 24 engines, 23 with two gateways each, and 12 for the load. They had 32 shards, and 20 gateways in each of North and South.
 
 | machines | million/s | hot | s | `beat_micros` | p50 ms | p99 ms | floor: p50, p99 | rejected | notes |
 | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- | ---: | --- |
@@ -128,6 +128,8 @@ those engines restarted by their witnesses, which no real cut allows. The last r
 | 200,000 | kept | North and South, 9.7 s. All three, 15 s. West was 1 s behind in both. | 12.1 million |
 | 200,000 | none | North destroyed and replaced at new addresses, with 0.1% loss, 0.40 s. | 14.0 million, 0.3% of them partly |
 | 200,000 | deleted | South's engine, 0.21 s. North, 0.42 s. North and South, 11 s. All three, 17 s. | 13.4 million |
+
+In the last run, North and South started again 4 s after their cut, and all three after 6 s. In the one before, the new engine copied 20 million actions in 13 s.
 
 In the two runs with long outages, `check` verified 22 and 210 more actions than the load counted as acked. So the load called some abandoned that had been sequenced.
 It took a late `OVERLOAD` as proof that an ID is unknown, and now [reads the reports](load-generator.md#giving-up-a-row-in-doubt). Those runs were not repeated.

@@ -42,3 +42,7 @@ Rejects can't save a single full disk, because the other two go on. That replica
 
 - Budgets for buffers and the heap are estimates. Only the 256 bytes are tested. Sockets' backlogs have limits of their own, outside the budget.
 - A replica is checked against the present books, not against their peak in the journal that it has yet to replay. That matters only when a budget is lowered.
+
+## A firm's share of a nearly full disk
+
+Cancels that close no order, reduces and mass cancels are shared among the firms, at one action for each 4 KB that is free above 512 MB.

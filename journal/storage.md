@@ -46,3 +46,13 @@ pairs of runs ([the runtime](runtime.md)).
 
 A wrong guess: we first read old segments through the page cache while writing them past it. Read-ahead could then race with a
 write and keep the old bytes. We never saw it happen, and aligned reads now pass the cache by too.
+
+## The order of syncs
+
+- **The journal** is written with `O_DSYNC`, and `O_DIRECT` where possible, as soon as the last write returns. A write repeats part of a synced block, so a power cut must leave each 512-byte sector either old or new.
+- **The state** is synced before the journal write that follows a change, and before a peer hears a promise.
+- **A segment** is filled, renamed and synced before its first use.
+- **A checkpoint** is renamed into place once it and the history under it are synced.
+- **The history** is synced in the background, since the journal can make it again.
+
+The offset in a batch's checksum keeps a reused file's old bytes from being read. The chain of checksums does the same for a tail that was cut.
