@@ -12,6 +12,8 @@ final class Submission {
         IN_FLIGHT,
         /** In a queue, to be sent again or given back. */
         QUEUED,
+        /** In doubt, and to be sent again when the earlier actions on its order no longer are. */
+        BEHIND,
         /** In doubt, and not to be sent again. Only the report stream can settle it. */
         LISTENING
     }

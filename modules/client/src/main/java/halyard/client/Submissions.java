@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
-import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +34,7 @@ final class Submissions {
     private final PriorityQueue<Submission> resends =
             new PriorityQueue<>(Comparator.<Submission>comparingLong(submission -> submission.notBeforeNs)
                     .thenComparingLong(submission -> submission.serial));
-    /** How many in doubt have no answer yet, for each account and instrument. */
-    private final Long2LongCounterMap blockers = new Long2LongCounterMap(0);
+    private final Doubted doubted;
 
     private @Nullable Connection connection;
     private long serial;
@@ -55,7 +53,9 @@ final class Submissions {
         this.listener = listener;
         this.observer = observer;
         this.hasCursorFor = hasCursorFor;
-        table = new SubmissionTable(loop.random().nextLong());
+        long seed = loop.random().nextLong();
+        table = new SubmissionTable(seed);
+        doubted = new Doubted(seed);
     }
 
     /** Those whose callers have had no answer. */
@@ -81,7 +81,7 @@ final class Submissions {
         submission.inDoubt = false;
         submission.reused |= reused;
         submission.lastReject = Failure.NO_GATEWAY;
-        if (isBlocked(action) || !trySend(submission, nowNs)) {
+        if (doubted.blocks(action) || !trySend(submission, nowNs)) {
             submission.state = Submission.State.QUEUED;
             unsendable.add(submission);
             loop.wake();
@@ -192,7 +192,12 @@ final class Submissions {
                 return connection == null ? NEVER : head.notBeforeNs;
             }
             resends.remove();
-            if (takeFromQueue(head) && !trySend(head, nowNs)) {
+            if (!takeFromQueue(head)) {
+                continue;
+            }
+            if (doubted.holdsBack(head)) {
+                head.state = Submission.State.BEHIND;
+            } else if (!trySend(head, nowNs)) {
                 rejectUnsent(head, nowNs);
             }
         }
@@ -280,6 +285,7 @@ final class Submissions {
     private void doubt(Submission submission, long resendNs) {
         observer.onUnknown(submission.tag, submission.action, submission.attempts);
         submission.inDoubt = true;
+        doubted.add(submission);
         if (settings.retries() == Retries.NONE) {
             stopSending(submission);
         } else {
@@ -296,10 +302,6 @@ final class Submissions {
         submission.state = Submission.State.QUEUED;
         submission.notBeforeNs = notBeforeNs;
         resends.add(submission);
-        if (submission.inDoubt && !submission.blocks && submission.action.kind != ActionKind.CANCEL) {
-            submission.blocks = true;
-            blockers.incrementAndGet(ownerOf(submission.action));
-        }
     }
 
     private void stopSending(Submission submission) {
@@ -320,15 +322,12 @@ final class Submissions {
         return true;
     }
 
-    /** Otherwise a replace that is sent again, or whose first attempt is still on its way, could undo a later one. */
-    private boolean isBlocked(Action action) {
-        return !blockers.isEmpty() && action.kind != ActionKind.CANCEL && blockers.containsKey(ownerOf(action));
-    }
-
     private void unblock(Submission submission) {
-        if (submission.blocks) {
-            submission.blocks = false;
-            blockers.decrementAndGet(ownerOf(submission.action));
+        Submission next = doubted.remove(submission);
+        if (next != null && next.state == Submission.State.BEHIND) {
+            next.state = Submission.State.QUEUED;
+            resends.add(next);
+            loop.wake();
         }
     }
 
@@ -350,9 +349,5 @@ final class Submissions {
         unblock(submission);
         table.close(submission);
         return !queued;
-    }
-
-    private static long ownerOf(Action action) {
-        return (long) action.account << 32 | action.instrument;
     }
 }

@@ -133,6 +133,29 @@ class SubmissionTest {
     }
 
     @Test
+    void actionsInDoubtOnOneOrderAreSentAgainOneAfterTheOther() {
+        Action first = action(ActionKind.REPLACE, 1, 1, "first");
+        Action second = action(ActionKind.REPLACE, 1, 1, "second");
+        second.refId.set(first.refId);
+        scene.start().submit(first);
+        scene.submit(second);
+        scene.submit(action(ActionKind.NEW, 1, 1, "other"));
+        scene.run(1);
+        List.copyOf(north.attempts).forEach(north::unknown);
+        north.attempts.clear();
+        scene.run(100);
+        assertThat(north.attemptedIds()).containsExactly("first", "other");
+
+        north.reject(north.attempts.get(0));
+        scene.run(200);
+        assertThat(north.attemptedIds()).containsExactly("first", "other", "first");
+
+        north.ack(north.last());
+        scene.run(1);
+        assertThat(north.attemptedIds()).containsExactly("first", "other", "first", "second");
+    }
+
+    @Test
     void byDefaultARejectGoesStraightToTheCaller() {
         north.onAttempt = north::reject;
         scene.start().order("new");

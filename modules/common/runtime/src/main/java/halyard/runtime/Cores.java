@@ -17,12 +17,13 @@ public final class Cores {
     private static final int MIN_CORES_TO_SET_ASIDE = 24;
 
     private static final int THIS_THREAD = 0;
+    private static final String DISK_CORE = "halyard.diskCore";
     private static final String ALLOWED = "Cpus_allowed_list:";
     private static final String DISK_WORK = "BLOCK:";
 
     private static final int AT_START = Runtime.getRuntime().availableProcessors();
 
-    private static volatile int diskCore = -1;
+    private static volatile int diskCore = Integer.getInteger(DISK_CORE, -1);
     private static @Nullable BitSet aside;
 
     private Cores() {}
@@ -48,6 +49,11 @@ public final class Cores {
         } catch (IOException notLinux) {
             // The tail of the latency is then merely longer.
         }
+    }
+
+    /** A child inherits the cores that are left, and could not tell that the avoided one was given too. */
+    public static String flagForChildren() {
+        return "-D" + DISK_CORE + "=" + diskCore;
     }
 
     /**

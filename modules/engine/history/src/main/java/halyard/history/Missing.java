@@ -21,18 +21,23 @@ record Missing(long start, long startDigest, long end, long endDigest) {
      * fetched like any other damage.
      */
     static Missing load(Disk disk, long syncedOffset) {
-        if (!disk.list().contains(NAME)) {
-            return NOTHING;
-        }
-        long @Nullable [] fields;
-        try (DiskFile file = disk.open(NAME)) {
-            fields = FileHeader.read(file, NAME);
-        }
-        if (fields != null && fields[2] <= syncedOffset) {
-            return new Missing(fields[0], fields[1], fields[2], fields[3]);
+        Missing stored = read(disk);
+        if (stored != null && stored.end <= syncedOffset) {
+            return stored;
         }
         NOTHING.save(disk);
         return NOTHING;
+    }
+
+    /** Null if the file is damaged. */
+    static @Nullable Missing read(Disk disk) {
+        if (!disk.list().contains(NAME)) {
+            return NOTHING;
+        }
+        try (DiskFile file = disk.open(NAME)) {
+            long @Nullable [] fields = FileHeader.read(file, NAME);
+            return fields == null ? null : new Missing(fields[0], fields[1], fields[2], fields[3]);
+        }
     }
 
     long length() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a history's folder from outside its replica, which may be running. It changes nothing. Every call blocks. */
 public final class StoredHistory implements AutoCloseable {
@@ -21,11 +22,13 @@ public final class StoredHistory implements AutoCloseable {
     private final Folder folder;
     private final Segments segments;
     private final LogReader reader;
+    private final @Nullable Missing missing;
     private long end;
 
     /** Throws {@link IllegalStateException} if the log has another format version. */
     public StoredHistory(Disk disk) {
         folder = new Folder(disk, SETTINGS);
+        missing = Missing.read(disk);
         segments = new Segments(folder);
         reader = LogReader.withArchive(folder, segments, SETTINGS.chunkBytes());
         refresh();
@@ -42,6 +45,11 @@ public final class StoredHistory implements AutoCloseable {
             end = stub != null ? stub.end() : segments.start(last) + Math.max(0, file.size() - FileHeader.LENGTH);
             folder.close(file);
         }
+    }
+
+    /** Whether an emptied replica had yet to fetch this offset from its peers when this was opened. */
+    public boolean isStillToFetch(long offset) {
+        return missing != null && missing.includes(offset);
     }
 
     /** Where the files ended at the last {@link #refresh}, which may be inside a block. */

@@ -77,7 +77,10 @@ final class Backing {
                 continue;
             }
             if (peer.said.journalStart() > journal.knownFinal()) {
-                checkpointSource = checkpointSource == null ? peer.site : checkpointSource;
+                // One that is still fetching its own older events could not pass them on.
+                checkpointSource = checkpointSource == null || (!peer.followsOnly() && peers[0].followsOnly())
+                        ? peer.site
+                        : checkpointSource;
             } else if (peer.said.knownFinal() > journal.knownFinal()) {
                 checkpointSource = null;
                 intake.want(Stream.FINAL, peer);

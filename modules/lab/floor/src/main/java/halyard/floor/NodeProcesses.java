@@ -1,5 +1,6 @@
 package halyard.floor;
 
+import halyard.runtime.Cores;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +19,9 @@ final class NodeProcesses implements AutoCloseable {
                 "-XX:+UseSerialGC",
                 "-XX:+PerfDisableSharedMem",
                 "-XX:MaxDirectMemorySize=2g",
+                Cores.flagForChildren(),
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:GuaranteedSafepointInterval=0",
                 "-Xms128m",
                 "-Xmx128m",
                 "-cp",

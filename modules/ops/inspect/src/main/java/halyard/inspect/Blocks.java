@@ -42,6 +42,9 @@ final class Blocks implements AutoCloseable {
     }
 
     static String describeDamage(StoredHistory history, long offset) {
+        if (history.isStillToFetch(offset)) {
+            return "nothing is damaged, but the replica has yet to fetch its events from offset " + offset;
+        }
         return "history/" + history.fileNameOf(offset) + " is damaged or missing: no intact block at offset " + offset;
     }
 

@@ -1,6 +1,7 @@
 package halyard.node;
 
 import halyard.orders.Site;
+import halyard.runtime.Cores;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,7 @@ public final class NodeJvm {
         for (String nativeLibraries : List.of("java.library.path", "jna.boot.library.path")) {
             flags.add("-D" + nativeLibraries + "=" + System.getProperty(nativeLibraries, ""));
         }
+        flags.add(Cores.flagForChildren());
         flags.add("-Xlog:cds=off,cds+dynamic=off");
         return flags;
     }
