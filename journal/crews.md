@@ -57,7 +57,7 @@ At higher rates bursts do decide. One queue that is fed the spike's arrivals has
 submits. More gateway threads are the next step, but on this machine they would take the load generator's cores.
 
 A whole-venue feed shares its gateway's thread. At 1 million/s it made turns so long that the loudest session sent more than a turn's 16 KB, and was shed: a p99 of 150 ms. Reading 64 KB of
-a socket that the last turn didn't empty gave 28 and 15. A run of 90 s at 850,000/s still had 0.33% rejected, and only the gateways with feeds logged long turns. Feeds need threads of their own.
+a socket that the last turn didn't empty gave 28 and 15. A run of 90 s at 850,000/s still had 0.33% rejected, and only the gateways with feeds logged long turns. Feeds [now have a thread of their own](idle-cores.md#feeds).
 
 ## Against the earlier versions
 

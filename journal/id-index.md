@@ -83,3 +83,8 @@ bytes, and wasn't tried.
 
 A primary keeps the latest IDs whole. For the rest it tries the log's tail, which is in memory with hash tables over it, then the Bloom filter over all runs, then the counters, and then one page of each run, on a worker thread.
 The filter loads in the background at each start. An account's third lagging stem has no counter, and relies on the filter as a UUID does.
+
+## A lookup that raced with its repair
+
+A lookup that met damage waited for the next repair, counted from when its read ended. If the repair ended during the read, it waited for one that had already happened, and reported
+the mended block again. A change of timing elsewhere made an existing test show it. Repairs are now counted from the read's start.

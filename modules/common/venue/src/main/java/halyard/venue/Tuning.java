@@ -6,11 +6,15 @@ import halyard.orders.Site;
  * The few settings that depend on the machines.
  *
  * @param takeoverTimeoutMs the silence after which a primary counts as lost; other timeouts are multiples of it
- * @param spinMicros how long a busy sequencer or gateway in North or South polls after its last work before it sleeps
+ * @param spinMicros how long a busy sequencer or gateway in North or South polls after its last work before it sleeps. It
+ *     takes about 0.15 ms off the median, and is off because it lengthens the tail where cores are shared. Set 50 where each
+ *     such thread has a core; see journal/latency.md and journal/idle-cores.md
  * @param idMemoryMb the cap on each replica's memory for client IDs
  * @param journalSegmentMb the size of a journal file
  * @param warmUpSeconds the longest that a starting node rehearses, to have its code compiled before the first order
- * @param beatMicros the least time between a busy thread's turns, so that it sends fewer and fuller packets
+ * @param beatMicros the least time between a busy thread's turns, so that it sends fewer and fuller packets. It
+ *     is off because each hop adds up to that much. Turn it on where packets bound the rate, as they did on 59 machines; see
+ *     journal/machines.md
  * @param recentHistoryMb the cap on the events that each replica keeps outside its archive
  */
 public record Tuning(

@@ -16,6 +16,7 @@ final class Probe {
     boolean taken;
 
     long settledNs;
+    long beganAtRepairs;
     long stalledAtRepairs;
 
     @Nullable

@@ -195,6 +195,7 @@ final class Probes {
     private void read(Probe probe, long groupPlace) {
         if (!probe.reading && probe.stalledAtRepairs != log.repair.repairs()) {
             probe.reading = true;
+            probe.beganAtRepairs = log.repair.repairs();
             probe.taken = false;
             probe.groupPlace = groupPlace;
             reading++;
@@ -218,6 +219,8 @@ final class Probes {
         if (damage != null && damage.run != null) {
             runs.dropDamaged(damage.run);
             progress++;
+        } else if (damage != null && probe.beganAtRepairs != log.repair.repairs()) {
+            progress++; // What it met may have been mended while it read.
         } else if (damage != null && damage.archived) {
             probe.stalledAtRepairs = log.repair.repairs();
             log.recalls.request(damage.offset);

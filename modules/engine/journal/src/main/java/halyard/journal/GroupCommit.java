@@ -44,7 +44,8 @@ final class GroupCommit {
         this.ring = ring;
         this.writer = writer;
         this.lane = lane;
-        mostForTheLog = settings.maxTransfer() / 4;
+        // So two shards' bursts fit the log's buffer together.
+        mostForTheLog = settings.maxTransfer() / 4 - settings.maxBatch();
         mostUnfiled = settings.maxTransfer() / 4;
     }
 
