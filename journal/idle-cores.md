@@ -35,7 +35,7 @@ So 10 ms holds to about 1.1 million/s. The hot crew's sequencer is now the first
 | **Work that no ack waits for kept to some cores** | p50 3.08, p90 3.72 | 3.00, 3.48 | 400,000/s, sliced, with 8 cores |
 | | p99 27 and 39 | 16.5 and 19 | 1.2 million/s on new venues, alternately, with 11 cores |
 | **Syncs on the core that takes the disk's interrupts** | p50 3.18, p90 4.10 | 3.02, 3.82 | 400,000/s, sliced |
-| **No periodic safepoints** | stops of 22 to 63 ms in four processes within 12 s | none | the JVM's log |
+| **No periodic safepoints** | stops of 22 to 63 ms in four processes within 12 s | none over 4 ms | the JVM's log |
 | **Polling for 50 µs, not 300** | p90 3.40; 7.6 | 3.46; 6.8 | 400,000/s; 1.3 million/s, sliced |
 | **Bursts of up to 112 KB through the commit log, not 32** | p90 3.46; 6.8 | 3.48; 5.9 | the same, with 128 KB |
 | **Smaller tables of unanswered attempts** | gateway 1,326 and 1,349 ns | 1,260 and 1,196 | 1.2 million/s, alternately |
