@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parent.parent
 _INSTRUMENTS = 2400
 _ACCOUNTS = 1_800_000
 _COMMAND_LIMIT_S = 600
+_START_LIMIT_S = 60
 _HANDOVER_RETRIES = 10
 
 
@@ -57,6 +58,9 @@ class Cluster:
 
     async def status(self) -> Any:
         return json.loads(await self.halyard("status", "--json"))
+
+    async def replicas(self) -> list[Any]:
+        return [replica for shard in (await self.status())["shards"] for replica in shard["replicas"]]
 
     def data(self, site: str) -> Path:
         return self.folder / "data" / f"{site}-engine"
@@ -109,10 +113,17 @@ class Cluster:
                 raise ClusterError(f"the cluster did not recover: {unwell or shards}")
 
     async def start_halted(self) -> None:
-        """Starts whatever has stopped, when the shards can't recover."""
+        """Starts whatever has stopped, when the shards can't recover, and waits until every replica answers."""
         with contextlib.suppress(ClusterError):  # it starts the engines, then rightly says that they don't serve
             await self.halyard("up", "--patience", "4")
-        await self.require_running()
+        # That may give up before an engine has opened its folder, and a halt proves nothing until it has.
+        deadline = asyncio.get_running_loop().time() + _START_LIMIT_S
+        while True:
+            await self.require_running()
+            if not (silent := [r for r in await self.replicas() if r["phase"] == "unreachable"]):
+                return
+            if asyncio.get_running_loop().time() > deadline:
+                raise ClusterError(f"replicas did not answer within {_START_LIMIT_S} s of their start: {silent}")
 
     async def hand_over(self, *words: str) -> None:
         """A successor that is behind for the moment is rightly refused, so it asks again."""

@@ -41,6 +41,7 @@ class Workload:
             for site, version in zip(SITES, (3, 2, 3))
         ]
         self._readers.append(Subscriber(venue, "roaming-feed", "north", True, True))
+        self._binary_feeds = tuple(self._readers)
         self._movers = [[*self._traders, *self._readers], self._add_text_clients()]
         self._leavers = [
             Leaver(Trader(venue, "leaver", 13, "north", True), self._far_order),
@@ -260,7 +261,11 @@ class Workload:
     def _query(self, trader: Trader) -> None:
         if self._orders:
             order = self._chance.choice(self._orders[-200:])
+            query: StatusRequest | OpenOrdersRequest
             if self._chance.random() < 0.9:
-                trader.send(StatusRequest(0, *key_of(order)))
+                query = StatusRequest(0, *key_of(order))
             else:
-                trader.send(OpenOrdersRequest(0, self._chance.choice((0, order.account)), order.instrument))
+                query = OpenOrdersRequest(0, self._chance.choice((0, order.account)), order.instrument)
+            trader.send(query)
+            if self._chance.random() < 0.25:  # Another of the gateway's threads answers a subscriber.
+                self._chance.choice(self._binary_feeds).send(query)
