@@ -40,6 +40,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"no such fault: {', '.join(sorted(unknown))}")
     if arguments.background < 0 or arguments.shards < 1 or (arguments.seconds is not None and arguments.seconds < 1):
         parser.error("--seconds and --shards must be positive, and --background not negative")
+    if "kill-in-backfill" in arguments.only and not arguments.background:
+        parser.error("kill-in-backfill needs --background, to make a long history")
     if arguments.check and not arguments.check.is_file():
         parser.error(f"no such record: {arguments.check}")
     return arguments

@@ -7,6 +7,7 @@ import json
 import secrets
 import shutil
 import signal
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,7 @@ ROOT = Path(__file__).resolve().parent.parent
 _INSTRUMENTS = 2400
 _ACCOUNTS = 1_800_000
 _COMMAND_LIMIT_S = 600
-_START_LIMIT_S = 60
+_WAIT_LIMIT_S = 120
 _HANDOVER_RETRIES = 10
 
 
@@ -117,13 +118,18 @@ class Cluster:
         with contextlib.suppress(ClusterError):  # it starts the engines, then rightly says that they don't serve
             await self.halyard("up", "--patience", "4")
         # That may give up before an engine has opened its folder, and a halt proves nothing until it has.
-        deadline = asyncio.get_running_loop().time() + _START_LIMIT_S
-        while True:
+        await self.await_replicas("answer", lambda replica: replica["phase"] != "unreachable")
+        await self.require_running()
+
+    async def await_replicas(self, what: str, is_ready: Callable[[Any], object]) -> None:
+        deadline = asyncio.get_running_loop().time() + _WAIT_LIMIT_S
+        while late := [replica for replica in await self.replicas() if not is_ready(replica)]:
             await self.require_running()
-            if not (silent := [r for r in await self.replicas() if r["phase"] == "unreachable"]):
-                return
             if asyncio.get_running_loop().time() > deadline:
-                raise ClusterError(f"replicas did not answer within {_START_LIMIT_S} s of their start: {silent}")
+                raise ClusterError(f"replicas did not {what} in {_WAIT_LIMIT_S} s: {late}")
+
+    def has_trimmed_journals(self, site: str) -> bool:
+        return not any(self.data(site).glob("shard-*/journal/segment-000000000000"))
 
     async def hand_over(self, *words: str) -> None:
         """A successor that is behind for the moment is rightly refused, so it asks again."""

@@ -5,19 +5,25 @@ import contextlib
 import random
 import shutil
 from collections.abc import AsyncIterator, Iterator, Sequence
+from typing import Any
 
 from .cluster import Cluster, run_command
-from .record import Record, Span
+from .record import Record, Span, Trouble
 from .wire import SITES
 
 KINDS = (
     "kill-site", "kill-engine", "kill-gateway", "kill-all", "pause-site", "pause-engine", "isolate", "cut",
     "one-way-cut", "empty-disk", "old-disk", "old-disk-alone", "two-empty-disks", "resume", "overload",
 )
-ON_REQUEST = ("handover",)
+ON_REQUEST = ("handover", "kill-in-backfill")
 _SITES_NAMED = {
     "handover": 0, "kill-all": 0, "overload": 0, "cut": 2, "one-way-cut": 2, "two-empty-disks": 2, "resume": 2,
+    "kill-in-backfill": 0,
 }
+
+
+def _is_backfilling(replica: Any) -> bool:
+    return "counts as a copy" in (replica["note"] or "")
 
 
 def plan(seed: int, kinds: Sequence[str]) -> Iterator[tuple[str, str, str]]:
@@ -71,6 +77,8 @@ class Faults:
                     await self._resume(site, other)
                 case "handover":
                     await self._hand_round(site, other)
+                case "kill-in-backfill":
+                    await self._kill_in_backfill(site if site != "west" else other)
                 case "overload":
                     with self._span("flood", ""):
                         self._record.add(await self._cluster.flood(self._chance.randrange(10**6, 10**9)))
@@ -116,6 +124,24 @@ class Faults:
             await self._cluster.await_healthy()
         for shard in range(len((await self._cluster.status())["shards"])):
             await self._cluster.hand_over(f"--shard={shard}", f"--to={SITES[shard % 2]}")
+
+    async def _kill_in_backfill(self, site: str) -> None:
+        """Empties West, which is the slowest to fetch, and kills a site as soon as West claims to count as a copy."""
+        cluster = self._cluster
+        await cluster.await_replicas("trim their journals", lambda r: cluster.has_trimmed_journals(r["site"]))
+        await self._fault("kill", "west-engine")
+        with self._span("down", "west"):
+            await self._lose_disk("west")
+        await cluster.halyard("up", f"--without={site}")  # It runs already; this only keeps 'up' from waiting.
+        await cluster.await_replicas("count", lambda r: r["phase"] in ("primary", "backup") or _is_backfilling(r))
+        await asyncio.gather(self._restart(site, site), self._require_backfill(site))
+
+    async def _require_backfill(self, killed: str) -> None:
+        await asyncio.sleep(1)
+        notes = [replica["note"] for replica in await self._cluster.replicas() if _is_backfilling(replica)]
+        print(f"          after the kill of {killed}: {notes}", flush=True)
+        if not notes:
+            self._record.add(Trouble(f"West had all of its older events too soon for the kill of {killed} to test it"))
 
     async def _kill_all(self) -> None:
         with self._span("outage", ""):
