@@ -29,6 +29,26 @@ A gateway's first HTTP answer takes 83 to 103 ms, and its first FIX logon and or
 Fifty actions over each interface in the warm-up made that 20 to 29 and 34 to 41 ms, and each gateway's start 2.5 s longer. A longer rehearsal
 would have made the shared core's call sites polymorphic for gateways that only ever serve the binary protocol. Neither was kept.
 
+## Waiting for a halted start
+
+A run crashed while removing North's data folder, which didn't exist yet. `up --patience 4` rightly fails when shards are halted, but it can fail
+before a slow engine has opened its folder. An interpreted engine and a patience of 1 s showed that. Ignoring a missing folder would have left a worse
+fault: the same start opens each stretch in which a shard must ack nothing, and an engine that isn't up passes that for free. So the audit waits until every replica answers.
+
+## The feed thread and the backfill
+
+Subscribers already reached the feed thread, but asked it nothing. They now repeat a quarter of the traders' queries.
+`empty-disk` waits until the replica serves, so nothing relied on one that only counts as a copy. `kill-in-backfill` does, and fails if the fetch ends too soon.
+
+One run each, on commit ede8363 and a shared 32-vCPU machine. Every check passed.
+
+| run | seed | the audit's actions | longest answer | longest without an ack |
+| --- | --- | --- | --- | --- |
+| the 15 default faults | 887057 | 137,485 | 1.85 s | 0.23 s |
+| `--background 400000 --pipeline`: kill-site, kill-in-backfill, isolate, handover | 17361 | 144,480 | 1.83 s | 0.24 s |
+
+Just after North died, West's four replicas still lacked 91 to 441 MB each. No handover was refused. The background load gave up 6,079 of its 48.7 million rows after rejects.
+
 ## The evidence
 
 | about | evidence |

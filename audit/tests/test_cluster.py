@@ -1,0 +1,39 @@
+"""How the audit waits for a cluster, against one whose engine is slow to start."""
+
+import asyncio
+import json
+import unittest
+from pathlib import Path
+
+from audit.cluster import Cluster, ClusterError
+
+
+class SlowCluster(Cluster):
+    """Its replica answers only the fifth status."""
+
+    def __init__(self, pid: int | None) -> None:
+        super().__init__(Path("unused"))
+        self._pid = pid
+        self._asked = 0
+        self.answered = False
+
+    async def halyard(self, command: str, *words: str) -> str:
+        if command == "up":
+            raise ClusterError("not ready")
+        self._asked += 1
+        self.answered = self._asked >= 5
+        return json.dumps({
+            "nodes": [{"name": "north-engine", "site": "north", "pid": self._pid}],
+            "shards": [{"replicas": [{"phase": "recovering" if self.answered else "unreachable"}]}],
+        })
+
+
+class HaltedStartTest(unittest.TestCase):
+    def test_it_waits_until_the_replicas_answer(self) -> None:
+        cluster = SlowCluster(pid=1)
+        asyncio.run(cluster.start_halted())
+        self.assertTrue(cluster.answered)
+
+    def test_an_engine_that_exits_fails_it(self) -> None:
+        with self.assertRaisesRegex(ClusterError, "exited by itself"):
+            asyncio.run(SlowCluster(pid=None).start_halted())
