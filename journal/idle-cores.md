@@ -100,11 +100,13 @@ These were temporary switches, and have no commit.
 
 ## Against earlier versions
 
-Each pair ran alternately on a Zen 3 machine, three times, each time on a new venue. These are North's p99s. Its host was busy in the first two rounds of the second pair.
+Each pair ran alternately on a Zen 3 machine, three times, each time on a new venue. These are North's p99s. Its host was busy for the second pair, and in the first two rounds of the third.
 
 | | spike | 800,000/s | cancel storm | resubmit storm | 1 million/s |
 | --- | --- | --- | --- | --- | --- |
 | 0.1.0 (`048bdeb`) | 11.8, 10.9, 10.1 | 2,296, 1,574, 1,896 | | | |
 | `452e255` | 7.2, 6.1, 6.0 | 12.9, 10.6, 12.2 | | | |
+| the baseline (`4e4a05f`), without feeds | 520, 60, 29 | | | | |
+| `7a87d4a` | 6.7, 8.5, 9.4 | | | | |
 | before this page (`c867a89`) | 11.2, 11.3, 7.8 | | 29, 40, 24 | 291, 60, 40 | 2,000, with 12 to 18% rejected |
 | `ede8363` | 10.3, 7.8, 5.9 | | 19, 14, 7.1 | 29, 30, 10.5 | 23, 19, 11, with none |

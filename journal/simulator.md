@@ -115,7 +115,7 @@ The first version made no exception for a change of gateway, and 5 of 4,263 seed
 an order in doubt, and the client resubmitted it at another gateway, which had no primary. A later action went there and was
 sequenced, and then the first attempt arrived by the old gateway. In one seed the two were of one account and instrument.
 The check now has the audit's exception: an attempt that was resubmitted elsewhere binds only its own connection.
-The Java client now holds back later actions of that account and instrument until the doubt ends. A review then found that two replaces in doubt were resent together, so a reject of the first let it undo the second. Those of one order now go one after the other. Doing that for a whole account and instrument would take a round trip for each of hundreds, so actions on different orders can still swap.
+The Java client now holds back later actions of that account and instrument until the doubt ends. A review then found that two replaces in doubt were resent together, so a reject of the first let it undo the second. We first resent those of one order one after the other. That failed this check on 20 of 29,700 seeds, because actions on other orders then passed the one that waited. Now all are resent in order, and one that a later action on its order has passed is not sent again. An old attempt can still arrive late; only a fence for old connections would stop that.
 
 ## What it missed
 

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.TreeSet;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The submissions in doubt, cancels apart, and what must not pass them. Otherwise a replace that is sent again, or whose
@@ -18,7 +17,7 @@ final class Doubted {
 
     private final long seed;
     private final Long2LongCounterMap countsByOwner = new Long2LongCounterMap(0);
-    /** By a hash. Two orders that share one only wait for each other. */
+    /** By a seeded hash of 64 bits. */
     private final Long2ObjectHashMap<TreeSet<Submission>> byOrder = new Long2ObjectHashMap<>();
 
     Doubted(long seed) {
@@ -34,21 +33,25 @@ final class Doubted {
         }
     }
 
-    /** Returns the oldest of its order that is left, if it was here. */
-    @Nullable
-    Submission remove(Submission submission) {
-        if (!submission.blocks) {
-            return null;
+    void remove(Submission submission) {
+        if (submission.blocks) {
+            submission.blocks = false;
+            countsByOwner.decrementAndGet(ownerOf(submission.action));
+            TreeSet<Submission> ofOrder = byOrder.get(orderOf(submission.action));
+            ofOrder.remove(submission);
+            if (ofOrder.isEmpty()) {
+                byOrder.remove(orderOf(submission.action));
+            }
         }
-        submission.blocks = false;
-        countsByOwner.decrementAndGet(ownerOf(submission.action));
-        TreeSet<Submission> ofOrder = byOrder.get(orderOf(submission.action));
-        ofOrder.remove(submission);
-        if (ofOrder.isEmpty()) {
-            byOrder.remove(orderOf(submission.action));
-            return null;
+    }
+
+    /** The earlier changes to its order must not be sent again. A new that comes late undoes nothing. */
+    void onAcked(Submission submission) {
+        if (submission.blocks) {
+            for (Submission earlier : byOrder.get(orderOf(submission.action)).headSet(submission)) {
+                earlier.superseded = earlier.action.hasRef();
+            }
         }
-        return ofOrder.first();
     }
 
     /** Whether an action that is submitted now would pass one of its account and instrument. */
@@ -58,9 +61,12 @@ final class Doubted {
                 && countsByOwner.containsKey(ownerOf(action));
     }
 
-    /** Whether an earlier action on the same order is still in doubt. */
-    boolean holdsBack(Submission submission) {
-        return submission.blocks && byOrder.get(orderOf(submission.action)).first().serial < submission.serial;
+    /** Whether the next action on the same order is on its way, so that this one would land behind it. */
+    boolean wouldFollowALaterOne(Submission submission) {
+        Submission later = submission.blocks && submission.action.hasRef()
+                ? byOrder.get(orderOf(submission.action)).higher(submission)
+                : null;
+        return later != null && later.state == Submission.State.IN_FLIGHT;
     }
 
     private long orderOf(Action action) {

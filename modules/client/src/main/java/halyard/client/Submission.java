@@ -12,8 +12,7 @@ final class Submission {
         IN_FLIGHT,
         /** In a queue, to be sent again or given back. */
         QUEUED,
-        /** In doubt, and to be sent again when the earlier actions on its order no longer are. */
-        BEHIND,
+
         /** In doubt, and not to be sent again. Only the report stream can settle it. */
         LISTENING
     }
@@ -45,6 +44,8 @@ final class Submission {
     boolean reused;
     /** No later action of its account and instrument, a cancel apart, may pass it. */
     boolean blocks;
+    /** A later action on its order has been acked, which sending this one again could undo. */
+    boolean superseded;
     /** Its caller has been told that its fate is unknown. It keeps its place in the window until the gateway answers. */
     boolean overdue;
 

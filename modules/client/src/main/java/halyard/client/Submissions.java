@@ -79,6 +79,7 @@ final class Submissions {
         submission.attempts = 0;
         submission.wasSent = false;
         submission.inDoubt = false;
+        submission.superseded = false;
         submission.reused |= reused;
         submission.lastReject = Failure.NO_GATEWAY;
         if (doubted.blocks(action) || !trySend(submission, nowNs)) {
@@ -113,6 +114,7 @@ final class Submissions {
         for (Submission answered = table.answeredBy(ack, lastSerial); answered != null; ) {
             long tag = answered.tag;
             boolean mayHaveTwin = answered.reused;
+            doubted.onAcked(answered);
             if (!dropIfOverdue(answered)) {
                 if (close(answered)) {
                     table.recycle(answered);
@@ -195,8 +197,12 @@ final class Submissions {
             if (!takeFromQueue(head)) {
                 continue;
             }
-            if (doubted.holdsBack(head)) {
-                head.state = Submission.State.BEHIND;
+            // A caller who has even rejects sent again has given up their order.
+            boolean keepsOrder = !settings.retries().resendsRejected(head.action.kind);
+            if (keepsOrder && head.superseded) {
+                giveUp(head);
+            } else if (keepsOrder && doubted.wouldFollowALaterOne(head)) {
+                resendAt(head, nowNs + RESUME_GRACE_NS);
             } else if (!trySend(head, nowNs)) {
                 rejectUnsent(head, nowNs);
             }
@@ -239,7 +245,7 @@ final class Submissions {
         if (submission.state != Submission.State.IN_FLIGHT) {
             giveUp(submission);
         } else if (!submission.overdue) {
-            unblock(submission);
+            doubted.remove(submission);
             submission.overdue = true;
             overdue++;
             observer.onUnknown(submission.tag, submission.action, submission.attempts);
@@ -322,15 +328,6 @@ final class Submissions {
         return true;
     }
 
-    private void unblock(Submission submission) {
-        Submission next = doubted.remove(submission);
-        if (next != null && next.state == Submission.State.BEHIND) {
-            next.state = Submission.State.QUEUED;
-            resends.add(next);
-            loop.wake();
-        }
-    }
-
     private void giveUp(Submission submission) {
         fail(submission, submission.inDoubt ? Failure.IN_DOUBT : submission.lastReject);
     }
@@ -346,7 +343,7 @@ final class Submissions {
     /** Returns false if a queue still holds it. */
     private boolean close(Submission submission) {
         boolean queued = submission.state == Submission.State.QUEUED;
-        unblock(submission);
+        doubted.remove(submission);
         table.close(submission);
         return !queued;
     }

@@ -133,26 +133,25 @@ class SubmissionTest {
     }
 
     @Test
-    void actionsInDoubtOnOneOrderAreSentAgainOneAfterTheOther() {
+    void aReplaceInDoubtIsNeverSentAgainBehindALaterOneOfItsOrder() {
         Action first = action(ActionKind.REPLACE, 1, 1, "first");
         Action second = action(ActionKind.REPLACE, 1, 1, "second");
         second.refId.set(first.refId);
         scene.start().submit(first);
         scene.submit(second);
-        scene.submit(action(ActionKind.NEW, 1, 1, "other"));
         scene.run(1);
         List.copyOf(north.attempts).forEach(north::unknown);
         north.attempts.clear();
         scene.run(100);
-        assertThat(north.attemptedIds()).containsExactly("first", "other");
+        assertThat(north.attemptedIds()).containsExactly("first", "second");
 
         north.reject(north.attempts.get(0));
         scene.run(200);
-        assertThat(north.attemptedIds()).containsExactly("first", "other", "first");
-
         north.ack(north.last());
-        scene.run(1);
-        assertThat(north.attemptedIds()).containsExactly("first", "other", "first", "second");
+        scene.run(2000);
+
+        assertThat(north.attemptedIds()).containsExactly("first", "second");
+        assertThat(scene.answers).hasSize(2).last().isEqualTo("1 first UNKNOWN");
     }
 
     @Test
