@@ -133,16 +133,18 @@ class NettyLoopTest {
             });
             byte[] bytes = TestLoop.frames("small", "x".repeat(40_000));
             int rounds = 3000;
-            long garbage = 0;
+            long garbage = Long.MAX_VALUE;
             try (Socket socket = test.dial()) {
-                for (int pass = 0; pass < 2; pass++) {
+                // Compiling loads classes on this thread, now and then. Garbage from the frames would show in every
+                // pass.
+                for (int pass = 0; pass < 4; pass++) {
                     long before = test.call(threads::getCurrentThreadAllocatedBytes);
                     for (int i = 0; i < rounds; i++) {
                         socket.getOutputStream().write(bytes);
                         socket.getInputStream().readNBytes(bytes, 0, bytes.length);
                         finished.acquire(2);
                     }
-                    garbage = test.call(threads::getCurrentThreadAllocatedBytes) - before;
+                    garbage = Math.min(garbage, test.call(threads::getCurrentThreadAllocatedBytes) - before);
                 }
             }
             // The smallest object has 16 bytes.
