@@ -63,3 +63,9 @@ Just after North died, West's four replicas still lacked 91 to 441 MB each. No h
 | controls | Mass cancels and cancel-on-disconnect take just their orders, once and in time. A halt holds through faults, and each feed tells it between the right actions. |
 | recovery | A restarted site answers from no old position, and a halted shard acks nothing. No node exits by itself. |
 | cursors | After an acked order is lost on purpose, just the lost and future cursors are refused. |
+
+## A primary that opened before its index
+
+Seed 232255, on a busy machine, failed two checks just after all three sites had restarted. Eleven reduces waited 1.4 s and got `OVERLOAD`, and a session's orders were
+cancelled 2.1 s after the primary opened, but under 2 s after the first action that it sequenced. By reading, both have one cause: the primary took attempts while its ID index
+was still catching up with the log, and could only hold them. It now opens once the index is complete, so until then clients are told at once that there is no primary.

@@ -31,6 +31,11 @@ public final class IdScreen {
         this.complete = complete;
     }
 
+    /** False after a start, until the index has caught up with the log. No ID can be proved new meanwhile. */
+    public boolean isComplete() {
+        return complete;
+    }
+
     /** Where the recent part of the history begins. */
     public long recentFrom() {
         return indexedEnd;

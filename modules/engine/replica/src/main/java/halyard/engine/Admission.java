@@ -77,7 +77,9 @@ final class Admission implements MatcherView.Answers {
 
     /** Returns the next deadline. */
     long work(long nowNs) {
-        int epoch = replication.isConfirmedPrimary(nowNs) && sequencer.isReady() ? replication.epoch() : 0;
+        // Open too early, it would hold every attempt until it expired, and use up its sessions' grace periods.
+        boolean opens = replication.isConfirmedPrimary(nowNs) && sequencer.isReady() && ids.canProveNew();
+        int epoch = opens ? replication.epoch() : 0;
         boolean due = epoch != openEpoch || nowNs >= nextReviewNs;
         openEpoch = epoch;
         if (held.isEmpty()) {

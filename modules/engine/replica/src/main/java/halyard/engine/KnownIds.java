@@ -44,6 +44,10 @@ final class KnownIds {
         onMatched(latest.next(), historyOffset);
     }
 
+    boolean canProveNew() {
+        return history.screen().isComplete();
+    }
+
     /** Changes with each ID that is added. */
     long nextNumber() {
         return latest.next();
