@@ -334,3 +334,44 @@ These predate the present order path, as do the figures of TLS, FIX and HTTP.
 | 4,800 sessions at 400,000/s (`load --sessions 200`) | A p99 of 35 to 41 ms. With 1,000 feeds too it was 55 to 93 ms, and on a busy host the run collapsed. |
 | replay at a restart, 10 million entries | 2.0 and 2.65 million a second on a shard. |
 | rebuilding an engine from an empty disk | 13 s with 10 million resting orders, and 49 s after 200 million actions. |
+
+## Before the feed thread
+
+On Zen 4, at `5145b22`.
+
+### Ack latency
+
+`./halyard bench --only profiles --seconds 9`, at 400,000/s, with two whole-venue feeds and `check` passing on a sample. Nothing was rejected. The
+floor had a p50 of 2.5 ms and a p99 of 2.65. The targets are 1.25 times that p99, or twice in storms and sweeps, a p50 within 0.3 ms, and 7 cores.
+
+| profile | runs | p50 ms | p99 ms | p99 over the floor's, worst run | cores of engines and gateways |
+| --- | --- | --- | --- | --- | --- |
+| `spike` | 3 | **2.86** | 4.5 | **1.7** | **11.9** |
+| `cancel-storm` | 3 | 2.93 | 7.1 | **2.9** | **12.8** |
+| `resubmit-storm` | 3 | 2.80 | 6.4 | **2.5** | **12.2** |
+| `sweeps` | 1 | 2.86 | 7.2 | **2.7** | **12.0** |
+| `one-instrument` | 1 | 2.67 | 3.8 | **1.4** | **8.3** |
+| `market-makers` | 1 | **2.99** | 5.8 | **2.2** | **12.3** |
+| `retail` | 1 | **2.98** | 5.6 | **2.1** | **12.8** |
+| `institutions` | 1 | **3.01** | 5.3 | **2.0** | **12.6** |
+
+Over one whole spike of 90 s, North had a p50 of 3.0 ms and a p99 of 6.0, South 2.95 and 5.0, and West a p99 of 78. Nothing was rejected.
+
+### Capacity
+
+One run of `halyard load` each; those of 1 and 1.5 million/s without feeds came just before the present credit and shedding. The target is 2 million/s for 90 s with a p99 under 10 ms. No rate above the peak has been shown to meet that with the feeds on.
+
+| load | rate | p99 ms, the worse site | rejected |
+| --- | --- | --- | --- |
+| the spike for 90 s, with two whole-venue feeds | 850,000/s | **30** | 0.33% |
+| the same for 12 s, twice | 1 million/s | **28 and 16** | 0.2% and 0 |
+| the spike for 8 and 26 s, with no feeds | 1 million/s | 7.6 and **12** | 0 |
+| the same for 22 s | 1.5 million/s | **62** | 0.45% |
+| an even pace for 8 s, with no feeds | 1.6 million/s | **68** | 0.12% |
+| Aeron Cluster at an even pace, with synced disks and no matching, a minute later | 1.6 million/s | 3.9 | |
+| | 2 million/s | 46 | |
+
+A gateway's thread is the first limit. It carries about 450,000 of its own actions a second, at **2.2 µs** each, and a whole-venue feed takes about a quarter of it at 1 million/s.
+A primary's sequencer takes about **0.65 µs** an action, and a matcher **0.9** with its wake-ups. A site writes about 145 bytes an action.
+
+A restart replays **2.2 million** actions a second on a shard (`bench --only replay --seconds 8`, one run).

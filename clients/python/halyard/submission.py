@@ -22,6 +22,8 @@ class Submission:
         self._retries_rejected = retry_rejected or self._is_cancel
         life_ns = int((patience_s - min(_LAST_LEG_S, patience_s / 4)) * 1e9)
         self._deadline_ns = time.monotonic_ns() + life_ns if request["type"] in ("new", "replace") else None
+        # A later attempt might get no answer in time, and turn a clean reject into a doubt.
+        self._last_retry_s = time.monotonic() + patience_s - min(_LAST_LEG_S, patience_s / 4) / 4
         self._last_reject = Setback("unreachable")
         self._in_flight = False
         self._in_doubt = False
@@ -37,9 +39,10 @@ class Submission:
                 self._last_reject = outcome
             else:
                 self._in_doubt = True
-            if not self._in_doubt and not self._retries_rejected:
+            wait_s = max(outcome.retry_after_s, next(pause))
+            if not self._in_doubt and (not self._retries_rejected or time.monotonic() + wait_s > self._last_retry_s):
                 break
-            if ack := await self._wait(max(outcome.retry_after_s, next(pause))):
+            if ack := await self._wait(wait_s):
                 return ack
         if self._in_doubt and (ack := await self._wait(None)):
             return ack
