@@ -4,7 +4,7 @@
   <parent>
     <groupId>halyard</groupId>
     <artifactId>halyard</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../../pom.xml</relativePath>
   </parent>
   <artifactId>halyard-fake-runtime</artifactId>
@@ -15,6 +15,11 @@
       <groupId>halyard</groupId>
       <artifactId>halyard-runtime</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter</artifactId>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>
