@@ -7,6 +7,7 @@ import halyard.journal.StoredJournal;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.FileDisk;
+import halyard.runtime.FolderTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -16,7 +17,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
-import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +73,9 @@ public final class Backup {
             Files.move(draft, folder);
             new FileDisk(parent).syncFolder();
             return reports;
-        } finally {
-            IoUtil.delete(draft.toFile(), true);
+        } catch (IOException | RuntimeException e) {
+            FolderTree.delete(draft);
+            throw e;
         }
     }
 

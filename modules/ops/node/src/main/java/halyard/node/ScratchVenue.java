@@ -21,16 +21,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.agrona.IoUtil;
 
 /** A throwaway venue of one shard inside this process, on loopback ports and files that are never synced. */
 final class ScratchVenue implements AutoCloseable {
@@ -40,11 +36,10 @@ final class ScratchVenue implements AutoCloseable {
     private static final Tuning TUNING = new Tuning(1000, 0, 16, 1, 0);
 
     private static final int MAX_TRIES = 3;
-    private static final String FOLDER_PREFIX = "halyard-warm-up-";
 
     private final Venue venue;
     private final Security security;
-    private final Path folder;
+    private final ScratchFolder folder;
     private final List<NettyLoop> loops = new ArrayList<>();
     private final List<Runnable> handovers = new ArrayList<>();
 
@@ -63,9 +58,7 @@ final class ScratchVenue implements AutoCloseable {
         var firm = new Firm(1, "warm-up", 1, WarmUpFlow.ACCOUNTS, List.of(Firm.digestOf(KEY)));
         long id = UUID.randomUUID().getLeastSignificantBits();
         venue = new Venue(id, 1, engines, gateways, instruments, List.of(firm), Map.of(), TUNING);
-        folder = Files.createTempDirectory(
-                FOLDER_PREFIX + ProcessHandle.current().pid() + "-");
-        deleteLeftovers(Objects.requireNonNull(folder.getParent()));
+        folder = new ScratchFolder(Path.of(System.getProperty("java.io.tmpdir")));
     }
 
     /** Another socket can take a port between its choice and its use, so it tries again with others. */
@@ -104,7 +97,7 @@ final class ScratchVenue implements AutoCloseable {
     }
 
     Path folder() {
-        return folder;
+        return folder.path();
     }
 
     void handOver() {
@@ -114,12 +107,12 @@ final class ScratchVenue implements AutoCloseable {
     @Override
     public void close() {
         loops.forEach(NettyLoop::close);
-        IoUtil.delete(folder.toFile(), true);
+        folder.close();
     }
 
     private void startReplica(Site site) {
         NettyLoop loop = newLoop();
-        FileDisk disk = FileDisk.scratch(folder.resolve(site.toString()));
+        FileDisk disk = FileDisk.scratch(folder().resolve(site.toString()));
         loop.start(started -> {
             var crew = new Crew(venue, site, started);
             ShardReplica replica = crew.open(0, disk, ReplicaSettings.of(TUNING));
@@ -134,20 +127,6 @@ final class ScratchVenue implements AutoCloseable {
         loop.mute();
         loops.add(loop);
         return loop;
-    }
-
-    /** A node that is killed while it warms up leaves its folder behind. */
-    private static void deleteLeftovers(Path temporary) throws IOException {
-        try (var folders = Files.newDirectoryStream(temporary, FOLDER_PREFIX + "*")) {
-            for (Path each : folders) {
-                String pid = each.getFileName().toString().replaceFirst(FOLDER_PREFIX + "([0-9]{1,9})-[0-9]+", "$1");
-                boolean orphan = pid.matches("[0-9]+")
-                        && ProcessHandle.of(Long.parseLong(pid)).isEmpty();
-                if (orphan && Files.isDirectory(each, LinkOption.NOFOLLOW_LINKS) && Files.isWritable(each)) {
-                    IoUtil.delete(each.toFile(), true);
-                }
-            }
-        }
     }
 
     private static Address freeAddress() throws IOException {
