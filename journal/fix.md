@@ -19,7 +19,13 @@ Message numbers depend on how one gateway happened to interleave shards, rejects
 
 IDs can't be overwritten, so a session's marks are numbered, and the last is found by 16 lookups at a time: about six rounds for a million marks.
 A replica's miss might be stale, so the logon writes the mark again under the next number. If that number was taken, the answer
-is the other mark, and the search goes on. The same write gives a new session a mark before its first order, so "no mark" safely means "from now".
+is the other mark, and the search goes on. The same write gives a new session a mark before its first order.
+
+"No mark" means "from now" only if every shard says so. A shard may have been empty or out of reach at the first logon, or a resume may have lost its marks, so otherwise it is
+replayed from its start. That risks a long replay, never a gap. Refusing a first logon while a shard is away would stop a new session from trading on the others.
+
+Notes have a home that nothing moves: account 2147483647, whoever owns it, and each shard's first seeded instrument. Claims are on the first shard whose *first* seed had an
+instrument. The journals already held that fact, so no new entry was needed. Wherever 0.1.0 and 7131027 may have written instead is read too, but never written.
 
 The price is one sequence number of one instrument for each mark: at most one a second for each busy session and shard. Marks go under session number 0, so
 that report numbers have no gaps. `halyard check --whole-history` doesn't apply to a run over FIX, since no client sent them.

@@ -104,6 +104,11 @@ public final class Definitions {
         return seeded == null ? 0 : seeded.firstInstrument();
     }
 
+    /** Whether the shard had an instrument from its first seed on. Once it is seeded, this never changes. */
+    public boolean wasSeededWithAnInstrument() {
+        return isSeeded() && !inOrder.contains(new Setting.Seeded(0));
+    }
+
     private static String folded(String symbol) {
         return symbol.toUpperCase(Locale.ROOT);
     }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's business. It turns requests into calls on the core, and the core's answers into messages. */
 final class Desk extends QuietClient {
+    static final String RESUMED = "an operator has resumed a shard; log on again";
+
     final Refusals refusals;
     final Marks marks;
     final Requests requests;
@@ -198,7 +200,7 @@ final class Desk extends QuietClient {
                 .logOut(
                         switch (cause) {
                             case TOO_SLOW -> "the client is not reading; log on again, and the reports are replayed";
-                            case OUTDATED -> "an operator has resumed a shard; log on again";
+                            case OUTDATED -> RESUMED;
                             default -> reason;
                         });
     }

@@ -56,6 +56,7 @@ final class FixSession {
     /** The replay waits for the client's ResendRequest, or it would all lie behind the gap, and be asked for again. */
     private boolean awaitsResendRequest;
 
+    private boolean toldOfChange;
     private boolean stirred;
 
     FixSession(FixServer server, Connection connection, GatewayCore core, Login login, Logon logon) {
@@ -114,6 +115,10 @@ final class FixSession {
         }
         awaitsResendRequest &= core.awakeNs() - stateNs < RESEND_WAIT_NS;
         desk.marks.advance(isLoggedOn() && !awaitsResendRequest);
+        if (isLoggedOn() && !toldOfChange && desk.marks.hasHistoryChanged()) {
+            connection.logOut(Desk.RESUMED); // Only a Logon can say so, and this shard answered too late for it.
+            return;
+        }
         boolean late = core.awakeNs() - stateNs > (state == State.LOGGING_ON ? SHARDS_LIMIT_NS : LOGOUT_LIMIT_NS);
         if (state == State.LOGGING_ON && desk.marks.areFound(late)) {
             acceptLogon();
@@ -205,8 +210,8 @@ final class FixSession {
         if (logon.nextExpected() > 0) {
             answer.put(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, sequencing.expected());
         }
-        answer.putFlag(Tag.HISTORY_CHANGED, desk.marks.areOfAnEarlierEra())
-                .putFlag(Tag.FIRST_LOGON, desk.marks.areNew());
+        toldOfChange = desk.marks.hasHistoryChanged();
+        answer.putFlag(Tag.HISTORY_CHANGED, toldOfChange).putFlag(Tag.FIRST_LOGON, desk.marks.areNew());
         if (logon.graceMs() > 0) {
             answer.put(Tag.CANCEL_ON_DISCONNECT_MS, logon.graceMs());
         }

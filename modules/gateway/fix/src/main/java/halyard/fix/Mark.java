@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param rebuildFrom reading on from here shows what the session's open orders had become at {@code position}
  * @param firstUnanswered the client has confirmed the answers to all its messages before this MsgSeqNum
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
+ * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
  */
-record Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling) {
-    private static final String VERSION = "~1";
+record Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling, boolean changeUntold) {
+    private static final String PLAIN = "~1";
+    private static final String CHANGE_UNTOLD = "~2";
     private static final int RADIX = Character.MAX_RADIX;
     /** More would not fit, and a lower number only makes the client send more again. */
     private static final long MAX_NUMBER = 1L << 40;
@@ -24,9 +26,13 @@ record Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling)
         ceiling = Math.min(MAX_CEILING, (ceiling + CEILING_STEP - 1) / CEILING_STEP * CEILING_STEP);
     }
 
+    Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling) {
+        this(position, rebuildFrom, firstUnanswered, ceiling, false);
+    }
+
     /** Null for a text that this release can't read. */
     static @Nullable Mark parse(String text) {
-        if (!text.matches(VERSION + "(\\.[0-9a-z]{1,12}){3,4}")) {
+        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,4}")) {
             return null;
         }
         long[] numbers = Arrays.stream(text.split("\\.", -1))
@@ -34,17 +40,18 @@ record Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling)
                 .mapToLong(digits -> Long.parseLong(digits, RADIX))
                 .toArray();
         long ceiling = numbers.length > 3 ? Math.min(numbers[3], MAX_CEILING) * CEILING_STEP : 0;
-        return new Mark(numbers[0], Math.max(0, numbers[0] - numbers[1]), numbers[2], ceiling);
+        return new Mark(
+                numbers[0], Math.max(0, numbers[0] - numbers[1]), numbers[2], ceiling, text.startsWith(CHANGE_UNTOLD));
     }
 
     Mark withCeiling(long number) {
-        return new Mark(position, rebuildFrom, firstUnanswered, number);
+        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold);
     }
 
     String text() {
         return String.join(
                 ".",
-                VERSION,
+                changeUntold ? CHANGE_UNTOLD : PLAIN,
                 Long.toString(position, RADIX),
                 Long.toString(position - rebuildFrom, RADIX),
                 Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX),

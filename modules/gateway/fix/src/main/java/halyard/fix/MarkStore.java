@@ -7,15 +7,17 @@ import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
-import halyard.venue.Firm;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One session's marks on one shard. Each is a cancel of nothing, whose own ID counts the marks from 1 with no gap, and
+ * One session's marks on one shard and account. Each is a cancel of nothing, whose own ID counts the marks from 1 with no gap, and
  * whose other ID is the mark's text. So the latest is found by a search over IDs, and no engine knows of marks.
  */
 final class MarkStore {
+    /** A mark, with its own entry's position, era and time. */
+    record Stored(Mark mark, long at, int era, long timeMicros) {}
+
     private static final int PROBES = 16;
     private static final long UNBOUNDED = Long.MAX_VALUE;
     private static final long RETRY_NS = 20_000_000;
@@ -23,27 +25,23 @@ final class MarkStore {
 
     private final Seat seat;
     private final Session session;
-    private final Action action;
+    private final int account;
+    private final int instrument;
     private final String stem;
     private long latestNumber;
     private long firstMissing = UNBOUNDED;
-    private @Nullable Mark latest;
-    private int latestEra;
+    private @Nullable Stored latest;
     private long writtenAt = Session.NO_POSITION;
     private int asked;
     private long retryNs;
 
-    MarkStore(Seat seat, Session session, int instrument) {
+    MarkStore(Seat seat, Session session, int account, int instrument) {
         this.seat = seat;
         this.session = session;
-        Firm firm = seat.login().firm();
-        stem = stemOf(firm, seat.logon().dropCopy(), seat.logon().session());
-        action = Notes.blank(seat.server().venue(), firm, instrument);
-    }
-
-    /** A mark's ID is this and its number. */
-    static String stemOf(Firm firm, boolean dropCopy, int session) {
-        return "~fix." + firm.id() + (dropCopy ? ".c" : ".") + session + ".";
+        this.account = account;
+        this.instrument = instrument;
+        stem = Notes.stemOfMarks(
+                seat.login().firm(), seat.logon().dropCopy(), seat.logon().session());
     }
 
     /** Searches on if it must. Returns whether {@link #latest} is known, so that {@link #write} may be called. */
@@ -67,12 +65,8 @@ final class MarkStore {
     }
 
     @Nullable
-    Mark latest() {
+    Stored latest() {
         return latest;
-    }
-
-    int latestEra() {
-        return latestEra;
     }
 
     /** The position of the last mark that this object has written, or {@link Session#NO_POSITION}. */
@@ -86,9 +80,7 @@ final class MarkStore {
     }
 
     private Action named(long number, Mark mark) {
-        action.clientId.setText(stem + number);
-        action.refId.setText(mark.text());
-        return action;
+        return Notes.of(account, instrument, stem + number, mark.text());
     }
 
     private final class Answer implements Lookup {
@@ -107,8 +99,8 @@ final class MarkStore {
             boolean ours = written != null && written.text().equals(text);
             if (number > latestNumber) {
                 latestNumber = number;
-                latest = Objects.requireNonNullElse(Mark.parse(text), FROM_THE_START);
-                latestEra = Era.of(event.epoch);
+                Mark mark = Objects.requireNonNullElse(Mark.parse(text), FROM_THE_START);
+                latest = new Stored(mark, event.position, Era.of(event.epoch), event.timeMicros);
             }
             if (ours) {
                 writtenAt = event.position;

@@ -3,8 +3,10 @@ package halyard.fix;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.gateway.core.Session;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -17,12 +19,20 @@ final class Marks {
 
     private static final long MAX_HEADROOM = 1 << 22;
     private static final long PERIOD_NS = 1_000_000_000;
+    /** A shard that is this much slower than another doesn't hold up the logon. */
+    private static final long SEARCH_LIMIT_NS = 1_000_000_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
     private static final long ASK_AGAIN_NS = 5_000_000_000L;
 
     private final Seat seat;
     private final Orders orders;
     private final List<Progress> shards;
     private final long openedNs;
+    private long searchEndsNs = NEVER;
+    private boolean begun;
+    private boolean isNew;
+    private long firstUnanswered = 1;
     private long firstNumber;
     private long ceiling;
     private long receipts;
@@ -58,6 +68,10 @@ final class Marks {
                 shards.get(i).advance(loggedOn);
             }
         }
+        if (!begun && isSearchOver()) {
+            begin();
+            seat.stir().run();
+        }
     }
 
     boolean hasWork() {
@@ -70,12 +84,13 @@ final class Marks {
                 || (late && shards.stream().anyMatch(shard -> shard.atLogon() != null));
     }
 
-    boolean areOfAnEarlierEra() {
-        return shards.stream().anyMatch(Progress::isOfAnEarlierEra);
+    /** Whether a resume may have lost reports, as far as the shards have answered. */
+    boolean hasHistoryChanged() {
+        return shards.stream().anyMatch(Progress::hasChanged);
     }
 
     boolean areNew() {
-        return shards.stream().allMatch(shard -> shard.isUnused() || shard.isNew());
+        return isNew && shards.stream().allMatch(shard -> shard.last() == null);
     }
 
     boolean areSettled() {
@@ -84,11 +99,7 @@ final class Marks {
 
     /** The first of the client's messages whose answer an earlier connection may have lost. */
     long firstUnanswered() {
-        return shards.stream()
-                .map(Progress::atLogon)
-                .filter(Objects::nonNull)
-                .mapToLong(Mark::firstUnanswered)
-                .reduce(1, Math::max);
+        return firstUnanswered;
     }
 
     /** Chooses the MsgSeqNum of the Logon's answer. */
@@ -114,14 +125,14 @@ final class Marks {
     }
 
     /** Asks if there is anything to confirm, and no more than once a second unless it is {@code urgent}. */
-    void askForReceipt(long firstUnanswered, boolean urgent) {
+    void askForReceipt(long firstWithoutAnswer, boolean urgent) {
         long waitedNs = seat.core().awakeNs() - askedNs;
         if (awaitsReceipt ? waitedNs < ASK_AGAIN_NS : waitedNs < PERIOD_NS && !urgent) {
             return;
         }
         if (!awaitsReceipt) {
             for (int i = 0; i < shards.size(); i++) {
-                awaitsReceipt |= shards.get(i).prepareMark(orders.oldestPosition(i), firstUnanswered);
+                awaitsReceipt |= shards.get(i).prepareMark(orders.oldestPosition(i), firstWithoutAnswer);
             }
         }
         if (awaitsReceipt) {
@@ -137,6 +148,36 @@ final class Marks {
             receipts++;
             shards.forEach(Progress::onReceipt);
         }
+    }
+
+    private boolean isSearchOver() {
+        if (searchEndsNs == NEVER && shards.stream().anyMatch(Progress::isSearched)) {
+            searchEndsNs = seat.core().awakeNs() + SEARCH_LIMIT_NS;
+        }
+        return areAllSearched() || seat.core().awakeNs() > searchEndsNs;
+    }
+
+    private boolean areAllSearched() {
+        return shards.stream().allMatch(shard -> shard.isUnused() || shard.isSearched());
+    }
+
+    private void begin() {
+        begun = true;
+        // A shard that was away at a reset has a number of the old series, so the latest counts, and not the highest.
+        Optional<Mark> latest = shards.stream()
+                .map(Progress::last)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(MarkStore.Stored::timeMicros))
+                .map(MarkStore.Stored::mark);
+        // A client whose numbers have started again must not be asked for messages by the old ones.
+        firstUnanswered = latest.map(Mark::firstUnanswered)
+                .filter(number -> number <= seat.logon().number())
+                .orElse(1L);
+        boolean mayHaveLostAll = seat.logon().number() > 1
+                && IntStream.range(0, shards.size())
+                        .anyMatch(shard -> seat.core().era(shard) > 0);
+        isNew = latest.isEmpty() && areAllSearched() && !mayHaveLostAll;
+        shards.forEach(shard -> shard.begin(isNew, firstUnanswered));
     }
 
     /** It names the logon too, so that an answer which was meant for an earlier one confirms nothing. */

@@ -1,29 +1,29 @@
 package halyard.fix;
 
 import halyard.adapter.QuietClient;
-import halyard.events.EventReader;
 import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
-import halyard.gateway.core.Lookup;
 import halyard.gateway.core.Notes;
 import halyard.gateway.core.Session;
-import halyard.orders.Action;
-import halyard.orders.RejectCause;
+import halyard.gateway.core.VenueNote;
 import halyard.orders.SessionKey;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /**
  * Finds the session's number for a SenderCompID that is a name. The name is journalled under the first free number from
  * its hash on, as a mark is. An ID keeps its first use, so every gateway finds the same number, and no two names share one.
  * A SenderCompID that is one of those numbers claims it likewise, since two that shared marks would lose reports.
  */
-final class NameClaim extends QuietClient implements Lookup {
+final class NameClaim extends QuietClient {
     static final int FIRST_NUMBER = SessionKey.FIRST_FOR_NAMES;
     static final int NUMBERS = SessionKey.NUMBERS_FOR_NAMES;
 
-    private static final int KINDS_OF_SESSION = 2;
+    /** Numbered names hash to runs, so a name may be hundreds of numbers from its first. */
+    private static final int MAX_AT_ONCE = 64;
 
     private final FixServer server;
     private final Connection connection;
@@ -34,13 +34,13 @@ final class NameClaim extends QuietClient implements Lookup {
     private final IntConsumer onNumber;
     private final Session session;
     private final long startedNs;
-    private int taken;
-    /** Of the number in hand. Its sessions for orders and for a drop copy each have marks of their own. */
-    private int kindsWithoutMarks;
+    /** The claims of the number in hand, and of the next few. */
+    private final ArrayDeque<VenueNote> claims = new ArrayDeque<>();
+    /** Of the number in hand, once it seems free. Its sessions for orders and for a drop copy each have their own. */
+    private List<VenueNote> firstMarks = List.of();
 
-    private boolean hasMarks;
-    private boolean asking;
-    private boolean found;
+    private int taken;
+    private boolean stirred;
     private boolean ended;
 
     NameClaim(
@@ -54,7 +54,7 @@ final class NameClaim extends QuietClient implements Lookup {
         owner = logon.session() == 0 ? logon.senderCompId() : Integer.toString(logon.session());
         startedNs = core.awakeNs();
         session = core.open(login, 0, List.of(), this);
-        server.stir(this::advance);
+        stir();
     }
 
     static boolean isNeededFor(Logon logon) {
@@ -70,27 +70,7 @@ final class NameClaim extends QuietClient implements Lookup {
 
     @Override
     public void onTick() {
-        server.stir(this::advance);
-    }
-
-    @Override
-    public void onFound(EventReader event) {
-        found = Notes.textOfClaim(owner).equals(event.action.refId.toString());
-        taken += found ? 0 : 1;
-        kindsWithoutMarks = 0;
-        hasMarks = false;
-        asking = false;
-        server.stir(this::advance);
-    }
-
-    @Override
-    public void onMissing() {
-        asking = false;
-    }
-
-    @Override
-    public void onFailed(RejectCause cause) {
-        asking = false;
+        stir();
     }
 
     @Override
@@ -98,64 +78,67 @@ final class NameClaim extends QuietClient implements Lookup {
         connection.logOut(reason);
     }
 
+    private void stir() {
+        if (!stirred) {
+            stirred = true;
+            server.stir(this::advance);
+        }
+    }
+
     private void advance() {
-        if (ended) {
-            return;
+        stirred = false;
+        while (!ended && isDecided()) {
+            if (Notes.textOfClaim(owner).equals(claims.remove().text())) {
+                close();
+                onNumber.accept(numberAt(taken));
+            } else if (logon.session() != 0) {
+                connection.logOut(Notes.refusalOf(logon.session()));
+            } else if (++taken == NUMBERS) {
+                connection.logOut("the firm has used " + NUMBERS + " names; use one of them, or a number");
+            } else if (!firstMarks.isEmpty()) {
+                // Another took it just now, and may have taken the next ones too.
+                firstMarks = List.of();
+                claims.clear();
+            }
         }
-        int number = logon.session() != 0
-                ? logon.session()
-                : FIRST_NUMBER + Math.floorMod((long) logon.senderCompId().hashCode() + taken, NUMBERS);
-        if (found) {
-            close();
-            onNumber.accept(number);
-        } else if (taken > 0 && logon.session() != 0) {
-            connection.logOut(Notes.refusalOf(number));
-        } else if (taken == NUMBERS) {
-            connection.logOut("the firm has used " + NUMBERS + " names; use one of them, or a number");
-        } else if (core.awakeNs() - startedNs > FixSession.LOGON_LIMIT_NS) {
+        if (!ended && core.awakeNs() - startedNs > FixSession.LOGON_LIMIT_NS) {
             connection.logOut("the shard that keeps sessions' names has not answered; log on again");
-        } else if (!asking) {
-            claim(number);
         }
+    }
+
+    /** Whether the number in hand has an owner by now. Only one that seems free is written. */
+    private boolean isDecided() {
+        if (claims.isEmpty()) {
+            int end = Math.min(NUMBERS, taken + Math.min(MAX_AT_ONCE, 3 * taken + 1));
+            for (int step = taken; step < end; step++) {
+                claims.add(note(Notes.idOfClaim(login.firm(), numberAt(step))));
+            }
+        }
+        claims.forEach(VenueNote::find);
+        VenueNote claim = claims.element();
+        return claim.find() && (claim.text() != null || write(claim, numberAt(taken)));
     }
 
     /** Sessions of 0.1.0 have marks and no claim. A name that meets one makes that claim for it, and so moves on. */
-    private void claim(int number) {
-        Action note =
-                Notes.claim(core, server.venue(), login.firm(), number, hasMarks ? Integer.toString(number) : owner);
-        if (note == null) {
-            return;
+    private boolean write(VenueNote claim, int number) {
+        if (logon.session() == 0 && firstMarks.isEmpty()) {
+            firstMarks = Stream.of(false, true)
+                    .map(dropCopy -> note(Notes.stemOfMarks(login.firm(), dropCopy, number) + 1))
+                    .toList();
         }
-        asking = true;
-        if (logon.session() == 0 && !hasMarks && kindsWithoutMarks < KINDS_OF_SESSION) {
-            note.clientId.setText(MarkStore.stemOf(login.firm(), kindsWithoutMarks > 0, number) + 1);
-            session.lookUp(note, new FirstMark());
-        } else {
-            session.keep(note, this);
-        }
+        firstMarks.forEach(VenueNote::find);
+        boolean used = firstMarks.stream().anyMatch(mark -> mark.text() != null);
+        return firstMarks.stream().allMatch(VenueNote::find)
+                && claim.keep(Notes.textOfClaim(used ? Integer.toString(number) : owner));
     }
 
-    private final class FirstMark implements Lookup {
-        @Override
-        public void onFound(EventReader event) {
-            hasMarks = true;
-            goOn();
-        }
+    private int numberAt(int step) {
+        return logon.session() != 0
+                ? logon.session()
+                : FIRST_NUMBER + Math.floorMod((long) logon.senderCompId().hashCode() + step, NUMBERS);
+    }
 
-        @Override
-        public void onMissing() {
-            kindsWithoutMarks++;
-            goOn();
-        }
-
-        @Override
-        public void onFailed(RejectCause cause) {
-            asking = false;
-        }
-
-        private void goOn() {
-            asking = false;
-            server.stir(NameClaim.this::advance);
-        }
+    private VenueNote note(String id) {
+        return new VenueNote(core, session, id, this::stir);
     }
 }

@@ -1,7 +1,13 @@
 package halyard.fix;
 
 import halyard.gateway.core.Cursor;
+import halyard.gateway.core.Notes;
 import halyard.gateway.core.Session;
+import halyard.orders.Definitions;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,18 +15,25 @@ import org.jspecify.annotations.Nullable;
  * the last, and leaves a new session with one before its first order. The reports then start from that mark.
  */
 final class Progress {
+    /** What only all the shards' marks together can tell. {@code position} is where the reports start without a mark. */
+    private record Origin(boolean isNew, long position, long firstUnanswered) {}
+
     /** The furthest back that a logon reads for the sake of open orders. Also how stale an idle session's mark gets. */
     private static final long REBUILD_POSITIONS = 2_000_000;
 
     private static final long REPLAY_WAIT_NS = 400_000_000;
-    private static final int NO_ERA = Integer.MAX_VALUE;
 
     private final Seat seat;
     private final Session session;
     private final int shard;
     private @Nullable MarkStore store;
+    /** Where earlier releases may have kept the marks. */
+    private List<MarkStore> formerStores = List.of();
+
+    private boolean searched;
+    private MarkStore.@Nullable Stored last;
+    private @Nullable Origin origin;
     private @Nullable Mark atLogon;
-    private int eraAtLogon = NO_ERA;
     private boolean started;
     /** Reports up to here only rebuild the orders. */
     private long confirmedAtLogon;
@@ -56,12 +69,22 @@ final class Progress {
         return store == null || store.writtenAt() == Session.NO_POSITION ? null : atLogon;
     }
 
-    boolean isOfAnEarlierEra() {
-        return eraAtLogon < seat.core().era(shard);
+    boolean isSearched() {
+        return searched;
     }
 
-    boolean isNew() {
-        return atLogon() != null && eraAtLogon == NO_ERA;
+    /** What the search found, which may turn out not to be the last. */
+    MarkStore.@Nullable Stored last() {
+        return last;
+    }
+
+    /** Lets it write its mark again. Only a session that is known to be new starts from now where it has no mark. */
+    void begin(boolean isNew, long firstUnanswered) {
+        origin = new Origin(isNew, isNew && searched ? Math.max(0, session.reportPosition(shard)) : 0, firstUnanswered);
+    }
+
+    boolean hasChanged() {
+        return atLogon != null && atLogon.changeUntold();
     }
 
     boolean isStarted() {
@@ -84,16 +107,20 @@ final class Progress {
 
     void advance(boolean loggedOn) {
         MarkStore marks = store == null ? findHome() : store;
-        if (marks == null || !marks.isReady()) {
+        if (marks == null || !search(marks)) {
             return;
         }
         Mark found = atLogon();
         if (found == null) {
-            writeAgain(marks);
+            last = latestOf(Stream.concat(Stream.of(marks), formerStores.stream()));
+            searched = true;
+            if (origin != null) {
+                writeAgain(marks, origin);
+            }
         } else if (!started && loggedOn) {
             start(found, marks.writtenAt());
         } else if (unwritten && earned != null) {
-            unwritten = !earned.equals(marks.latest());
+            unwritten = !earned.equals(Objects.requireNonNull(marks.latest()).mark());
             if (unwritten) {
                 marks.write(earned);
             }
@@ -156,33 +183,47 @@ final class Progress {
     private boolean needsMark() {
         return started
                 && (answered
+                        || (earned != null && earned.changeUntold())
                         || lastReport > askedUpTo
                         || session.reportPosition(shard) - askedUpTo > REBUILD_POSITIONS);
     }
 
     private @Nullable MarkStore findHome() {
-        int instrument = seat.core().definitionsOf(shard).firstInstrument();
+        Definitions journal = seat.core().definitionsOf(shard);
+        int instrument = journal.firstInstrument();
         if (instrument != 0) {
-            store = new MarkStore(seat, session, instrument);
+            store = new MarkStore(seat, session, Notes.ACCOUNT, instrument);
+            formerStores = Notes.formerAccounts(journal, seat.login().firm()).stream()
+                    .map(account -> new MarkStore(seat, session, account, instrument))
+                    .toList();
         }
         return store;
     }
 
-    private void writeAgain(MarkStore marks) {
-        Mark last = marks.latest();
-        long now = session.reportPosition(shard);
-        firstNumber = seat.logon().firstNumberOfAnswers(last == null ? 0 : last.ceiling());
-        long ceiling = firstNumber + Marks.MIN_HEADROOM;
-        if (last != null) {
-            // A client whose numbers have started again must not be asked for messages by the old ones.
-            long first = last.firstUnanswered() <= seat.logon().number() ? last.firstUnanswered() : 1;
-            atLogon = new Mark(last.position(), last.rebuildFrom(), first, ceiling);
-            eraAtLogon = marks.latestEra();
-            marks.write(atLogon);
-        } else if (now != Session.NO_POSITION) {
-            atLogon = new Mark(now, now, 1, ceiling);
-            marks.write(atLogon);
+    private boolean search(MarkStore marks) {
+        boolean ready = marks.isReady();
+        for (MarkStore former : formerStores) {
+            ready &= former.isReady();
         }
+        return ready;
+    }
+
+    private static MarkStore.@Nullable Stored latestOf(Stream<MarkStore> stores) {
+        return stores.map(MarkStore::latest)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(MarkStore.Stored::at))
+                .orElse(null);
+    }
+
+    private void writeAgain(MarkStore marks, Origin from) {
+        int era = seat.core().era(shard);
+        Mark mark = last == null ? new Mark(from.position, from.position, 1, 0) : last.mark();
+        // A resume may have lost all the marks of a session that has been here.
+        boolean changed = last == null ? !from.isNew && era > 0 : mark.changeUntold() || last.era() < era;
+        firstNumber = seat.logon().firstNumberOfAnswers(mark.ceiling());
+        atLogon = new Mark(
+                mark.position(), mark.rebuildFrom(), from.firstUnanswered, firstNumber + Marks.MIN_HEADROOM, changed);
+        marks.write(atLogon);
     }
 
     /** A mark lies before its own entry, so it survives whatever that entry does, and is good in the present era. */

@@ -7,6 +7,7 @@ import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.core.Notes;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,7 +119,7 @@ class LogonTest extends SharedVenue {
     @CsvSource({"OLD-ORDERS, ~fix.1.%d.1", "OLD-COPY, ~fix.1.c%d.1"})
     void aNameIsNotGivenANumberThatTheFirstReleaseUsed(String name, String markId) {
         venue().trader(NORTH).close(); // The venue is up.
-        venue().keepNote(markId.formatted(homeOf(name)), "~1.1.0.1");
+        venue().keepNote(Notes.ACCOUNT, 1, markId.formatted(homeOf(name)), "~1.1.0.1");
 
         try (var client = named(name, SOUTH);
                 var old = new RawClient(venue().address(SOUTH), homeOf(name))) {
@@ -153,7 +154,7 @@ class LogonTest extends SharedVenue {
     }
 
     /** The number that a name tries first. */
-    private static int homeOf(String name) {
+    static int homeOf(String name) {
         return NameClaim.FIRST_NUMBER + Math.floorMod(name.hashCode(), NameClaim.NUMBERS);
     }
 

@@ -129,7 +129,7 @@ class ResumeTest extends SharedVenue {
 
     @Test
     void theLargestMarkFitsAClientIdAndReadsBack() {
-        var mark = new Mark(Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40, 1L << 40);
+        var mark = new Mark(Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40, 1L << 40, true);
 
         assertThat(mark.text()).hasSizeLessThanOrEqualTo(36);
         assertThat(Mark.parse(mark.text())).isEqualTo(mark);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.adapter.Host;
 import halyard.admin.EndOfDayCommand;
+import halyard.admin.ResumeCommand;
 import halyard.admin.VenueOperator;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
@@ -44,6 +45,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
 
@@ -69,10 +71,10 @@ final class TestVenue implements AutoCloseable {
     private int instruments = SHARDS;
 
     TestVenue(Path folder) {
-        this(folder, false);
+        this(folder, false, id -> true, RIVAL_ACCOUNT);
     }
 
-    private TestVenue(Path folder, boolean tls) {
+    private TestVenue(Path folder, boolean tls, IntPredicate isListed, int lastAccount) {
         this.folder = folder;
         List<EngineNode> engineNodes = new ArrayList<>();
         List<GatewayNode> gatewayNodes = new ArrayList<>();
@@ -81,11 +83,12 @@ final class TestVenue implements AutoCloseable {
             gatewayNodes.add(new GatewayNode(site + "-gateway", site, freePorts(1), Map.of(Service.FIX, freePorts(1))));
         }
         List<Instrument> listed = IntStream.rangeClosed(1, 60)
+                .filter(isListed)
                 .mapToObj(id -> new Instrument(id, "S" + id, Step.parse("0.05"), Step.parse("0.5")))
                 .toList();
         List<Firm> firms = List.of(
                 new Firm(1, "acme", 1, 100, List.of(Firm.digestOf(ACME_KEY))),
-                new Firm(2, "rival", 101, RIVAL_ACCOUNT, List.of(Firm.digestOf(RIVAL_KEY))));
+                new Firm(2, "rival", 101, lastAccount, List.of(Firm.digestOf(RIVAL_KEY))));
         venue = new Venue(7, SHARDS, engineNodes, gatewayNodes, listed, firms, Map.of(), TUNING);
         Path file = folder.resolve("venue.toml");
         VenueFile.write(venue, file);
@@ -111,7 +114,16 @@ final class TestVenue implements AutoCloseable {
     }
 
     static TestVenue withTls(Path folder) {
-        return new TestVenue(folder, true);
+        return new TestVenue(folder, true, id -> true, RIVAL_ACCOUNT);
+    }
+
+    /** Its only instrument is S2, on the second shard. */
+    static TestVenue withAnEmptyFirstShard(Path folder) {
+        return new TestVenue(folder, false, id -> id == 2, RIVAL_ACCOUNT);
+    }
+
+    static TestVenue withEveryAccountOwned(Path folder) {
+        return new TestVenue(folder, false, id -> true, Integer.MAX_VALUE);
     }
 
     Address address(Site site) {
@@ -129,11 +141,24 @@ final class TestVenue implements AutoCloseable {
                 .isZero();
     }
 
-    /** Journals a note of the first firm on the first shard, as a gateway does a mark. */
-    void keepNote(String id, String text) {
-        Action note = Notes.blank(venue, venue.firms().get(0), 1);
-        note.clientId.setText(id);
-        note.refId.setText(text);
+    /** Restarts South while North is away, which halts the shards, and resumes them in a new era. */
+    void resumeWithoutNorth() {
+        lose(Site.NORTH);
+        stopEngine(Site.SOUTH);
+        startEngine(Site.SOUTH);
+        String file = folder.resolve("venue.toml").toString();
+        for (int shard = 0; shard < SHARDS; shard++) {
+            String[] arguments = {"--venue", file, "--shard", "" + shard, "--without", "NORTH", "--accept-loss"};
+            for (int tries = 0; new CommandLine(new ResumeCommand()).execute(arguments) != 0; tries++) {
+                assertThat(tries).isLessThan(30);
+                RawClient.pause(500);
+            }
+        }
+    }
+
+    /** Journals a note of the first firm, as a gateway does a mark. */
+    void keepNote(int account, int instrument, String id, String text) {
+        Action note = Notes.of(account, instrument, id, text);
         var kept = new CompletableFuture<Boolean>();
         try (var loop = new NettyLoop("notes", 0, failures::add)) {
             loop.start(started -> {

@@ -1,0 +1,176 @@
+package halyard.fix;
+
+import static halyard.fix.RawClient.order;
+import static halyard.fix.TestVenue.ACME_KEY;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+import static halyard.orders.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.gateway.core.Notes;
+import halyard.venue.Step;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Marks and claims, through listings, changes of accounts and resumes. */
+class NotesTest {
+    /** Its symbol picks the first shard. */
+    private static final String LATER = "ZETA";
+
+    @Test
+    void aNameKeepsItsNumberAndACopyItsFillsWhenTheFirstShardGetsItsFirstInstrument(@TempDir Path folder) {
+        try (var venue = TestVenue.withAnEmptyFirstShard(folder);
+                var seller = venue.rival(SOUTH);
+                var buyer = venue.trader(SOUTH)) {
+            String number = numberOf(venue, "DESK");
+            RawClient copy = client(venue, "99", "HALYARD-COPY");
+            copy.logOn(ACME_KEY, "141=Y").has("35=A|20033=Y");
+            copy.logOut();
+
+            list(venue, seller);
+            buyer.ask(order("b", 1, LATER, "buy", "1", "5")).has("150=0");
+            buyer.next().has("150=F");
+
+            assertThat(numberOf(venue, "DESK")).isEqualTo(number);
+            try (var again = client(venue, "99", "HALYARD-COPY")) {
+                again.logOn(ACME_KEY, "141=Y").has("35=A|20033=|20031=");
+                again.next().has("150=0|11=b");
+                again.next().has("150=F|11=b");
+            }
+        }
+    }
+
+    @Test
+    void aClaimThatAnEarlierReleaseMadeAfterSuchAListingStands(@TempDir Path folder) {
+        try (var venue = TestVenue.withAnEmptyFirstShard(folder);
+                var seller = venue.rival(SOUTH)) {
+            int first = LogonTest.homeOf("DESK");
+            venue.keepNote(Notes.ACCOUNT, 2, "~fix.1.n" + first, "~n.DESK");
+            int instrument = list(venue, seller);
+            venue.keepNote(Notes.ACCOUNT, instrument, "~fix.1.n" + first, "~n." + first);
+            venue.keepNote(Notes.ACCOUNT, instrument, "~fix.1.n" + (first + 1), "~n.DESK");
+
+            assertThat(numberOf(venue, "DESK")).isEqualTo(Integer.toString(first + 1));
+        }
+    }
+
+    @Test
+    void notesAreFoundOnEitherAccountOnceTheLastHasAnOwner(@TempDir Path folder) {
+        try (var venue = TestVenue.withEveryAccountOwned(folder)) {
+            venue.rival(NORTH).close();
+            int first = LogonTest.homeOf("DESK");
+            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.n" + first, "~n.OTHER");
+            venue.keepNote(1, 1, "~fix.1.n" + (first + 1), "~n.THIRD");
+            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.5");
+            venue.keepNote(1, 1, "~fix.1.71.1", "~1.0.0.7");
+            venue.keepNote(1, 1, "~fix.1.72.1", "~1.0.0.5");
+            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.72.1", "~1.0.0.7");
+
+            assertThat(numberOf(venue, "DESK")).isEqualTo(Integer.toString(first + 2));
+            for (String session : new String[] {"71", "72"}) {
+                try (var client = client(venue, session, "HALYARD")) {
+                    client.number = 9;
+                    client.logOn(ACME_KEY, "789=1").has("35=A|20033=|789=7");
+                }
+            }
+        }
+    }
+
+    @Test
+    void afterAResetAShardThatWasAwayDoesNotHideUnansweredRequests(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            venue.rival(NORTH).close();
+            venue.keepNote(Notes.ACCOUNT, 2, "~fix.1.71.1", "~1.0.0.8");
+            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.3");
+
+            try (var client = client(venue, "71", "HALYARD")) {
+                client.number = 9;
+                client.logOn(ACME_KEY, "789=1").has("35=A|789=3");
+            }
+        }
+    }
+
+    @Test
+    void aShardWithoutAMarkIsReplayedIfAnotherHasOne(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder);
+                var trader = venue.trader(NORTH);
+                var copy = client(venue, "99", "HALYARD-COPY")) {
+            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.c99.1", "~1.0.0.1");
+            trader.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
+
+            copy.logOn(ACME_KEY, "141=Y").has("35=A|20033=");
+            copy.next().has("150=0|11=a");
+        }
+    }
+
+    @Test
+    void aResumeIsToldAtEveryLogonUntilOneIsConfirmed(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, 71).logOut();
+            venue.resumeWithoutNorth();
+            venue.trader(SOUTH).close();
+
+            try (var broken = client(venue, "71", "HALYARD")) {
+                broken.logOn(ACME_KEY, "141=Y").has("35=A|20031=Y");
+            }
+            RawClient told = client(venue, "71", "HALYARD");
+            told.logOn(ACME_KEY, "141=Y").has("35=A|20031=Y");
+            told.logOut();
+            try (var later = client(venue, "71", "HALYARD");
+                    var lostItsMarks = client(venue, "72", "HALYARD");
+                    var fresh = client(venue, "73", "HALYARD")) {
+                later.logOn(ACME_KEY, "141=Y").has("35=A|20031=");
+                lostItsMarks.number = 9;
+                lostItsMarks.logOn(ACME_KEY, "789=9").has("35=A|20031=Y|20033=");
+                fresh.logOn(ACME_KEY, "141=Y").has("35=A|20031=|20033=Y");
+            }
+        }
+    }
+
+    @Test
+    void aClaimThatIsThereIsReadWithoutAPrimary(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            venue.rival(NORTH).close();
+            int first = LogonTest.homeOf("DESK");
+            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.n" + first, "~n.DESK");
+            try (var beside = venue.trader(SOUTH)) {
+                beside.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");
+                venue.stopEngine(NORTH);
+                venue.stopEngine(WEST);
+                RawClient.pause(1500);
+
+                try (var numbered = client(venue, Integer.toString(first), "HALYARD")) {
+                    numbered.logOn(ACME_KEY, "141=Y").has("35=5").says("was given to a name");
+                }
+            }
+        }
+    }
+
+    /** Returns the new instrument's ID once an offer rests on it. */
+    private static int list(TestVenue venue, RawClient seller) {
+        int id = venue.operator().list(LATER, Step.parse("1"), Step.parse("1")).id();
+        assertThat(id).as("on the first shard").isOdd();
+        for (int tries = 0;
+                !seller.ask(order("s", 200, LATER, "sell", "1", "5")).get(150).equals("0");
+                tries++) {
+            assertThat(tries).isLessThan(100);
+            RawClient.pause(50);
+        }
+        return id;
+    }
+
+    private static String numberOf(TestVenue venue, String name) {
+        RawClient client = client(venue, name, "HALYARD");
+        String number = client.logOn(ACME_KEY, "141=Y").has("35=A").get(20011);
+        client.logOut();
+        return number;
+    }
+
+    private static RawClient client(TestVenue venue, String sender, String target) {
+        var client = new RawClient(venue.address(SOUTH), 0);
+        client.sender = sender;
+        client.target = target;
+        return client;
+    }
+}
