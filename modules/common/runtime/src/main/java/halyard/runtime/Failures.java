@@ -3,12 +3,21 @@ package halyard.runtime;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
 /** Words an exception for someone who ran a command. */
 public final class Failures {
+    private static final int ORIGIN_FRAMES = 8;
+
     private Failures() {}
+
+    /** One line for a log, with where it was thrown. Its message may quote a client. */
+    static String withOrigin(Throwable failure) {
+        return failure.toString().replaceAll("[^ -~]", "?") + " at "
+                + Arrays.stream(failure.getStackTrace()).limit(ORIGIN_FRAMES).toList();
+    }
 
     public static String describe(Throwable failure) {
         Throwable cause = failure.getCause();

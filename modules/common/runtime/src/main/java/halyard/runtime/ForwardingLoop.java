@@ -68,6 +68,11 @@ public interface ForwardingLoop extends Loop {
     }
 
     @Override
+    default void survive(String remedy, RuntimeException failure) {
+        loop().survive(remedy, failure);
+    }
+
+    @Override
     default void wake() {
         loop().wake();
     }

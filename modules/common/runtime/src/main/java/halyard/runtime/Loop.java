@@ -64,6 +64,14 @@ public interface Loop {
         log(line);
     }
 
+    /**
+     * Hears a failure whose damage the caller is about to undo. The real loop logs it. Any other throws it, so that it
+     * fails the test that caused it.
+     */
+    default void survive(String remedy, RuntimeException failure) {
+        throw failure;
+    }
+
     /** Makes the loop take a turn soon. Safe from any thread, and cheap when a turn is already due. */
     void wake();
 }

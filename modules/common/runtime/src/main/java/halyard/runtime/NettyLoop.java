@@ -35,6 +35,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private static final long LIVELINESS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int LIVELY_TURNS = 50;
     private static final long LONG_TURN_NS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final long SURVIVAL_LOG_GAP_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_COMMANDS_PER_TURN = 4096;
     private static final DateTimeFormatter LOG_TIME = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT)
@@ -71,6 +72,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private @Nullable RandomGenerator random;
     private long wallOffsetMicros;
     private long wallRefreshNs;
+    private long nextSurvivalLogNs;
 
     /**
      * @param spinNs how long a busy loop polls after its last work before it sleeps
@@ -267,6 +269,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
     public void logAs(String source, String line) {
         if (!muted) {
             System.out.println(logLine(source, line));
+        }
+    }
+
+    @Override
+    public void survive(String remedy, RuntimeException cause) {
+        // A client may be able to repeat it at will.
+        if (nanoTime() >= nextSurvivalLogNs) {
+            nextSurvivalLogNs = nanoTime() + SURVIVAL_LOG_GAP_NS;
+            log(remedy + " after an internal error: " + Failures.withOrigin(cause));
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,16 @@ final class ScriptedShard {
         groups.put(
                 new Key(action.account, action.instrument, action.clientId.copy()), new Group(position, epoch, parts));
         replicas.forEach(ScriptedReplica::wake);
+    }
+
+    /** A block with a right checksum, whose event has no known tag. */
+    void appendNonsense() {
+        int block = length;
+        set(new Setting.Guard(1, 1000));
+        history.putByte(block + EventBlock.HEADER_LENGTH, (byte) 0xFF);
+        var checksum = new CRC32C();
+        checksum.update(history.byteArray(), block + Integer.BYTES, length - block - Integer.BYTES);
+        history.putInt(block, (int) checksum.getValue());
     }
 
     void set(Setting setting) {

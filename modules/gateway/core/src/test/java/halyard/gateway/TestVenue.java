@@ -12,12 +12,17 @@ import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.ForwardingLoop;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
 import halyard.venue.Instrument;
 import halyard.venue.Tuning;
 import halyard.venue.Venue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +39,10 @@ final class TestVenue {
 
     final FakeWorld world;
     final ScriptedShard shard = new ScriptedShard();
+    /** The internal errors that the gateway has outlived, if {@link #survives} is set. Otherwise they fail the test. */
+    final List<RuntimeException> survived = new ArrayList<>();
+
+    boolean survives;
     FakeLoop gateway;
 
     private final Venue venue;
@@ -78,9 +87,44 @@ final class TestVenue {
     GatewayCore startCore() {
         var made = new AtomicReference<GatewayCore>();
         world.newLoop("adapter", node.site().ordinal())
-                .start(loop -> made.updateAndGet(none -> new GatewayCore(venue, node.site(), loop, settings)));
+                .start(loop ->
+                        made.updateAndGet(none -> new GatewayCore(venue, node.site(), surviving(loop), settings)));
         run(500);
         return Objects.requireNonNull(made.get());
+    }
+
+    Venue withFirms(Firm... firms) {
+        return new Venue(
+                venue.id(),
+                venue.shardCount(),
+                venue.engines(),
+                venue.gateways(),
+                venue.instruments(),
+                List.of(firms),
+                Map.of(),
+                venue.tuning());
+    }
+
+    private Loop surviving(Loop loop) {
+        return new ForwardingLoop() {
+            @Override
+            public Loop loop() {
+                return loop;
+            }
+
+            @Override
+            public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
+                return loop.connect(address, maxFrameLength, handler);
+            }
+
+            @Override
+            public void survive(String remedy, RuntimeException failure) {
+                if (!survives) {
+                    throw failure;
+                }
+                survived.add(failure);
+            }
+        };
     }
 
     void restartGateway() {
@@ -91,7 +135,7 @@ final class TestVenue {
 
     private FakeLoop startGateway() {
         FakeLoop loop = world.newLoop("gateway", node.site().ordinal());
-        loop.start(started -> new Gateway(venue, node, started, settings));
+        loop.start(started -> new Gateway(venue, node, surviving(started), settings));
         run(400);
         return loop;
     }

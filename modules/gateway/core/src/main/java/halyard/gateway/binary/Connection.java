@@ -106,6 +106,15 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
+        try {
+            read(from, frame, length);
+        } catch (RuntimeException failure) {
+            server.core.recoverFrom(failure);
+            close(CloseCode.UNAVAILABLE, "the gateway had an internal error");
+        }
+    }
+
+    private void read(Link from, DirectBuffer frame, int length) {
         if (closed || (session == null && server.earlyLogons.holds(this, from, frame, length))) {
             return;
         }
@@ -255,7 +264,7 @@ final class Connection implements LinkHandler, Client {
             case SUPERSEDED -> CloseCode.SUPERSEDED;
             case BAD_CURSOR -> CloseCode.BAD_CURSOR;
             case REVOKED -> CloseCode.BAD_KEY;
-            case OUTDATED -> CloseCode.UNAVAILABLE;
+            case OUTDATED, UNAVAILABLE -> CloseCode.UNAVAILABLE;
         };
         close(code, reason);
     }
@@ -270,7 +279,7 @@ final class Connection implements LinkHandler, Client {
             close(CloseCode.BAD_CURSOR, cursorProblem);
         } else if (moved == null && !server.core.hasListingsToTell()) {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
-        } else if (server.core.isFull()) {
+        } else if (server.core.isFullFor(login)) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else {
             this.logon = logon;

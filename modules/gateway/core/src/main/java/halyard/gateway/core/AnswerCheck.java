@@ -1,6 +1,7 @@
 package halyard.gateway.core;
 
 import halyard.events.EventBlock;
+import halyard.events.EventReader;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
@@ -13,6 +14,7 @@ import org.agrona.DirectBuffer;
  */
 final class AnswerCheck {
     private final EventBlock blocks = new EventBlock();
+    private final EventReader events = new EventReader();
     private final ByteReader in = new ByteReader();
     private final OpenOrder order = new OpenOrder();
 
@@ -25,6 +27,13 @@ final class AnswerCheck {
     void requirePage(long historyOffset, DirectBuffer buffer, int first, int end) {
         if ((historyOffset < 0 && first < end) || !blocks.areIntact(buffer, first, end)) {
             throw new MalformedDataException("a page of history is damaged");
+        }
+        // A reader that comes back for it must not fail the core again and again.
+        for (int block = first; block < end; block += EventBlock.length(buffer, block)) {
+            events.wrapBlock(buffer, block);
+            do {
+                events.skipOmitted();
+            } while (events.next());
         }
     }
 

@@ -37,11 +37,11 @@ final class CursorCheck {
     /** With no cursor, the reader starts from now. The client hears nothing during this call. */
     void admit(Reader reader, @Nullable Cursor cursor) {
         shard.streams.expect(reader);
+        reader.doubted = true;
         if (cursor == null) {
-            shard.streams.add(reader);
+            start(reader);
             return;
         }
-        reader.doubted = true;
         reader.seen = cursor.seen();
         if (!shard.streams.isStarted() || cursor.era() != shard.era() || !startAndSettle(reader, cursor)) {
             claims.add(new Claim(reader, cursor, clock.nowNs()));

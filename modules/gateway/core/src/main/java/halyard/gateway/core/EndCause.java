@@ -8,6 +8,8 @@ public enum EndCause {
     BAD_CURSOR,
     /** This gateway's view of a shard was of an earlier era. */
     OUTDATED,
-    /** The venue file no longer has its key, or gives its firm other accounts. Or its number is a FIX name's. */
+    /** Its firm has other accounts now, or the gateway had an internal error. A new logon will work. */
+    UNAVAILABLE,
+    /** The venue file no longer has its key. Or its number is a FIX name's. */
     REVOKED
 }

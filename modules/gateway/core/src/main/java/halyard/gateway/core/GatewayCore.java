@@ -25,9 +25,12 @@ public final class GatewayCore implements Duty {
     // Each heartbeat is a system call, and acks must not wait behind thousands. Only overdue ones go past this.
     private static final int SESSION_TICKS_PER_TURN = 16;
 
+    private static final String INTERNAL_ERROR = "the gateway had an internal error; log on again with the cursors";
+
     final Context context;
     final Shard[] shards;
     final Presence presence;
+    final Repeats repeats;
 
     private final Seeding seeding;
     private Logins logins;
@@ -36,7 +39,9 @@ public final class GatewayCore implements Duty {
     private final ArrayDeque<Session> byNextTick = new ArrayDeque<>();
     private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
     private final FeedUpdate update = new FeedUpdate();
-    private int sessionCount;
+    private final ArrayDeque<Session> failed = new ArrayDeque<>();
+    private FairPlaces sessions;
+    private @Nullable RuntimeException damage;
     private long totalBacklog;
 
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
@@ -46,7 +51,17 @@ public final class GatewayCore implements Duty {
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings, Meters meters) {
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
         instruments = new Instruments(this::announce);
-        context = new Context(venue, site, loop, settings, clock, meters, instruments, new RateLimits(clock));
+        context = new Context(
+                venue,
+                site,
+                new CoreLoop(loop, this::restart),
+                settings,
+                clock,
+                meters,
+                instruments,
+                new RateLimits(clock));
+        sessions = new FairPlaces(settings.sessions());
+        repeats = new Repeats(clock);
         presence = new Presence(context);
         logins = new Logins(venue);
         shards = new Shard[venue.shardCount()];
@@ -64,8 +79,8 @@ public final class GatewayCore implements Duty {
         seeding.update(venue);
         logins = new Logins(venue);
         for (Session session : byNextTick) {
-            if (session.isOpen() && !logins.allows(session.login)) {
-                session.end(EndCause.REVOKED, "the session's key was revoked, or its firm's accounts have changed");
+            if (session.isOpen()) {
+                endUnlessAllowed(session);
             }
         }
     }
@@ -100,7 +115,7 @@ public final class GatewayCore implements Duty {
 
     /** Whether no session is open. */
     public boolean isIdle() {
-        return sessionCount == 0;
+        return sessions.taken() == 0;
     }
 
     /** Drops the links to the replicas. The core must be idle, and is not used again. */
@@ -110,8 +125,20 @@ public final class GatewayCore implements Duty {
         }
     }
 
-    public boolean isFull() {
-        return sessionCount >= context.settings().sessions();
+    public boolean isFullFor(Login login) {
+        return !sessions.hasRoomFor(login.firm().id());
+    }
+
+    /**
+     * Hears a failure that an adapter has caught, outside any call from this core. The adapter closes the connection
+     * that it was serving. If the failure came through the core, all sessions end too, and the core starts anew.
+     */
+    public void recoverFrom(RuntimeException failure) {
+        if (CoreLoop.passedThroughCore(failure)) {
+            restart(failure);
+        } else {
+            context.loop().survive("closes a connection", failure);
+        }
     }
 
     /**
@@ -148,7 +175,7 @@ public final class GatewayCore implements Duty {
         if (number != 0) {
             named.put(key, session);
         }
-        sessionCount++;
+        sessions.take(session.firmId());
         context.meters().addSessions(1);
         scheduleTick(session);
         return session;
@@ -176,6 +203,25 @@ public final class GatewayCore implements Duty {
 
     @Override
     public long work(long nowNs) {
+        try {
+            long dueNs = takeTurn(nowNs);
+            if (damage != null) {
+                throw damage;
+            }
+            while (!failed.isEmpty()) {
+                Session session = failed.remove();
+                if (session.isOpen()) {
+                    session.end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
+                }
+            }
+            return dueNs;
+        } catch (RuntimeException failure) {
+            restart(failure);
+            return nowNs + context.clock().tickNs();
+        }
+    }
+
+    private long takeTurn(long nowNs) {
         context.clock().onTurn(nowNs);
         long waitNs = context.clock().tickNs();
         for (int left = claims.size(); left > 0; left--) {
@@ -190,6 +236,7 @@ public final class GatewayCore implements Duty {
             }
             waitNs = Math.min(waitNs, shards[i].work());
         }
+        waitNs = Math.min(waitNs, repeats.work());
         seeding.work();
         presence.work(shards);
         return nowNs + (tickSessions() ? 0 : waitNs);
@@ -225,8 +272,50 @@ public final class GatewayCore implements Duty {
     void onClosed(Session session) {
         named.remove(session.key);
         presence.remove(session);
-        sessionCount--;
+        sessions.release(session.firmId());
         context.meters().addSessions(-1);
+    }
+
+    /** The core is in the middle of its work, so the session ends later in the turn. */
+    void onClientFailed(Session session, RuntimeException failure) {
+        if (CoreLoop.passedThroughCore(failure)) {
+            damage = failure;
+        } else {
+            context.loop().survive("closes a connection", failure);
+        }
+        failed.add(session);
+    }
+
+    private void endUnlessAllowed(Session session) {
+        Login now = logins.renew(session.login);
+        if (now == null) {
+            session.end(EndCause.REVOKED, "the session's key was revoked");
+        } else if (now.firm().firstAccount() != session.login.firm().firstAccount()
+                || now.firm().lastAccount() != session.login.firm().lastAccount()) {
+            session.end(EndCause.UNAVAILABLE, "the firm's accounts have changed; log on again with the cursors");
+        }
+    }
+
+    /** Trusts nothing that the failure may have left half changed. A gateway stores nothing, so nothing is lost. */
+    private void restart(RuntimeException failure) {
+        context.loop().survive("ends its sessions and starts anew", failure);
+        List<Session> ended = byNextTick.stream().filter(Session::isOpen).toList();
+        ended.forEach(Session::forsake);
+        ended.forEach(presence::remove);
+        byNextTick.clear();
+        named.clear();
+        claims.clear();
+        repeats.clear();
+        totalBacklog = 0;
+        update.eventCount = 0;
+        context.meters().addSessions(-sessions.taken());
+        sessions = new FairPlaces(context.settings().sessions());
+        for (Shard shard : shards) {
+            replace(shard);
+        }
+        ended.forEach(session -> session.client.onEnded(EndCause.UNAVAILABLE, INTERNAL_ERROR));
+        failed.clear();
+        damage = null;
     }
 
     private boolean knowsListings(Shard shard) {
@@ -253,6 +342,10 @@ public final class GatewayCore implements Duty {
                 session.end(EndCause.OUTDATED, reason);
             }
         }
+        replace(outdated);
+    }
+
+    private void replace(Shard outdated) {
         outdated.replicas.close();
         instruments.forget(outdated.rules.definitions);
         shards[outdated.index] = new Shard(context, outdated.index, outdated.latestEra(), named, update);

@@ -22,7 +22,7 @@ final class Reader {
     Place place;
 
     long reportNumber;
-    /** Its cursor has yet to pass the {@link CursorCheck}, so it is in no stream. */
+    /** It has yet to pass the {@link CursorCheck}, so it is in no stream. */
     boolean doubted;
 
     /** How far its cursor claims to have seen. Until the live stream is there too, the cursor may yet be refused. */
@@ -57,7 +57,9 @@ final class Reader {
     }
 
     static Reader ofReports(Session session, @Nullable Cursor cursor) {
-        return new Reader(session, false, null, cursor);
+        var reader = new Reader(session, false, null, cursor);
+        reader.doubted = true; // Its session may first have to claim its number.
+        return reader;
     }
 
     static Reader ofFeed(Session session, int @Nullable [] instruments, @Nullable Cursor cursor) {

@@ -6,13 +6,21 @@ import halyard.orders.MalformedDataException;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
-/** Gathers the events of one action, so that a client gets a repeat whole or not at all. */
+/** Gathers the events of one action, so that no client gets a part of a malformed repeat. */
 final class RepeatedGroup {
-    private final ExpandableArrayBuffer bytes = new ExpandableArrayBuffer();
+    private final ExpandableArrayBuffer bytes;
     private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
     private long position;
     private int length;
+
+    RepeatedGroup() {
+        this(ExpandableArrayBuffer.INITIAL_CAPACITY);
+    }
+
+    private RepeatedGroup(int capacity) {
+        bytes = new ExpandableArrayBuffer(capacity);
+    }
 
     void begin(long position, int epoch, long timeMicros) {
         this.position = position;
@@ -50,17 +58,32 @@ final class RepeatedGroup {
         return event;
     }
 
-    void sendTo(Session session) {
-        if (!session.takesAnswers()) {
-            return;
-        }
+    int length() {
+        return length;
+    }
+
+    /** One that outlasts the next {@link #begin}. */
+    RepeatedGroup copy() {
+        var copy = new RepeatedGroup(length);
+        copy.begin(position, event.epoch, event.timeMicros);
+        copy.bytes.putBytes(0, bytes, 0, length);
+        copy.length = length;
+        return copy;
+    }
+
+    /** Makes the action the next event to send. */
+    void rewind() {
         event.wrapEvents(bytes, 0, length, position);
-        while (group.next()) {
-            if (event.kind == EventKind.ACTION) {
-                session.client.onAck(event, true);
-            } else if (event.kind == EventKind.FILL) {
-                session.client.onFill(event, group.taker(), true);
-            }
+    }
+
+    /** Returns whether more events follow. */
+    boolean sendNextTo(Session session) {
+        group.next();
+        if (event.kind == EventKind.ACTION) {
+            session.client.onAck(event, true);
+        } else if (event.kind == EventKind.FILL) {
+            session.client.onFill(event, group.taker(), true);
         }
+        return event.offset() < length;
     }
 }

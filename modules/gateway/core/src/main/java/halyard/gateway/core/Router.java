@@ -128,7 +128,7 @@ final class Router {
     void onRepeat(long number, RepeatedGroup group) {
         Attempt attempt = table.find(number);
         if (attempt != null) {
-            group.sendTo(attempt.owner());
+            attempt.owner().repeat(attempt, group);
             forgetAcked(attempt);
         }
     }

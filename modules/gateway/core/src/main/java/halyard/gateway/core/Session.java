@@ -27,7 +27,7 @@ public final class Session {
     private static final String NOT_OWNED = "the account is not the firm's";
     private static final String NOT_LISTED = "there is no such instrument";
 
-    final Client client;
+    final GuardedClient client;
     final Login login;
     final int key;
     /** By shard. */
@@ -67,7 +67,7 @@ public final class Session {
         this.login = login;
         this.firm = login.firm();
         this.key = key;
-        this.client = client;
+        this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure));
         hadRoomNs = core.awakeNs();
         pendingAttempts = new int[core.shards.length];
         lines = new Backlog.Lines[core.shards.length];
@@ -112,6 +112,8 @@ public final class Session {
             var copy = new Action();
             copy.set(action);
             claim.hold(request, () -> submit(request, copy, resubmission, expiresNs));
+        } else if (!core.repeats.mayAskFor(firm.id(), action)) {
+            unknown(request);
         } else if (admitAccount(request, action.account) && admitInstrument(request, action.instrument)) {
             action.session = key;
             action.reservation = false;
@@ -287,6 +289,9 @@ public final class Session {
 
     /** All of the shard's reports up to here have been sent. {@link #NO_POSITION} until they have started. */
     public long reportPosition(int shard) {
+        if (client.hasFailed()) {
+            return NO_POSITION;
+        }
         Streams streams = core.shards[shard].streams;
         return isNamed() || reports[shard].isCopy ? streams.positionOf(reports[shard]) : streams.position();
     }
@@ -298,7 +303,7 @@ public final class Session {
 
     /** All of the shard's feed updates up to here have been sent, or {@link #NO_POSITION}. */
     public long feedPosition(int shard) {
-        return subscription == null ? NO_POSITION : subscription.position(shard);
+        return subscription == null || client.hasFailed() ? NO_POSITION : subscription.position(shard);
     }
 
     /** Ends the session from the adapter's side. Its attempts go on, unanswered. */
@@ -313,6 +318,12 @@ public final class Session {
             core.addBacklog(-countedBacklog);
             core.onClosed(this);
         }
+    }
+
+    /** Closes it without touching the shards, which are about to be replaced. */
+    void forsake() {
+        open = false;
+        subscription = null;
     }
 
     int firmId() {
@@ -374,6 +385,12 @@ public final class Session {
         if (open) {
             core.context.meters().onReject(cause);
             client.onReject(request, cause, retryAfterMs, trySite);
+        }
+    }
+
+    void repeat(Attempt attempt, RepeatedGroup group) {
+        if (takesAnswers()) {
+            core.repeats.send(attempt, group);
         }
     }
 

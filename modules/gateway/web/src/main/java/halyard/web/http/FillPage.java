@@ -81,7 +81,7 @@ final class FillPage extends QuietClient {
 
     /** Throws {@link BadRequest}. */
     static void start(Shared shared, Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        if (core.isFull() || shared.pagesByFirm.get(login.firm().id()) >= MAX_PAGES_PER_FIRM) {
+        if (core.isFullFor(login) || shared.pagesByFirm.get(login.firm().id()) >= MAX_PAGES_PER_FIRM) {
             exchange.reject(RejectCause.OVERLOAD, RETRY_MS, null);
             return;
         }

@@ -35,11 +35,11 @@ final class SharedSessions {
         if (session != null) {
             return session;
         }
-        if (core.isFull() || countByFirm.get(firm) >= MAX_PER_FIRM) {
+        if (core.isFullFor(login) || countByFirm.get(firm) >= MAX_PER_FIRM) {
             exchange.reject(RejectCause.OVERLOAD, FULL_RETRY_MS, null);
             return null;
         }
-        session = new SharedSession(this, core, login, key);
+        session = new SharedSession(this, core, login.forAnyKey(), key);
         byKey.put(key, session);
         countByFirm.incrementAndGet(firm);
         return session;

@@ -3,6 +3,7 @@ package halyard.web.market;
 import halyard.adapter.OnDemandCore;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Instruments;
+import halyard.gateway.core.Login;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import halyard.venue.Instrument;
@@ -67,7 +68,7 @@ public final class MarketData {
             int id = instrument.id();
             if (!books.containsKey(id)
                     && (books.size() >= MAX_BOOKS
-                            || core.isFull()
+                            || core.isFullFor(Login.PUBLIC)
                             || (forStranger && !strangersBooks.take(loop.nanoTime())))) {
                 FeedView.rejectForRoom(reply);
                 return;
@@ -99,7 +100,8 @@ public final class MarketData {
         onCore(fields, reply, core -> {
             int instrument =
                     symbol == null ? 0 : Requests.instrument(symbol, core).id();
-            if ((statuses == null && core.isFull()) || (forStranger && !strangersStatuses.take(loop.nanoTime()))) {
+            if ((statuses == null && core.isFullFor(Login.PUBLIC))
+                    || (forStranger && !strangersStatuses.take(loop.nanoTime()))) {
                 FeedView.rejectForRoom(reply);
                 return;
             }
