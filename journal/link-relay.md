@@ -17,9 +17,8 @@ overhead, so no round trip can be short.
   of a one-way cut stalls after one window, as TCP does.
 - **Connecting.** The kernel accepts the caller at once, so `connect` returns early, even behind a block. The relay
   makes up for it: a dead target shows after one round trip, and the first byte arrives after one and a half.
-- **Healing.** Held bytes cross afresh. If their sender has gone, they are dropped and the peer gets a reset. One case
-  differs: a sender that closes with more than the cap unsent has its close queued behind that data, where the relay
-  can't see it, so its bytes may still arrive.
+- **Healing.** Held bytes cross afresh. If their sender has closed, they wait for TCP's next retransmission: after 200 ms, and
+  then at doubling intervals of up to 1.6 s. The relay first dropped them, which hid [a reordering](bugs/link-blip-reorders-one-connection.md).
 
 ## When to sleep
 

@@ -38,7 +38,11 @@
     <field name="shardCount" id="2" type="int32"/>
     <field name="shard" id="3" type="int32"/>
   </sbe:message>
-  <sbe:message name="Ping" id="2" description="Sent twice a second. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
+  <sbe:message name="GatewayLink" id="80" description="Follows a gateway's Hello. The replica closes the dialer's older links, so that nothing sent on them is sequenced behind this one's attempts.">
+    <field name="dialer" id="1" type="int64" description="Drawn at random, and the same on each link that replaces another."/>
+    <field name="generation" id="2" type="int32" description="Rises with each of those links."/>
+  </sbe:message>
+  <sbe:message name="Ping" id="2" description="Sent at least twice a second, and by a gateway three times in each takeover timeout. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
     <field name="sentNs" id="1" type="int64" sinceVersion="2" description="The sender's own clock, so that a held-up attempt shows on a link that was idle."/>
   </sbe:message>
   <sbe:message name="Submits" id="3" description="Attempts, in order. Each ends in the event stream, in a Reject, in a Repeat, or with its epoch. Those with an epoch need credit.">
@@ -133,6 +137,7 @@
     <field name="orderCapacity" id="20" type="int64" sinceVersion="2" description="The resting orders that all three replicas have memory for."/>
     <field name="diskRoomBytes" id="21" type="int64" sinceVersion="2" description="How much more its disk may take before it is nearly full."/>
     <field name="handedOver" id="22" type="Bool" sinceVersion="2" description="It led this epoch and has named a successor, which is only moments away."/>
+    <field name="silenceNs" id="23" type="int64" sinceVersion="2" description="How long it has heard nothing on this link."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

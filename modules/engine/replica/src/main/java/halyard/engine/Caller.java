@@ -12,6 +12,7 @@ import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
+import halyard.shardprotocol.sbe.GatewayLinkDecoder;
 import halyard.shardprotocol.sbe.HandoverDecoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
 import halyard.shardprotocol.sbe.Phase;
@@ -22,6 +23,7 @@ import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.venue.Venue;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,18 +44,20 @@ final class Caller implements LinkHandler {
             Controls controls) {}
 
     private static final long MAX_SILENCE_NS = 5_000_000_000L;
-    /** A caller that pings does so twice a second. Closing tells a gateway that the way here is cut. */
+    /** A caller that pings does so at least twice a second. Closing tells a gateway that the way here is cut. */
     private static final long MAX_SILENCE_AFTER_PING_NS = 1_200_000_000;
 
     private static final int MAX_BACKLOG = 256 << 20;
     private static final int MAX_UNREAD_REQUEST_BYTES = 32 << 20;
 
     private final Desk desk;
+    private final Consumer<Caller> onIdentified;
     private final Link link;
     private final Replies replies;
     private final FreshPositions fresh;
     private final Request request = new Request();
     private final SubmitsDecoder submits = new SubmitsDecoder();
+    private final PingDecoder ping = new PingDecoder();
     private final TransitClock transit = new TransitClock();
 
     private @Nullable LinkHandler peer;
@@ -64,8 +68,14 @@ final class Caller implements LinkHandler {
     private long heardNs;
     private long maxSilenceNs = MAX_SILENCE_NS;
     private boolean statusDue;
+    // These are set by a GatewayLink.
+    private boolean identified;
+    private long dialer;
+    private int generation;
 
-    Caller(Desk desk, Link link) {
+    /** {@code onIdentified} hears when a gateway has said which of its links this is. */
+    Caller(Desk desk, Link link, Consumer<Caller> onIdentified) {
+        this.onIdentified = onIdentified;
         this.desk = desk;
         this.link = link;
         replies = new Replies(link);
@@ -87,9 +97,17 @@ final class Caller implements LinkHandler {
         return statusDue;
     }
 
-    void sendStatus(Phase phase, long openOrders, String note) {
+    /** A gateway has given up its older links, but their last bytes may still come. */
+    void closeIfReplacedBy(Caller other) {
+        if (identified && other.identified && dialer == other.dialer && generation < other.generation) {
+            closed = true;
+            link.close();
+        }
+    }
+
+    void sendStatus(Phase phase, long openOrders, String note, long nowNs) {
         if (relayed != null) {
-            replies.status(phase, desk.replication, desk.matcher.progress, openOrders, note);
+            replies.status(phase, desk.replication, desk.matcher.progress, openOrders, nowNs - heardNs, note);
             statusDue = false;
         }
     }
@@ -106,6 +124,9 @@ final class Caller implements LinkHandler {
     public void onFrame(Link from, DirectBuffer frame, int length) {
         if (peer != null) {
             peer.onFrame(from, frame, length);
+            return;
+        }
+        if (closed) {
             return;
         }
         heardNs = desk.loop.nanoTime();
@@ -191,7 +212,15 @@ final class Caller implements LinkHandler {
         switch (templateId) {
             case PingDecoder.TEMPLATE_ID -> {
                 maxSilenceNs = MAX_SILENCE_AFTER_PING_NS;
-                transit.measure(request.as(new PingDecoder()).sentNs(), heardNs);
+                transit.measure(request.as(ping).sentNs(), heardNs);
+            }
+            case GatewayLinkDecoder.TEMPLATE_ID -> {
+                requireGateway();
+                GatewayLinkDecoder message = request.as(new GatewayLinkDecoder());
+                identified = true;
+                dialer = message.dialer();
+                generation = message.generation();
+                onIdentified.accept(this);
             }
             case QueryFreshDecoder.TEMPLATE_ID ->
                 fresh.ask(request.as(new QueryFreshDecoder()).request(), heardNs);

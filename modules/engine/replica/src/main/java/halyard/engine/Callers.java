@@ -49,7 +49,7 @@ final class Callers {
     }
 
     LinkHandler accept(Link link) {
-        var caller = new Caller(desk, link);
+        var caller = new Caller(desk, link, this::keepNewestLink);
         all.add(caller);
         if (all.size() > MAX_CALLERS) {
             link.close();
@@ -77,12 +77,20 @@ final class Callers {
             }
             caller.work(nowNs, ownPauseNs);
             if (announce || caller.isStatusDue()) {
-                caller.sendStatus(phase, census.openOrders(), announcedNote);
+                caller.sendStatus(phase, census.openOrders(), announcedNote, nowNs);
             }
             gateways += caller.isLiveGateway() ? 1 : 0;
         }
         desk.replication().setGateways(gateways);
         return nextStatusNs;
+    }
+
+    /** A link carries attempts only once it has been sent a status, so one that has yet to name itself has none. */
+    private void keepNewestLink(Caller named) {
+        for (Caller other : all) {
+            other.closeIfReplacedBy(named);
+            named.closeIfReplacedBy(other);
+        }
     }
 
     /** A note that lasts is logged too, because it may be all that tells an operator why a shard is halted. */

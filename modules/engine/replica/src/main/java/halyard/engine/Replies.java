@@ -129,7 +129,7 @@ final class Replies {
         commitBlocks(events.wrapAndApplyHeader(claim(length), 0, header).historyOffset(offset), offset, blocks, length);
     }
 
-    void status(Phase phase, Replication replication, Progress state, long openOrders, String note) {
+    void status(Phase phase, Replication replication, Progress state, long openOrders, long silenceNs, String note) {
         status.wrapAndApplyHeader(claim(note.length() * 3), 0, header)
                 .phase(phase)
                 .epoch(replication.epoch())
@@ -140,6 +140,7 @@ final class Replies {
                 .orderCapacity(replication.capacities().ordersOfShard())
                 .diskRoomBytes(replication.capacities().orderRoomBytes())
                 .handedOver(replication.hasHandedOver() ? Bool.YES : Bool.NO)
+                .silenceNs(silenceNs)
                 .note(note);
         link.commit(status.limit());
     }

@@ -107,6 +107,7 @@ final class GatewayBenchmark implements Loop {
                         .wrapAndApplyHeader(frame, 0, shardHeader)
                         .phase(Phase.PRIMARY)
                         .epoch(3)
+                        .silenceNs(0)
                         .note("")
                         .limit());
         var seed = new ArrayList<>(new Seed(venue).accountsMissingFrom(new Definitions()));

@@ -242,6 +242,7 @@ final class ScriptedReplica implements Duty {
                     .position(matchedPosition)
                     .historyOffset(matchedLength)
                     .handedOver(handedOver ? Bool.YES : Bool.NO)
+                    .silenceNs(0)
                     .note("")
                     .limit());
         }

@@ -6,6 +6,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** One direction of a link: what has left the sender's process and has not reached the other machine. */
 final class Pipe {
+    private static final long MAX_RETRY_NS = 1_600_000_000;
+
     private final FakeNetwork network;
     private final FakeLink sender;
     private final Timeline.Alarm alarm;
@@ -53,9 +55,19 @@ final class Pipe {
     boolean release() {
         held = isBlocked();
         if (!held) {
-            alarm.ringBy(drawArrivalNs());
+            alarm.ringBy(drawArrivalNs() + drawRetryNs());
         }
         return !held;
+    }
+
+    /** A closed socket's host retransmits ever more slowly, so newer links' frames may come first. */
+    private long drawRetryNs() {
+        Packet first = inFlight.peekFirst();
+        if (!ended || first == null || first.kind() != Packet.Kind.FRAME) {
+            return 0;
+        }
+        long heldNs = Math.max(0, network.timeline.nowNs() - first.arrivalNs());
+        return network.dice.nextLong(Math.min(heldNs, MAX_RETRY_NS) + 1);
     }
 
     private void send(Packet packet) {

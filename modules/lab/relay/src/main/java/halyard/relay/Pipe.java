@@ -23,6 +23,9 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     /** Left to grow, the kernel's buffer would hide megabytes of back-pressure from the sender. */
     private static final int RECEIVE_BUFFER_SIZE = 256 * 1024;
 
+    private static final long FIRST_RETRY_NS = 200_000_000;
+    private static final long MAX_RETRY_NS = 8 * FIRST_RETRY_NS;
+
     private final Lane lane;
     private final Passage passage;
     private final Site from;
@@ -36,7 +39,6 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     private boolean connected;
     private long holdUntilNs;
     private long endDueNs = Lane.NEVER;
-    private boolean endsInReset;
     private boolean finished;
 
     Pipe(Lane lane, Passage passage, Site from, Runnable onBusy) {
@@ -69,18 +71,22 @@ final class Pipe extends ChannelInboundHandlerAdapter {
             nextNs = passage.arrivalNs(from, endDueNs);
             if (nowNs >= nextNs) {
                 abandon();
-                reverse.closeSource(endsInReset);
+                reverse.closeSource();
                 return Lane.NEVER;
             }
         }
         return Math.min(nextNs, takeAcks(nowNs));
     }
 
-    /** A sender that is gone retransmits nothing, and its host answers the peer with a reset. */
+    /** A closed socket's host goes on retransmitting, ever more slowly, so newer connections' bytes may come first. */
     void onHealed() {
-        if (hasEnded()) {
-            dropChunks();
-            endsInReset = true;
+        if (hasEnded() && !chunks.isEmpty()) {
+            long nowNs = lane.loop().nanoTime();
+            long retryNs = dueTimesNs.peekLong();
+            for (long pauseNs = FIRST_RETRY_NS; retryNs < nowNs; pauseNs = Math.min(2 * pauseNs, MAX_RETRY_NS)) {
+                retryNs += pauseNs;
+            }
+            holdUntilNs = Math.max(holdUntilNs, retryNs);
         }
     }
 
@@ -101,7 +107,9 @@ final class Pipe extends ChannelInboundHandlerAdapter {
 
     void abandon() {
         finished = true;
-        dropChunks();
+        chunks.forEach(ByteBuf::release);
+        chunks.clear();
+        dueTimesNs.clear();
     }
 
     @Override
@@ -176,23 +184,11 @@ final class Pipe extends ChannelInboundHandlerAdapter {
         return window.room() > 0 ? Lane.NEVER : passage.arrivalNs(to, window.nextAckNs());
     }
 
-    private void closeSource(boolean withReset) {
+    private void closeSource() {
         abandon();
-        if (source == null || !source.isOpen()) {
-            return;
-        }
-        if (withReset) {
-            source.config().setSoLinger(0);
-            source.close();
-        } else {
+        if (source != null && source.isOpen()) {
             Sockets.closeGently(source);
         }
-    }
-
-    private void dropChunks() {
-        chunks.forEach(ByteBuf::release);
-        chunks.clear();
-        dueTimesNs.clear();
     }
 
     /** Otherwise each heartbeat in flight would keep a whole read buffer. */

@@ -163,7 +163,7 @@ class RelayTest {
     }
 
     @Test
-    void aSenderThatClosesBehindABlockIsSilentAndThenAReset() throws Exception {
+    void aSenderThatClosesBehindABlockIsSilentAndThenDeliversItsBytes() throws Exception {
         start(settings);
         Socket north = dial();
         Socket south = accept();
@@ -175,7 +175,7 @@ class RelayTest {
 
         assertSilent(south);
         control.heal();
-        assertThatThrownBy(south.getInputStream()::read).hasMessageContaining("reset");
+        assertThat(south.getInputStream().readAllBytes()).containsExactly(1);
     }
 
     @Test

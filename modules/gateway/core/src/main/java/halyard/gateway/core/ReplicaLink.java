@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaLink implements LinkHandler {
     // The listings of a million instruments come in one frame.
     private static final int MAX_FRAME_LENGTH = 80 << 20;
+    private static final long MAX_PING_INTERVAL_NS = 300_000_000;
     private static final RejectCause[] CAUSES = RejectCause.values();
     private static final String SILENT = "it is silent";
     private static final String CLOSED = "it closed";
@@ -55,6 +56,7 @@ final class ReplicaLink implements LinkHandler {
     private final AwakeClock clock;
     private final Shard shard;
     private final Dials dials;
+    private final long dialer;
     private final RepeatedGroup repeated = new RepeatedGroup();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
@@ -64,8 +66,13 @@ final class ReplicaLink implements LinkHandler {
     private final RepeatDecoder repeat = new RepeatDecoder();
     private @Nullable Link link;
     private long heardNs;
+    /** When the replica last said that it hears this gateway. */
+    private long answeredNs;
     /** On the loop's own clock, since a replica counts this gateway's long turns as silence. */
     private long pingedNs;
+
+    /** Its last status said that this gateway's pings are overdue. */
+    private boolean isUnheard;
 
     private long repeatedAttempt = -1;
     private String lastTrouble = "";
@@ -75,6 +82,7 @@ final class ReplicaLink implements LinkHandler {
         this.clock = context.clock();
         this.shard = shard;
         this.site = site;
+        dialer = context.loop().random().nextLong();
         requests = new ReplicaRequests(context.loop(), shard.interests, context.creditWith(site));
         Address address = context.venue().route(context.site(), context.venue().replicaAddress(shard.index, site));
         dials = new Dials(
@@ -83,9 +91,9 @@ final class ReplicaLink implements LinkHandler {
                 8 * clock.timeoutNs());
     }
 
-    /** A status comes every third of a timeout, so this leaves room for a pause of a whole one. */
+    /** Whether each end hears the other. A status comes every third of a timeout, so this leaves room for a pause of a whole one. */
     boolean isHeard() {
-        return requests.isOpen() && clock.since(heardNs) <= clock.timeoutNs() * 3 / 2;
+        return requests.isOpen() && clock.since(isUnheard ? answeredNs : heardNs) <= clock.timeoutNs() * 3 / 2;
     }
 
     boolean isServing() {
@@ -106,9 +114,13 @@ final class ReplicaLink implements LinkHandler {
             dials.work(clock.nowNs());
         } else if (clock.since(heardNs) > 5 * clock.timeoutNs()) {
             drop(SILENT);
-        } else if (requests.isOpen() && clock.turnNs() - pingedNs > 500_000_000) {
+        } else if (requests.isOpen() && clock.turnNs() - pingedNs >= pingIntervalNs()) {
             ping();
         }
+    }
+
+    private long pingIntervalNs() {
+        return Math.min(MAX_PING_INTERVAL_NS, clock.timeoutNs() / 3);
     }
 
     private void ping() {
@@ -158,6 +170,7 @@ final class ReplicaLink implements LinkHandler {
             heardNs = clock.nowNs();
             requests.use(opened);
             requests.hello(context.venue(), shard.index);
+            requests.identify(dialer, generation);
             ping(); // By it, the replica can tell whether the first attempt was held up.
         }
     }
@@ -225,6 +238,8 @@ final class ReplicaLink implements LinkHandler {
         position = status.position();
         historyOffset = status.historyOffset();
         statusNs = clock.nowNs();
+        isUnheard = status.silenceNs() > 2 * pingIntervalNs();
+        answeredNs = isUnheard ? answeredNs : statusNs;
         refusing = false;
         hasHandedOver = status.handedOver() == Bool.YES && site == Site.owning(epoch);
         lastTrouble = isAbsence(lastTrouble) ? "" : lastTrouble;

@@ -12,6 +12,7 @@ import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
 import halyard.shardprotocol.sbe.FilterEncoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
+import halyard.shardprotocol.sbe.GatewayLinkEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
@@ -108,6 +109,14 @@ final class ReplicaRequests {
                 .venueId(venue.id())
                 .shardCount(venue.shardCount())
                 .shard(shard)
+                .limit());
+    }
+
+    void identify(long dialer, int generation) {
+        commit(new GatewayLinkEncoder()
+                .wrapAndApplyHeader(claim(ROOM), 0, header)
+                .dialer(dialer)
+                .generation(generation)
                 .limit());
     }
 

@@ -1,0 +1,182 @@
+package halyard.simulator;
+
+import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
+import halyard.clientprotocol.sbe.HeartbeatDecoder;
+import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.LogonEncoder;
+import halyard.clientprotocol.sbe.MassCancelEncoder;
+import halyard.clientprotocol.sbe.MassCancelledDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.PingEncoder;
+import halyard.clientprotocol.sbe.RejectDecoder;
+import halyard.clientprotocol.sbe.ScopeCode;
+import halyard.clientprotocol.sbe.SideCode;
+import halyard.clientprotocol.sbe.SubmitEncoder;
+import halyard.clientprotocol.sbe.TimeInForceCode;
+import halyard.clientprotocol.sbe.UnknownDecoder;
+import halyard.fakeruntime.FakeLoop;
+import halyard.orders.Site;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** One connection of the binary protocol that never resends or moves. It has a zone of its own, so it can be cut off alone. */
+final class PlainClient implements LinkHandler {
+    /** In the order heard: "ID OUTCOME" for a report, "ID CAUSE" for a reject, "ID UNKNOWN", and "ID swept N". */
+    final List<String> heard = new ArrayList<>();
+
+    final int zone;
+    boolean reachable;
+
+    private final SimulatedVenue venue;
+    private final FakeLoop loop;
+    private final Link link;
+    private final MessageHeaderEncoder out = new MessageHeaderEncoder();
+    private final MessageHeaderDecoder in = new MessageHeaderDecoder();
+    private final List<String> requests = new ArrayList<>();
+    private long pingDueNs = Long.MAX_VALUE;
+
+    /** Returns once it has logged on. */
+    PlainClient(SimulatedVenue venue, Site gateway, int zone, int session) {
+        this.venue = venue;
+        this.zone = zone;
+        venue.world.network().setDelay(zone, gateway.ordinal(), 25_000, 0);
+        loop = venue.world.newLoop("plain-" + zone, zone);
+        loop.start(started -> this::ping);
+        link = loop.connect(venue.gateway(gateway).node.address(), 64 << 10, this);
+        venue.await("a connection", SimulatedVenue.SECOND, link::isOpen);
+        send(frame -> {
+            var logon = new LogonEncoder().wrapAndApplyHeader(frame, 0, out).session(session);
+            logon.cursorsCount(0);
+            return logon.key(SimulatedVenue.KEY).limit();
+        });
+        venue.await("a logon", SimulatedVenue.SECOND, () -> reachable);
+        pingDueNs = loop.nanoTime() + 500 * SimulatedVenue.MS;
+        loop.wake();
+    }
+
+    void buy(String id) {
+        submit(KindCode.NEW, id, "", 0);
+    }
+
+    void replace(String id, String order) {
+        submit(KindCode.REPLACE, id, order, 0);
+    }
+
+    /** The deadline is in the gateway's clock, or 0. */
+    void reduce(String id, String order, long deadlineNs) {
+        submit(KindCode.REDUCE, id, order, deadlineNs);
+    }
+
+    void cancelAll(String id) {
+        send(frame -> new MassCancelEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(numberFor(id))
+                .target(0)
+                .instrument(0)
+                .scope(ScopeCode.FIRM)
+                .clientId(id)
+                .limit());
+    }
+
+    void cancelOnDisconnect(int graceMs) {
+        send(frame -> new CancelOnDisconnectEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .graceMs(graceMs)
+                .limit());
+    }
+
+    void close() {
+        link.close();
+    }
+
+    /** Runs the world until something has been said of the ID, and returns the first such line. */
+    String awaitAnswer(String id) {
+        venue.await(
+                "an answer to " + id,
+                2 * SimulatedVenue.SECOND,
+                () -> heard.stream().anyMatch(line -> line.startsWith(id + " ")));
+        return heard.stream()
+                .filter(line -> line.startsWith(id + " "))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Override
+    public void onClosed(Link from) {}
+
+    @Override
+    public void onFrame(Link from, DirectBuffer frame, int length) {
+        switch (in.wrap(frame, 0).templateId()) {
+            case HeartbeatDecoder.TEMPLATE_ID ->
+                new HeartbeatDecoder()
+                        .wrapAndApplyHeader(frame, 0, in)
+                        .shards()
+                        .forEach(shard -> reachable = shard.reachable() == Bool.YES);
+            case AckDecoder.TEMPLATE_ID -> {
+                var ack = new AckDecoder().wrapAndApplyHeader(frame, 0, in);
+                String id = ack.clientId();
+                heard.add(id.isEmpty() ? ack.refId() + " " + ack.cancelCause() : id + " " + ack.outcome());
+            }
+            case RejectDecoder.TEMPLATE_ID -> {
+                var reject = new RejectDecoder().wrapAndApplyHeader(frame, 0, in);
+                note(reject.request(), reject.cause().name());
+            }
+            case UnknownDecoder.TEMPLATE_ID ->
+                note(new UnknownDecoder().wrapAndApplyHeader(frame, 0, in).request(), "UNKNOWN");
+            case MassCancelledDecoder.TEMPLATE_ID -> {
+                var swept = new MassCancelledDecoder().wrapAndApplyHeader(frame, 0, in);
+                String repeat = swept.repeat() == Bool.YES ? " before" : "";
+                note(swept.request(), "swept " + swept.shards().next().cancelled() + repeat);
+            }
+            default -> {}
+        }
+    }
+
+    private void note(long request, String answer) {
+        heard.add(requests.get((int) request) + " " + answer);
+    }
+
+    private long numberFor(String id) {
+        requests.add(id);
+        return requests.size() - 1L;
+    }
+
+    private void submit(KindCode kind, String id, String order, long deadlineNs) {
+        send(frame -> new SubmitEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(numberFor(id))
+                .price(100)
+                .quantity(kind == KindCode.REDUCE ? 1 : 10)
+                .account(1)
+                .instrument(1)
+                .kind(kind)
+                .side(SideCode.BUY)
+                .timeInForce(TimeInForceCode.GTC)
+                .resubmission(Bool.NO)
+                .deadlineNs(deadlineNs)
+                .clientId(id)
+                .refId(order)
+                .limit());
+    }
+
+    private long ping(long nowNs) {
+        if (nowNs >= pingDueNs) {
+            pingDueNs = nowNs + 500 * SimulatedVenue.MS;
+            send(frame -> new PingEncoder().wrapAndApplyHeader(frame, 0, out).limit());
+        }
+        return pingDueNs;
+    }
+
+    private void send(ToIntFunction<MutableDirectBuffer> encoder) {
+        link.commit(encoder.applyAsInt(link.claim(256)));
+        link.flush();
+    }
+}

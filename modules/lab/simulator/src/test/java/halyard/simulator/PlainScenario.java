@@ -1,0 +1,46 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+
+import halyard.fakeruntime.FakeNetwork;
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Site;
+import org.junit.jupiter.api.BeforeEach;
+
+/** One shard, led by North, for stories about one session whose connections are {@link PlainClient}s. */
+abstract class PlainScenario {
+    static final int NORTH = Site.NORTH.ordinal();
+    static final int WEST = Site.WEST.ordinal();
+
+    final FakeWorld world = new FakeWorld(7);
+    final FakeNetwork network = world.network();
+    final SimulatedVenue venue = new SimulatedVenue(world, 1, line -> {});
+
+    private int nextZone = Site.COUNT;
+
+    @BeforeEach
+    final void open() {
+        venue.awaitAllServing();
+        run(500);
+    }
+
+    final PlainClient logOn(Site gateway) {
+        return logOn(gateway, 1);
+    }
+
+    final PlainClient logOn(Site gateway, int session) {
+        return new PlainClient(venue, gateway, nextZone++, session);
+    }
+
+    /** A connection whose order "order" rests. */
+    final PlainClient logOnWithOrder(Site gateway) {
+        PlainClient client = logOn(gateway);
+        client.buy("order");
+        client.awaitAnswer("order");
+        return client;
+    }
+
+    final void run(long ms) {
+        world.runFor(ms * MS);
+    }
+}
