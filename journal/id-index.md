@@ -88,3 +88,9 @@ The filter loads in the background at each start. An account's third lagging ste
 
 A lookup that met damage waited for the next repair, counted from when its read ended. If the repair ended during the read, it waited for one that had already happened, and reported
 the mended block again. A change of timing elsewhere made an existing test show it. Repairs are now counted from the read's start.
+
+## A secret seed
+
+The index was hashed with the venue's ID, which every client is told, so a firm could [make its IDs collide](bugs/chosen-ids-stall-shard.md).
+Each folder now draws a secret. Every run names its seed, so an upgraded folder keeps its old runs and hashes only new IDs with the secret.
+Dropping the old runs instead would have taken all three sites' indexes at the upgrade.

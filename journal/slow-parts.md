@@ -47,3 +47,9 @@ millisecond. A gateway gave its one dial up after 600 ms, before its turn came, 
 | Ask the kernel whether the caller has hung up, before any TLS | Chosen, with dials that overlap. |
 
 With South frozen for 100 s, its queues full at 4,096, and North killed as it woke, acks stopped for 0.7 s where they had stopped for 3.3 (one run each).
+
+## Who can serve
+
+A replica can be a sound copy and still a useless primary. It says so with one flag, `unfit`, which changes who is asked and who goes first, but bars
+nobody from an election. [Barring would leave no primary](bugs/leads-while-index-is-rebuilt.md) when all three are rebuilding.
+A primary judges its own disk and matcher as it judges its peers', [by how long they trail what is final](bugs/slow-primary-keeps-shard.md).

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.replication.sbe" id="3" version="4" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.replication.sbe" id="3" version="5" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -28,7 +28,7 @@
       <validValue name="FINAL">3</validValue>
     </enum>
   </types>
-  <sbe:message name="PeerHello" id="1" description="The dialling replica's first frame.">
+  <sbe:message name="PeerHello" id="5" description="The dialling replica's first frame. Releases that check no version knew it as 1, so they refuse it too.">
     <field name="venueId" id="1" type="int64"/>
     <field name="shardCount" id="2" type="int32"/>
     <field name="shard" id="3" type="int32"/>
@@ -85,6 +85,7 @@
     <field name="lifeClaimed" id="71" type="Bool" sinceVersion="4" description="It has only its witness's word that this life is its latest."/>
     <field name="lifeHeard" id="72" type="int64" sinceVersion="4" description="The receiver's latest that was more than claimed."/>
     <field name="followsOnly" id="80" type="Bool" sinceVersion="4" description="It votes and confirms, but lacks older events and so can't lead."/>
+    <field name="unfit" id="90" type="Bool" description="As the primary it would keep orders waiting, so it leads only if no peer can."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

@@ -30,7 +30,16 @@ public final class ReplicaFrames {
     private static final int TEXT = Short.BYTES;
     private static final int BYTES = Integer.BYTES;
 
+    public static final String OTHER_RELEASE =
+            "the two run different releases of Halyard; stop all nodes before upgrading any, and use the tools of the same release";
+
     private ReplicaFrames() {}
+
+    /** Why a replica refused a link. One of another release can't tell that itself. */
+    public static String reasonOfRefusal(DirectBuffer frame, MessageHeaderDecoder header) {
+        RefusalDecoder refusal = new RefusalDecoder().wrapAndApplyHeader(frame, 0, header);
+        return header.version() == RefusalDecoder.SCHEMA_VERSION ? refusal.reason() : OTHER_RELEASE;
+    }
 
     /** Whether the frame is safe to decode. If so, the header is left on it. Unknown messages pass. */
     public static boolean isWellFormed(DirectBuffer frame, MessageHeaderDecoder header) {

@@ -29,15 +29,16 @@ public final class History implements AutoCloseable {
     /**
      * Opens or creates the files. Index files that are missing, damaged or ahead of the log are rebuilt from it.
      *
+     * @param publicSeed what the counter marks are hashed with, as were the runs of releases before 0.2.0
      * @param syncedOffset what an earlier {@link #sync} confirmed. Beyond it, only the intact prefix is kept. If the
      *     files end sooner, {@link #end} is lower. What is missing further back counts as damage.
      * @throws IllegalStateException if a file has another format version
      */
-    public History(Loop loop, Disk disk, HistorySettings settings, long hashSeed, long syncedOffset) {
+    public History(Loop loop, Disk disk, HistorySettings settings, long publicSeed, long syncedOffset) {
         storage = new Storage(loop, disk, settings);
         try {
             log = new EventLog(storage, syncedOffset);
-            index = new IdIndex(storage, log, hashSeed);
+            index = new IdIndex(storage, log, publicSeed);
         } catch (RuntimeException e) {
             storage.closeAll();
             throw e;
@@ -172,6 +173,11 @@ public final class History implements AutoCloseable {
      */
     public void prefetch(int account, int instrument, ClientId id) {
         index.prefetch(account, instrument, id);
+    }
+
+    /** False while the index is being loaded or rebuilt, when lookups may wait for as long as that takes. */
+    public boolean hasWholeIndex() {
+        return index.isWhole();
     }
 
     /** Safe from any thread. It covers every block that was appended before the call. */

@@ -1,5 +1,6 @@
 package halyard.history;
 
+import halyard.orders.ClientId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,14 +50,19 @@ final class IdFilter {
         maxSlabs = (int) Math.min(1 << 20, settings.filterBytes() / settings.slabBytes() - 1);
         view = new View(
                 new Slab[BitUtil.findNextPositivePowerOfTwo(maxSlabs)],
-                Integer.numberOfTrailingZeros(settings.slabBytes() / LINE_BYTES));
+                Integer.numberOfTrailingZeros(settings.slabBytes() / LINE_BYTES),
+                runs.formerHasher);
     }
 
     /** Unloads it, so that it rules nothing out until the runs are whole. No job may be under way. */
     void clear() {
-        view = new View(new Slab[view.directory.length], view.lineBits);
+        view = new View(new Slab[view.directory.length], view.lineBits, view.formerHasher);
         slabCount = 0;
         nextHash = 0;
+    }
+
+    boolean isLoaded() {
+        return slabCount >= 1 << loadDepth;
     }
 
     View view() {
@@ -108,14 +114,20 @@ final class IdFilter {
 
         private final int directoryShift;
         private final int lineBits;
+        private final @Nullable IdHasher formerHasher;
 
-        private View(@Nullable Slab[] directory, int lineBits) {
+        private View(@Nullable Slab[] directory, int lineBits, @Nullable IdHasher formerHasher) {
+            this.formerHasher = formerHasher;
             this.directory = directory;
             this.lineBits = lineBits;
             directoryShift = IdHasher.BITS - Integer.numberOfTrailingZeros(directory.length);
         }
 
-        boolean mayHold(long hash) {
+        boolean mayHold(long hash, int account, int instrument, ClientId id) {
+            return mayHold(hash) || (formerHasher != null && mayHold(formerHasher.hash(account, instrument, id)));
+        }
+
+        private boolean mayHold(long hash) {
             Slab slab = slabOf(hash);
             if (slab == null) {
                 return true;
@@ -143,7 +155,7 @@ final class IdFilter {
             @Nullable Slab[] changed = directory.clone();
             int last = (int) (slab.lastHash() >>> directoryShift);
             Arrays.fill(changed, (int) (slab.firstHash >>> directoryShift), last + 1, slab);
-            return new View(changed, lineBits);
+            return new View(changed, lineBits, formerHasher);
         }
 
         private @Nullable Slab slabOf(long hash) {

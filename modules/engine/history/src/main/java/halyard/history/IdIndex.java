@@ -35,18 +35,18 @@ final class IdIndex {
     private volatile IdScreen screen;
     private long screenChanges;
 
-    IdIndex(Storage storage, EventLog log, long hashSeed) {
+    IdIndex(Storage storage, EventLog log, long publicSeed) {
         tail = log.tail;
         segments = log.segments;
         landmarks = new Landmarks(storage.settings);
-        hasher = new IdHasher(hashSeed, storage.settings.hashBits());
+        hasher = new IdHasher(SeedFile.readOrDraw(storage), storage.settings.hashBits());
         scanner = new EntryScanner(hasher, null);
         noted = new EntryScanner(hasher, null);
         tailReader = new PlaceReader(tail);
         recent = new RecentIds(storage, tail);
-        runs = new Runs(storage, hasher, tail.end());
-        indexer = new Indexer(storage, log, hasher, runs, recent);
-        merger = new Merger(storage, hasher, runs, segments.stubs);
+        runs = new Runs(storage, hasher, new IdHasher(publicSeed, hasher.usedBits()), tail.end());
+        indexer = new Indexer(storage, log, hasher, publicSeed, runs, recent);
+        merger = new Merger(storage, runs, segments.stubs);
         probes = new Probes(storage, log, hasher, runs);
         Arrays.setAll(prefetched, i -> new IdKey());
         screen = indexer.screen(hasher);
@@ -63,6 +63,10 @@ final class IdIndex {
             screenChanges = changes;
             screen = indexer.screen(hasher);
         }
+    }
+
+    boolean isWhole() {
+        return indexer.isWhole();
     }
 
     boolean isIdle() {
@@ -141,8 +145,8 @@ final class IdIndex {
         recent.warm(prefetchedHashes, prefetchedCount);
         recent.warmEvents(prefetchedHashes, prefetchedCount, landmarks);
         for (int i = 0; i < prefetchedCount; i++) {
-            if (indexer.mayHold(prefetchedHashes[i])) {
-                IdKey early = prefetched[i];
+            IdKey early = prefetched[i];
+            if (indexer.mayHold(early.hash, early.account, early.instrument, early.id)) {
                 find(early.account, early.instrument, early.id, early.hash, false);
             }
         }
@@ -150,7 +154,7 @@ final class IdIndex {
     }
 
     private @Nullable Findings find(int account, int instrument, ClientId id, long hash, boolean needsAction) {
-        boolean mayBeInRuns = indexer.mayHold(hash);
+        boolean mayBeInRuns = indexer.mayHold(hash, account, instrument, id);
         if (!recent.mayHoldUnindexed(hash) && !mayBeInRuns) {
             return indexer.hasCaughtUp() ? nothing : null;
         }

@@ -60,12 +60,15 @@ public final class IdScreen {
     }
 
     /** False means that no action has had or reserved the ID. The recent part is left out unless it is asked for. */
-    public boolean mayHold(long hash, int account, ClientId id, boolean withRecent) {
+    public boolean mayHold(long hash, int account, int instrument, ClientId id, boolean withRecent) {
         for (int i = 0; withRecent && i < tables.length; i++) {
             if (tables[i].first(hash) >= 0) {
                 return true;
             }
         }
-        return !complete || (indexedEnd > 0 && filter.mayHold(hash) && (marks == null || !marks.isAbove(account, id)));
+        return !complete
+                || (indexedEnd > 0
+                        && filter.mayHold(hash, account, instrument, id)
+                        && (marks == null || !marks.isAbove(account, id)));
     }
 }

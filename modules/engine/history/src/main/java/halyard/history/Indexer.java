@@ -31,7 +31,7 @@ final class Indexer {
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
 
-    Indexer(Storage storage, EventLog log, IdHasher hasher, Runs runs, RecentIds recent) {
+    Indexer(Storage storage, EventLog log, IdHasher hasher, long marksSeed, Runs runs, RecentIds recent) {
         this.storage = storage;
         this.runs = runs;
         this.recent = recent;
@@ -40,7 +40,7 @@ final class Indexer {
         segments = log.segments;
         runs.reach(segments.missing().end());
         filter = new IdFilter(storage, runs);
-        marks = new CounterMarks(storage, hasher.seed());
+        marks = new CounterMarks(storage, marksSeed);
         marksFile = new MarksFile(storage, marks);
         marksFile.load(log.tail.end());
         marksCatchUp = new MarksCatchUp(storage, log, hasher, marks);
@@ -68,9 +68,14 @@ final class Indexer {
         return runs.end() >= recent.start();
     }
 
-    /** False if the filter rules the hash out of the log up to {@link Runs#end}, holes included. */
-    boolean mayHold(long hash) {
-        return runs.end() > 0 && filter.view().mayHold(hash);
+    /** Whether no lookup has to wait for a rebuild, and the filter spares most of them the disk. */
+    boolean isWhole() {
+        return hasCaughtUp() && runs.isWhole() && (runs.end() == 0 || filter.isLoaded());
+    }
+
+    /** False if the filter rules the ID out of the log up to {@link Runs#end}, holes included. */
+    boolean mayHold(long hash, int account, int instrument, ClientId id) {
+        return runs.end() > 0 && filter.view().mayHold(hash, account, instrument, id);
     }
 
     void warm(long[] hashes, int count) {

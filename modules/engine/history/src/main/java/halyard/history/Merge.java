@@ -11,7 +11,6 @@ final class Merge implements Job {
     final long span;
 
     private final Storage storage;
-    private final IdHasher hasher;
     private final Runs runs;
     private final List<Run> sources;
     private final int stretchBits;
@@ -25,15 +24,8 @@ final class Merge implements Job {
     private @Nullable Run made;
 
     /** Only the merges' thread uses {@code freeBuffers}. */
-    Merge(
-            Storage storage,
-            IdHasher hasher,
-            Runs runs,
-            List<Run> sources,
-            boolean thins,
-            ArrayDeque<IoBuffer> freeBuffers) {
+    Merge(Storage storage, Runs runs, List<Run> sources, boolean thins, ArrayDeque<IoBuffer> freeBuffers) {
         this.storage = storage;
-        this.hasher = hasher;
         this.runs = runs;
         this.sources = runs.hold(List.copyOf(sources));
         this.freeBuffers = freeBuffers;
@@ -91,7 +83,14 @@ final class Merge implements Job {
         Run last = sources.get(sources.size() - 1);
         long entries = sources.stream().mapToLong(run -> run.entries).sum();
         return new RunWriter(
-                storage, hasher, takeBuffer(), last.end - span, last.end, entries, last.lastInstrument, stretchBits);
+                storage,
+                last.hasher,
+                takeBuffer(),
+                last.end - span,
+                last.end,
+                entries,
+                last.lastInstrument,
+                stretchBits);
     }
 
     private void openCursors() {

@@ -18,7 +18,6 @@ final class Merger {
     private static final long IDLE_STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Storage storage;
-    private final IdHasher hasher;
     private final Runs runs;
     private final Stubs stubs;
     private final List<Merge> merges = new ArrayList<>();
@@ -30,10 +29,9 @@ final class Merger {
     private long dueNs;
     private long dueLogEnd;
 
-    Merger(Storage storage, IdHasher hasher, Runs runs, Stubs stubs) {
+    Merger(Storage storage, Runs runs, Stubs stubs) {
         this.stubs = stubs;
         this.storage = storage;
-        this.hasher = hasher;
         this.runs = runs;
         lane = new Lane(storage, "merge", () -> complete = merges.get(0).step(), this::onStep);
     }
@@ -69,7 +67,7 @@ final class Merger {
             }
             if (count > 0) {
                 List<Run> sources = all.subList(first, first + count);
-                merges.add(new Merge(storage, hasher, runs, sources, isArchived(sources.get(count - 1)), freeBuffers));
+                merges.add(new Merge(storage, runs, sources, isArchived(sources.get(count - 1)), freeBuffers));
             }
         }
         merges.sort(Comparator.comparingLong(merge -> merge.span));
@@ -83,7 +81,8 @@ final class Merger {
         for (int count = 1; count <= 2 * width && first + count <= all.size(); count++) {
             Run run = all.get(first + count - 1);
             boolean adjoins = count == 1 || all.get(first + count - 2).end == run.start;
-            if (run.merging || !adjoins || run.end - all.get(first).start > Run.MAX_SPAN) {
+            boolean isAlike = run.hasher.equals(all.get(first).hasher);
+            if (run.merging || !adjoins || !isAlike || run.end - all.get(first).start > Run.MAX_SPAN) {
                 return 0;
             }
             long size = Math.max(run.end - run.start, storage.settings.batchBytes());

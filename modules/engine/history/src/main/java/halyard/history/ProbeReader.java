@@ -73,7 +73,8 @@ final class ProbeReader {
         findings.clear();
         for (int i = held.size() - 1; i >= 0 && findings.lacks(Place.ACTION); i--) {
             Run run = held.get(i);
-            cursor.seek(run, key.hash, key.hash);
+            long hash = run.hasher.hash(key.account, key.instrument, key.id);
+            cursor.seek(run, hash, hash);
             for (long last = -1; cursor.next(); last = cursor.place) {
                 if (run.thin == null) {
                     reader.confirm(key, cursor.place, findings);

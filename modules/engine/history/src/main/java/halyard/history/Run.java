@@ -1,6 +1,7 @@
 package halyard.history;
 
 import halyard.runtime.DiskFile;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ final class Run {
 
     final String name;
     final DiskFile file;
+    final IdHasher hasher;
     final long start;
     final long end;
     final long entries;
@@ -44,6 +46,7 @@ final class Run {
     Run(
             String name,
             DiskFile file,
+            IdHasher hasher,
             long start,
             long end,
             long entries,
@@ -52,6 +55,7 @@ final class Run {
             int stretchBits) {
         this.name = name;
         this.file = file;
+        this.hasher = hasher;
         this.start = start;
         this.end = end;
         this.entries = entries;
@@ -62,13 +66,11 @@ final class Run {
     }
 
     /** Opens a run, or returns null if it is cut short, has a bad header, or was made with other settings. */
-    static @Nullable Run open(Storage storage, IdHasher hasher, String name) {
+    static @Nullable Run open(Storage storage, List<IdHasher> hashers, String name) {
         DiskFile file = storage.open(name);
         long[] header = FileHeader.read(file, name);
-        boolean fits = header != null
-                && header[0] == hasher.seed()
-                && header[1] == hasher.usedBits()
-                && header[2] == storage.settings.pageBytes();
+        boolean fits =
+                header != null && hashers.contains(hasherOf(header)) && header[2] == storage.settings.pageBytes();
         Run run = header != null && fits ? described(name, file, header) : null;
         if (run == null) {
             storage.close(file);
@@ -78,17 +80,18 @@ final class Run {
 
     /** The run that an intact header describes, or null if the file is not of that size. */
     static @Nullable Run described(String name, DiskFile file, long[] header) {
-        var run =
-                new Run(name, file, header[3], header[4], header[5], (int) header[6], (int) header[2], (int) header[8]);
+        var run = new Run(
+                name, file, hasherOf(header), header[3], header[4], header[5], (int) header[6], (int) header[2], (int)
+                        header[8]);
         run.pages = header[7];
         return file.size() == run.positionOf(run.allPages()) ? run : null;
     }
 
-    static IdHasher hasherOf(long[] header) {
+    private static IdHasher hasherOf(long[] header) {
         return new IdHasher(header[0], (int) header[1]);
     }
 
-    void writeHeader(IdHasher hasher) {
+    void writeHeader() {
         FileHeader.write(
                 file,
                 hasher.seed(),

@@ -9,7 +9,6 @@ final class RunWriter {
     static final String UNFINISHED = ".part";
 
     private final Storage storage;
-    private final IdHasher hasher;
     private final IoBuffer buffer;
     private final Run run;
     private final int entriesPerPage;
@@ -33,11 +32,11 @@ final class RunWriter {
             int lastInstrument,
             int stretchBits) {
         this.storage = storage;
-        this.hasher = hasher;
         this.buffer = buffer;
         String name = storage.freshName(Run.PREFIX + FileHeader.inName(start) + "-" + FileHeader.inName(end));
         DiskFile file = storage.open(name + UNFINISHED);
-        run = new Run(name, file, start, end, entries, lastInstrument, storage.settings.pageBytes(), stretchBits);
+        run = new Run(
+                name, file, hasher, start, end, entries, lastInstrument, storage.settings.pageBytes(), stretchBits);
         firstBlocks = new char[run.thin == null ? 0 : run.thin.stretches];
         Arrays.fill(firstBlocks, ThinFormat.NO_BLOCK);
         entriesPerPage = run.entriesPerPage();
@@ -80,7 +79,7 @@ final class RunWriter {
         if (run.thin != null) {
             writeTable(run.thin);
         }
-        run.writeHeader(hasher);
+        run.writeHeader();
         writeChunk();
         storage.disk.rename(run.name + UNFINISHED, run.name);
         storage.disk.syncFolder();

@@ -10,6 +10,9 @@ final class Runs {
     /** A stretch of the log without a run, and the instrument of the last action before it. */
     record Hole(long start, long end, int instrument) {}
 
+    /** That of the runs which a release before 0.2.0 made, if there were any at the start. No new ID is hashed with it. */
+    final @Nullable IdHasher formerHasher;
+
     private final Storage storage;
     private final List<Run> retired = new ArrayList<>();
     private final List<Run> deleting = new ArrayList<>();
@@ -20,7 +23,7 @@ final class Runs {
     private long entries;
 
     /** Opens the widest usable runs that the log bears out, and deletes the others. */
-    Runs(Storage storage, IdHasher hasher, long logEnd) {
+    Runs(Storage storage, IdHasher hasher, IdHasher publicHasher, long logEnd) {
         this.storage = storage;
         lane = new Lane(storage, "delete", () -> deleting.forEach(this::delete), damage -> deleting.clear());
         List<Run> found = new ArrayList<>();
@@ -28,7 +31,8 @@ final class Runs {
                 .filter(name -> name.startsWith(Run.PREFIX))
                 .toList();
         for (String name : names) {
-            Run run = name.endsWith(RunWriter.UNFINISHED) ? null : Run.open(storage, hasher, name);
+            Run run =
+                    name.endsWith(RunWriter.UNFINISHED) ? null : Run.open(storage, List.of(hasher, publicHasher), name);
             if (run == null) {
                 storage.disk.delete(name);
             } else {
@@ -46,6 +50,7 @@ final class Runs {
         if (all.size() < names.size()) {
             storage.disk.syncFolder();
         }
+        formerHasher = all.stream().anyMatch(run -> !run.hasher.equals(hasher)) ? publicHasher : null;
     }
 
     /** A list that never changes. */

@@ -22,7 +22,8 @@ public final class StoredIndex {
     /** Those that are finished. Runs come in the order of the log. */
     public List<String> files() {
         return folder.disk.list().stream()
-                .filter(name -> name.equals(MarksFile.NAME) || name.startsWith(Run.PREFIX))
+                .filter(name ->
+                        name.equals(MarksFile.NAME) || name.equals(SeedFile.NAME) || name.startsWith(Run.PREFIX))
                 .filter(name -> !name.endsWith(RunWriter.UNFINISHED))
                 .toList();
     }
@@ -32,8 +33,11 @@ public final class StoredIndex {
         DiskFile file = folder.open(name);
         try {
             long[] header = FileHeader.read(file, name);
-            if (header == null || name.equals(MarksFile.NAME)) {
-                return header != null && MarksFile.isIntact(folder, file, header);
+            if (header == null || name.equals(SeedFile.NAME)) {
+                return header != null;
+            }
+            if (name.equals(MarksFile.NAME)) {
+                return MarksFile.isIntact(folder, file, header);
             }
             Run run = Run.described(name, file, header);
             if (run != null) {
@@ -60,8 +64,8 @@ public final class StoredIndex {
             try (DiskFile file = folder.disk.open(name)) {
                 long[] header = FileHeader.read(file, name);
                 Run run = header == null ? null : Run.described(name, file, header);
-                if (header != null && run != null && run.start <= covered && run.end > covered && run.end <= logEnd) {
-                    long first = firstBlockWith(run, Run.hasherOf(header).hash(account, instrument, id));
+                if (run != null && run.start <= covered && run.end > covered && run.end <= logEnd) {
+                    long first = firstBlockWith(run, run.hasher.hash(account, instrument, id));
                     if (first < run.end) {
                         return first;
                     }

@@ -43,7 +43,7 @@ class IdScreenTest {
                 }
                 for (int i = 0; count > 0 && i < 200; i++) {
                     ClientId id = idOf(count - 1 - random.nextInt(random.nextBoolean() ? count : Math.min(count, 100)));
-                    boolean mayHold = screen.mayHold(screen.hash(1, 1, id), 1, id, true);
+                    boolean mayHold = screen.mayHold(screen.hash(1, 1, id), 1, 1, id, true);
                     if (history.isCurrent(screen)) {
                         assertThat(mayHold).as("%s of %d", id, count).isTrue();
                         checked++;

@@ -128,7 +128,8 @@ final class KnownIds {
         if (attempt.refInHistory == IdState.PENDING) {
             IdScreen screen = history.screen();
             long hash = screen.hash(cancel.account, cancel.instrument, cancel.refId);
-            if (!screen.mayHold(hash, cancel.account, cancel.refId, true) && history.isCurrent(screen)) {
+            if (!screen.mayHold(hash, cancel.account, cancel.instrument, cancel.refId, true)
+                    && history.isCurrent(screen)) {
                 attempt.refInHistory = IdState.ABSENT;
             }
         }
@@ -181,7 +182,8 @@ final class KnownIds {
         loaded += screen.warm(screenHashes, doubts, withRecent);
         for (int i = 0; i < doubts; i++) {
             Attempt attempt = group[screened[i]];
-            if (screen.mayHold(screenHashes[i], attempt.action.account, attempt.action.clientId, withRecent)) {
+            Action action = attempt.action;
+            if (screen.mayHold(screenHashes[i], action.account, action.instrument, action.clientId, withRecent)) {
                 attempt.ownInHistory = IdState.PENDING;
             }
         }

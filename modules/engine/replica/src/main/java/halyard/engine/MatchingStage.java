@@ -177,6 +177,7 @@ final class MatchingStage implements Duty {
         progress.historyOffset = state.historyOffset;
         progress.missingBytes = parts.history().missingBytes();
         progress.hasWholeHistory = matcher.hasWholeHistory() && progress.missingBytes == 0;
+        progress.hasWholeIndex = parts.history().hasWholeIndex();
         progress.replayFrom = checkpoints.journalOffset();
         progress.neededByCopiesFrom = Long.MAX_VALUE;
         for (int i = 0; i < followers.size(); i++) {

@@ -5,7 +5,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
 final class Progress {
-    static final int ENCODED_LENGTH = 10 * Long.BYTES;
+    static final int ENCODED_LENGTH = 11 * Long.BYTES;
 
     /** The end of the last batch that was matched. */
     long journalOffset;
@@ -14,6 +14,8 @@ final class Progress {
     long historyOffset;
     /** Whether the history has all that was matched. */
     boolean hasWholeHistory;
+    /** Whether the ID index is neither being loaded nor rebuilt. */
+    boolean hasWholeIndex;
     /** The older events that an emptied replica has yet to fetch. */
     long missingBytes;
     /** Where a restart would begin to replay. */
@@ -38,6 +40,7 @@ final class Progress {
         out.putLong(56, questionsSeen);
         out.putLong(64, questionsEnded);
         out.putLong(72, missingBytes);
+        out.putLong(80, hasWholeIndex ? 1 : 0);
     }
 
     void read(DirectBuffer in) {
@@ -51,5 +54,6 @@ final class Progress {
         questionsSeen = in.getLong(56);
         questionsEnded = in.getLong(64);
         missingBytes = in.getLong(72);
+        hasWholeIndex = in.getLong(80) != 0;
     }
 }

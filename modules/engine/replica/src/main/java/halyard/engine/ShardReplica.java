@@ -125,6 +125,7 @@ public final class ShardReplica implements Duty {
         journal.poll();
         sequencer.seal();
         replication.setFollowsOnly(matcher.progress.missingBytes > 0);
+        replication.setUnfit(!matcher.progress.hasWholeIndex);
         replication.decide(nowNs, matcher.offset());
         feedMatcher(nowNs);
         long deadline = replication.act(nowNs);
@@ -245,6 +246,9 @@ public final class ShardReplica implements Duty {
         if (matcher.progress.missingBytes > 0) {
             return "counts as a copy, and has " + ((matcher.progress.missingBytes >> 20) + 1)
                     + " MB of older events to fetch before it serves";
+        }
+        if (!matcher.progress.hasWholeIndex) {
+            return "is loading or rebuilding its ID index, so it leads only if no peer can";
         }
         String refusals = room.note();
         if (!refusals.isEmpty()) {

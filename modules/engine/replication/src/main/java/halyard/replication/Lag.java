@@ -1,6 +1,6 @@
 package halyard.replication;
 
-/** Judges a backup by how long it takes to sync and match what was final at some moment, which no rate changes. */
+/** Judges a replica by how long it takes to sync and match what was final at some moment, which no rate changes. */
 final class Lag {
     private final long limitNs;
     private long target;
@@ -11,7 +11,7 @@ final class Lag {
         this.limitNs = limitNs;
     }
 
-    /** Nothing is known of the backup until it has come this far. */
+    /** Nothing is known of the replica until it has come this far. */
     void begin(long firstTarget, long nowNs) {
         target = firstTarget;
         targetNs = nowNs;
@@ -33,6 +33,11 @@ final class Lag {
         } else if (overdue) {
             keepsUpFromNs = Long.MAX_VALUE;
         }
+    }
+
+    /** How long ago the offset that it has yet to reach was final. */
+    long waitNs(long nowNs) {
+        return nowNs - targetNs;
     }
 
     boolean keepsUp(long nowNs) {

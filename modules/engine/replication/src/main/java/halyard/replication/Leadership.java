@@ -16,12 +16,12 @@ final class Leadership {
     private final Timeouts timeouts;
     private final Site home;
     private final Lag[] lags = new Lag[Site.COUNT];
+    private final Lag ownLag;
     private long beganNs;
     private long answeredNs;
     private long finalMovedNs;
     private long lastFinal;
-    private long ownWorkMovedNs;
-    private long lastOwnWork;
+    private long wasFitNs;
     private long homeWellSinceNs = NEVER;
     private long hadRoomNs;
     private long lastReturnNs = -Timeouts.FOREVER_NS;
@@ -33,6 +33,7 @@ final class Leadership {
         this.timeouts = timeouts;
         this.home = home;
         journal = self.journal;
+        ownLag = new Lag(timeouts.lagNs());
         Arrays.setAll(lags, unused -> new Lag(timeouts.lagNs()));
     }
 
@@ -40,7 +41,8 @@ final class Leadership {
         beganNs = nowNs;
         answeredNs = nowNs;
         finalMovedNs = nowNs;
-        ownWorkMovedNs = nowNs;
+        ownLag.begin(0, nowNs);
+        wasFitNs = nowNs;
         hadRoomNs = nowNs;
         homeWellSinceNs = NEVER;
         for (Peer peer : peers) {
@@ -54,7 +56,7 @@ final class Leadership {
     void excuse(long pauseNs) {
         answeredNs += pauseNs;
         finalMovedNs += pauseNs;
-        ownWorkMovedNs += pauseNs;
+        ownLag.excuse(pauseNs);
         for (Peer peer : peers) {
             lagOf(peer).excuse(pauseNs);
         }
@@ -102,7 +104,7 @@ final class Leadership {
 
     /** Whether a peer could take over at once. */
     boolean couldLead(Peer peer, long nowNs) {
-        return isBacking(peer, nowNs) && lagOf(peer).keepsUp(nowNs) && !peer.followsOnly();
+        return isBacking(peer, nowNs) && lagOf(peer).keepsUp(nowNs) && peer.isFit();
     }
 
     private boolean isBacking(Peer peer, long nowNs) {
@@ -126,21 +128,23 @@ final class Leadership {
         for (Peer peer : peers) {
             lagOf(peer).watch(Math.min(peer.said.synced(), peer.said.matched()), journal.knownFinal(), nowNs);
         }
-        long ownWork = Math.min(journal.synced(), matched);
-        if (ownWork != lastOwnWork || ownWork >= journal.knownFinal()) {
-            lastOwnWork = ownWork;
-            ownWorkMovedNs = nowNs;
+        ownLag.watch(Math.min(journal.synced(), matched), journal.knownFinal(), nowNs);
+        if (!self.unfit) {
+            wasFitNs = nowNs;
         }
         if (!self.diskLow || lacksTwoDisksWithRoom(nowNs)) {
             hadRoomNs = nowNs;
         }
-        return isStuck(nowNs) || isOnlyLowDisk(nowNs) ? fittest(nowNs) : betterPlaced(nowNs);
+        return isUnfit(nowNs) || isStuck(nowNs) || isOnlyLowDisk(nowNs) ? fittest(nowNs) : betterPlaced(nowNs);
     }
 
     /** Why {@link #work} named a successor. */
     String reasonToLeave(Peer successor, long nowNs) {
+        if (isUnfit(nowNs)) {
+            return "its ID index is not whole";
+        }
         if (isStuck(nowNs)) {
-            return "its disk or matcher is stuck";
+            return "its disk or matcher is stuck, or too slow";
         }
         return isOnlyLowDisk(nowNs) ? "its peers have more room on disk" : successor.site + " is better placed";
     }
@@ -150,12 +154,17 @@ final class Leadership {
         return nowNs - hadRoomNs > timeouts.patienceNs();
     }
 
+    /** A small index is whole again sooner than a handover would end. */
+    private boolean isUnfit(long nowNs) {
+        return nowNs - wasFitNs > timeouts.takeoverNs();
+    }
+
     /** Measured against the disks that would take its place: a matcher is replaced by one peer, and a disk by both. */
     private boolean isStuck(long nowNs) {
         long first = peers[0].said.diskWaitNs();
         long second = peers[1].said.diskWaitNs();
         long theirsNs = self.matched < journal.synced() ? Math.min(first, second) : Math.max(first, second);
-        return self.followsOnly || nowNs - ownWorkMovedNs > timeouts.patienceNs() + Timeouts.diskStepNs(theirsNs);
+        return self.followsOnly || ownLag.waitNs(nowNs) > timeouts.patienceNs() + Timeouts.diskStepNs(theirsNs);
     }
 
     /** A peer that could take over at once, or null. Room on disk counts first, then being ready, then home. */
@@ -229,7 +238,7 @@ final class Leadership {
         for (Peer peer : peers) {
             if ((peer.site == home || self.site == Site.WEST)
                     && isAnswering(peer, nowNs)
-                    && !peer.followsOnly()
+                    && peer.isFit()
                     && !peer.isDiskLow()
                     && !isSlow(peer)) {
                 return true;

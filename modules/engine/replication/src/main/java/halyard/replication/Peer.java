@@ -69,6 +69,11 @@ final class Peer {
         return said.followsOnlyRaw() != 0;
     }
 
+    /** Whether it could take orders as the primary. */
+    boolean isFit() {
+        return !followsOnly() && said.unfitRaw() == 0;
+    }
+
     boolean leads(int epoch) {
         boolean elected = said.proposedAfterEpoch() != 0 && said.campaign() == electedCampaign;
         return (said.role() == Role.PRIMARY || elected) && said.epoch() == epoch;

@@ -44,12 +44,15 @@ final class Precedence {
     }
 
     /**
-     * The home site goes first, then the other near one. West, and a replica less sound than a peer, go last. But one
+     * The home site goes first, then the other near one. West, and a replica less sound or fit than a peer, go last. But one
      * that is far behind gives way: a backup need only sync its backlog, and a primary must match it too.
      */
     long delayNs(long nowNs) {
         if (namesAnother(peers[0]) || namesAnother(peers[1])) {
             return timeouts.patienceNs();
+        }
+        if (self.unfit && (couldServe(peers[0], nowNs) || couldServe(peers[1], nowNs))) {
+            return timeouts.lastResortNs();
         }
         if (isFarAheadOfAll(nowNs) || isOnlyOneToLead(nowNs)) {
             return 0;
@@ -67,7 +70,7 @@ final class Precedence {
         }
         for (Peer peer : peers) {
             boolean homeCanGo = peer.site == home
-                    && !peer.followsOnly()
+                    && isRival(peer)
                     && peer.heardWithin(nowNs, timeouts.takeoverNs())
                     && (peer.isSound() || self.recovering);
             if (homeCanGo) {
@@ -107,8 +110,25 @@ final class Precedence {
     }
 
     private boolean isOnlyOneToLead(long nowNs) {
-        return (peers[0].followsOnly() && !peers[1].heardWithin(nowNs, timeouts.takeoverNs()))
-                || (peers[1].followsOnly() && !peers[0].heardWithin(nowNs, timeouts.takeoverNs()));
+        boolean heard = false;
+        for (Peer peer : peers) {
+            if (peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+                if (isRival(peer)) {
+                    return false;
+                }
+                heard = true;
+            }
+        }
+        return heard;
+    }
+
+    /** Whether a peer would serve no worse than this replica. */
+    private boolean isRival(Peer peer) {
+        return self.unfit ? !peer.followsOnly() : peer.isFit();
+    }
+
+    private boolean couldServe(Peer peer, long nowNs) {
+        return canVote(peer, nowNs) && peer.isFit();
     }
 
     private boolean isFarAheadOfAll(long nowNs) {

@@ -101,6 +101,11 @@ public final class Replication {
         self.followsOnly = only;
     }
 
+    /** Such a replica would keep orders waiting, so it leads only while no peer can. */
+    public void setUnfit(boolean unfit) {
+        self.unfit = unfit;
+    }
+
     public Capacities capacities() {
         return self.capacities;
     }

@@ -32,6 +32,7 @@ final class Standing {
 
     boolean diskLow;
     boolean followsOnly;
+    boolean unfit;
     /** How many have a link to this replica. */
     int gateways;
 

@@ -68,6 +68,7 @@ final class StatusSender {
                 .pinned(flag(self.pinned))
                 .diskLow(flag(self.diskLow))
                 .followsOnly(flag(self.followsOnly))
+                .unfit(flag(self.unfit))
                 .waived((short) self.waived);
     }
 

@@ -1,7 +1,5 @@
 package halyard.fuzz;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,9 +8,10 @@ import java.util.function.ToIntFunction;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** An input is a run of frames, each behind one byte that gives its length. */
+/** An input is a run of frames, each behind its length: the sum of some bytes, of which all but the last are 255. */
 final class Frames {
     private static final int MAX_FRAMES = 32;
+    private static final int MORE = 255;
 
     private Frames() {}
 
@@ -25,8 +24,9 @@ final class Frames {
     static byte[] join(byte[]... frames) {
         var input = new ByteArrayOutputStream();
         for (byte[] frame : frames) {
-            assertThat(frame.length).isLessThan(256);
-            input.write(frame.length);
+            for (int left = frame.length; left >= 0; left -= MORE) {
+                input.write(Math.min(left, MORE));
+            }
             input.writeBytes(frame);
         }
         return input.toByteArray();
@@ -35,8 +35,12 @@ final class Frames {
     static List<byte[]> split(byte[] input) {
         List<byte[]> frames = new ArrayList<>();
         for (int at = 0; at < input.length && frames.size() < MAX_FRAMES; ) {
-            int end = Math.min(input.length, at + 1 + (input[at] & 0xFF));
-            frames.add(Arrays.copyOfRange(input, at + 1, end));
+            int length = 0;
+            for (int part = MORE; part == MORE && at < input.length; length += part) {
+                part = input[at++] & 0xFF;
+            }
+            int end = Math.min(input.length, at + length);
+            frames.add(Arrays.copyOfRange(input, at, end));
             at = end;
         }
         return frames;

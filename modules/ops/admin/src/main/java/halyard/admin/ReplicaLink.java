@@ -9,6 +9,7 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.BlockingLink;
 import halyard.runtime.Security;
+import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
@@ -198,10 +199,7 @@ public final class ReplicaLink implements AutoCloseable {
                 return frame;
             }
             if (received.templateId() == RefusalDecoder.TEMPLATE_ID) {
-                throw new IOException("refused: "
-                        + new RefusalDecoder()
-                                .wrapAndApplyHeader(frame, 0, received)
-                                .reason());
+                throw new IOException("refused: " + ReplicaFrames.reasonOfRefusal(frame, received));
             }
         } while (System.nanoTime() < deadlineNs);
         throw new SocketTimeoutException();

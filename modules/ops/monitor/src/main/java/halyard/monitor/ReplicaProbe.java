@@ -115,11 +115,7 @@ final class ReplicaProbe implements LinkHandler {
                 roundTripNs = heardNs - askedNs;
                 askedNs = NOT_ASKED;
             }
-            case RefusalDecoder.TEMPLATE_ID ->
-                drop("refused: "
-                        + new RefusalDecoder()
-                                .wrapAndApplyHeader(frame, 0, header)
-                                .reason());
+            case RefusalDecoder.TEMPLATE_ID -> drop("refused: " + ReplicaFrames.reasonOfRefusal(frame, header));
             default -> {}
         }
     }

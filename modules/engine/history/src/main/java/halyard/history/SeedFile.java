@@ -1,0 +1,24 @@
+package halyard.history;
+
+import halyard.runtime.DiskFile;
+
+/** The secret that a folder's IDs are hashed with. Whoever knew it could choose any number of IDs with one hash. */
+final class SeedFile {
+    static final String NAME = "seed";
+
+    private SeedFile() {}
+
+    /** If it is missing or damaged this draws another, and the runs that were made with the old one are rebuilt. */
+    static long readOrDraw(Storage storage) {
+        DiskFile file = storage.open(NAME);
+        long[] header = FileHeader.read(file, NAME);
+        long seed = header != null ? header[0] : storage.loop.random().nextLong();
+        if (header == null) {
+            FileHeader.write(file, seed);
+            file.sync();
+            storage.disk.syncFolder();
+        }
+        storage.close(file);
+        return seed;
+    }
+}

@@ -1,0 +1,102 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Action;
+import halyard.runtime.Disk;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A replica that is rebuilding its ID index leads only if no other can. */
+final class UnfitReplicaTest extends Scenario {
+    private final Action oldest = order();
+
+    @BeforeEach
+    void makeHistory() {
+        ack(north, oldest);
+        trade(north, 600);
+        world.runFor(3 * SECOND);
+    }
+
+    @Test
+    void theShardGoesHomeOnlyOnceTheIndexThereIsWhole() {
+        restartWithoutIndex(north);
+        runUntil("South's lead", SECOND, () -> south.isIn(Phase.PRIMARY));
+
+        for (int second = 0; second < 12; second++) {
+            trade(south, 1);
+            world.runFor(SECOND);
+        }
+        assertThat(south.isIn(Phase.PRIMARY)).isTrue();
+
+        venue.healEverything();
+        runUntil("North's lead", 30 * SECOND, () -> north.isIn(Phase.PRIMARY));
+    }
+
+    @Test
+    void westTakesOverWhileTheStandbyRebuilds() {
+        restartWithoutIndex(south);
+        world.runFor(SECOND);
+
+        north.losePower();
+
+        runUntil("West's lead", 600 * MS, () -> west.isIn(Phase.PRIMARY));
+        trade(west, 5);
+    }
+
+    @Test
+    void aStoppingPrimaryPassesItOver() {
+        restartWithoutIndex(south);
+        world.runFor(SECOND);
+
+        north.replica().handOver();
+        north.loop().wake();
+
+        runUntil("West's lead", 400 * MS, () -> west.isIn(Phase.PRIMARY));
+    }
+
+    @Test
+    void aPrimaryThatFindsARunDamagedHandsOver() {
+        north.loop().setWorkerLatency("index", 5 * SECOND, 5 * SECOND);
+        Disk history = north.disk.folder(north.pathOf("history"));
+        for (String name : runsIn(history)) {
+            try (var file = history.open(name)) {
+                file.truncate(0);
+            }
+        }
+
+        ack(north, oldest);
+
+        assertThat(south.isIn(Phase.PRIMARY)).isTrue();
+    }
+
+    @Test
+    void whenAllRebuildTheFirstThatIsDoneServes() {
+        venue.replicas.forEach(this::restartWithoutIndex);
+        runUntilLogged(north, "leads epoch");
+
+        south.loop().setWorkerLatency("index", MS, MS);
+
+        runUntil("South's lead", 8 * SECOND, () -> south.isIn(Phase.PRIMARY));
+        trade(south, 5);
+    }
+
+    private void restartWithoutIndex(SimulatedReplica replica) {
+        replica.kill();
+        Disk history = replica.disk.folder(replica.pathOf("history"));
+        runsIn(history).forEach(history::delete);
+        replica.startIfDown();
+        replica.loop().setWorkerLatency("index", 5 * SECOND, 5 * SECOND);
+    }
+
+    private static List<String> runsIn(Disk history) {
+        List<String> runs =
+                history.list().stream().filter(name -> name.startsWith("ids-")).toList();
+        assertThat(runs).isNotEmpty();
+        return runs;
+    }
+}
