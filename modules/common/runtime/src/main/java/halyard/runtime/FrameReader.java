@@ -41,6 +41,10 @@ final class FrameReader {
         }
     }
 
+    int keptBytes() {
+        return partial == null ? 0 : partial.capacity();
+    }
+
     int maxFrameLength() {
         return maxFrameLength;
     }

@@ -41,6 +41,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private @Nullable SocketChannel channel;
     private @Nullable LinkHandler handler;
     private @Nullable InputClock inputClock;
+    private @Nullable ReadGate gate;
     private @Nullable MovingLink moving;
     private Set<Role> roles = Set.of();
     private String memberName = "";
@@ -69,6 +70,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     NettyLink acceptClient(SocketChannel accepted, Function<Link, LinkHandler> acceptor) {
         maxReadPerTurn = CLIENT_READ_PER_TURN;
+        gate = ReadGate.of(accepted);
         return accept(accepted, acceptor);
     }
 
@@ -233,6 +235,9 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
         }
         try {
             reader.read(input);
+            if (gate != null) {
+                gate.setKept(reader.keptBytes());
+            }
             if (moving != null) {
                 moving.keep(input);
                 context.pipeline().replace(this, null, moving);

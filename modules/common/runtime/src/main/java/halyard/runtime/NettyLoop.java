@@ -425,6 +425,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             workers.get(i).finishJobs();
         }
         runCommands();
+        sockets.readTurns.serveDeferred();
         sockets.doorkeeper().review();
         links.announceClosed();
         long deadlineNs = running ? duty.work(nanoTime()) : 0;

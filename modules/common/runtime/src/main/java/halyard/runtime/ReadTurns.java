@@ -8,13 +8,42 @@ import org.agrona.collections.Int2ObjectHashMap;
 /**
  * Shares a loop's reading among the owners of its sockets. Of one owner's sockets that have more than a turn reads, only
  * one is read in each turn. So more sockets get their owner no more of the loop, and make its turns no longer.
+ * What has been read is handled within the owner's {@link Share}.
  */
 final class ReadTurns {
-    private final Int2ObjectHashMap<ArrayDeque<ReadGate>> queuesByOwner = new Int2ObjectHashMap<>();
+    /** The owner of a client's socket until it has shown a key. */
+    static final int STRANGERS = -1;
+
+    private final NettyLoop loop;
+    private final Int2ObjectHashMap<Share> sharesByOwner = new Int2ObjectHashMap<>();
+    private final List<Share> behind = new ArrayList<>();
     private final List<ArrayDeque<ReadGate>> inUse = new ArrayList<>();
 
-    ArrayDeque<ReadGate> queueOf(int owner) {
-        return queuesByOwner.computeIfAbsent(owner, (int absent) -> new ArrayDeque<>());
+    ReadTurns(NettyLoop loop) {
+        this.loop = loop;
+    }
+
+    Share shareOf(int owner) {
+        return sharesByOwner.computeIfAbsent(owner, (int absent) -> new Share(loop));
+    }
+
+    /** The gate has work that its owner had no time for. */
+    void defer(Share share, ReadGate gate) {
+        if (!share.hasWaiting() && !behind.contains(share)) {
+            behind.add(share);
+        }
+        share.add(gate);
+    }
+
+    /** Gives each owner's deferred work what is left of its time in this turn. */
+    void serveDeferred() {
+        for (int i = behind.size() - 1; i >= 0; i--) {
+            Share share = behind.get(i);
+            share.serve();
+            if (!share.hasWaiting()) {
+                behind.remove(i);
+            }
+        }
     }
 
     /** Returns whether it is first, and so may be read again in the next turn. */
@@ -35,6 +64,6 @@ final class ReadTurns {
                 inUse.remove(i);
             }
         }
-        return !inUse.isEmpty();
+        return !inUse.isEmpty() || !behind.isEmpty();
     }
 }

@@ -20,12 +20,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * TCP channels on a {@link NettyLoop}, for its links and for code that needs bytes rather than frames. Use it
@@ -49,19 +46,22 @@ public final class Sockets {
     private static final long ACCEPT_PAUSE_MS = 100;
     private static final long LINGER_MS = 1000;
 
-    final ReadTurns readTurns = new ReadTurns();
+    final ReadTurns readTurns;
 
     private final NettyLoop loop;
     private final EventLoop events;
     private final Transport transport;
     private final Doorkeeper doorkeeper;
     private final Set<Address> textPorts = new HashSet<>();
-    private @Nullable Worker resolver;
+    private final Set<Address> clientPorts = new HashSet<>();
+    private final Resolver resolver;
 
     Sockets(NettyLoop loop, EventLoop events, Transport transport) {
         this.loop = loop;
         this.events = events;
         this.transport = transport;
+        readTurns = new ReadTurns(loop);
+        resolver = new Resolver(loop::execute, Resolver::askSystem);
         doorkeeper = new Doorkeeper(loop, this);
     }
 
@@ -104,6 +104,7 @@ public final class Sockets {
      * loopback it speaks TLS, and {@code setUp} runs once the handshake is over.
      */
     public void listenForClients(Address address, Consumer<SocketChannel> setUp) {
+        clientPorts.add(address);
         doorkeeper.listenForClients(address, channel -> {
             channel.config().setReceiveBufferSize(CLIENT_RECEIVE_BYTES);
             setUp.accept(channel);
@@ -127,13 +128,13 @@ public final class Sockets {
             events.execute(() -> loop.guard(() -> connect(resolve(address), setUp, onFailure)));
             return;
         }
-        if (resolver == null) {
-            resolver = loop.worker("resolver");
-        }
-        var target = new AtomicReference<InetSocketAddress>();
-        resolver.run(
-                () -> target.set(resolve(address)),
-                () -> connect(Objects.requireNonNull(target.get()), setUp, onFailure));
+        resolver.resolve(address.host(), host -> {
+            if (host == null) {
+                onFailure.run();
+            } else {
+                connect(new InetSocketAddress(host, address.port()), setUp, onFailure);
+            }
+        });
     }
 
     /** For a client that sends text. A loud one must not keep the loop from its other sockets, the replicas' among them. */
@@ -155,6 +156,7 @@ public final class Sockets {
         channel.closeFuture().addListener(closed -> limit.cancel(false));
         ReadGate gate = channel.pipeline().get(ReadGate.class);
         if (gate != null) {
+            gate.discardInput();
             gate.setWanted(true);
         }
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> endOutput(channel));
@@ -218,7 +220,7 @@ public final class Sockets {
 
     private void watchInput(SocketChannel channel, long emptyNs) {
         var clock = new InputClock(loop, emptyNs);
-        channel.pipeline().addFirst(clock, new ReadGate(readTurns, channel, clock));
+        channel.pipeline().addFirst(clock, new ReadGate(loop, readTurns, channel, clock));
     }
 
     private static InetSocketAddress resolve(Address address) {
@@ -241,6 +243,9 @@ public final class Sockets {
             var channel = (SocketChannel) accepted;
             // Its input may have waited with it in the listener's backlog.
             watchInput(channel, InputClock.of(context.channel()).sinceNs());
+            if (clientPorts.contains(address)) {
+                ReadGate.of(channel).setNoOwner();
+            }
             if (gapNs == 0) {
                 adopt(channel, setUp);
             } else if (Transport.hasHungUp(channel)) {

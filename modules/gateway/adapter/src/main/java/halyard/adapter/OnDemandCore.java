@@ -59,6 +59,31 @@ public final class OnDemandCore implements Duty {
         return logins.find(key);
     }
 
+    /** See {@link Logins#renew}. */
+    public @Nullable Login renew(Login earlier) {
+        return logins.renew(earlier);
+    }
+
+    /** See {@link GatewayCore#recoverFrom}. */
+    public void recoverFrom(RuntimeException failure) {
+        if (core == null) {
+            loop.survive("closes a connection", failure);
+        } else {
+            core.recoverFrom(failure);
+        }
+    }
+
+    /** Runs a task in a later turn, outside any core. Its failure doesn't stop the loop. */
+    public void later(Runnable task) {
+        loop.execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException failure) {
+                recoverFrom(failure);
+            }
+        });
+    }
+
     /**
      * Gives the core to a user: at once, or when a new one has found the primaries, which may take 350 ms. The
      * user may keep it for as long as it has a session open. The caller bounds how many wait.

@@ -18,6 +18,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -121,17 +122,25 @@ final class Connection extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> nothing) {
         boolean more = true;
+        boolean outOfTime = false;
         while (more && !closed && !isLoggingOn()) {
+            outOfTime = !gate.hasTime();
+            if (outOfTime) {
+                gate.resume(this::readOn);
+                break;
+            }
             more = readMessage(input);
         }
-        heldSinceNs =
-                isLoggingOn() && input.isReadable() ? Math.min(heldSinceNs, inputClock.sinceNs()) : Long.MAX_VALUE;
+        heldSinceNs = (isLoggingOn() || outOfTime) && input.isReadable()
+                ? Math.min(heldSinceNs, inputClock.sinceNs())
+                : Long.MAX_VALUE;
         if (isLoggingOn() && input.readableBytes() > MAX_BYTES_BEHIND_LOGON) {
             logOut("too much came before the Logon was answered");
         }
         if (closed) {
             input.skipBytes(input.readableBytes());
         }
+        gate.setKept(input.isReadable() ? input.capacity() : 0);
     }
 
     @Override
@@ -144,8 +153,11 @@ final class Connection extends ByteToMessageDecoder {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof Error) {
             server.loop.fail(cause);
-        } else if (!(cause instanceof IOException)) {
-            server.loop.log("closed a FIX connection: " + cause);
+        } else if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
+            // Netty wraps what a decoder throws.
+            Throwable origin = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
+            server.cores.recoverFrom(
+                    origin instanceof RuntimeException failure ? failure : new IllegalStateException(origin));
         }
         close();
     }
@@ -196,7 +208,7 @@ final class Connection extends ByteToMessageDecoder {
         Login login = core.authenticate(logon.key());
         if (closed || login == null) {
             logOut("no firm has this key");
-        } else if (!server.admit(this, core)) {
+        } else if (!server.admit(this, core, login)) {
             logOut("this gateway has all the FIX sessions it can take");
         } else if (claim == null && NameClaim.isNeededFor(logon)) {
             claim = new NameClaim(server, this, core, login, logon, found -> open(logon.withSession(found), core));

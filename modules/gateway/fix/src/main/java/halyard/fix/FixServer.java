@@ -5,7 +5,9 @@ import halyard.adapter.OnDemandCore;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.MessageReader;
 import halyard.fix.wire.Outbox;
+import halyard.gateway.core.FairPlaces;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
@@ -15,8 +17,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +49,10 @@ final class FixServer implements Duty {
     /** Connections that have not shown a key, oldest first. */
     private final Set<Connection> strangers = new LinkedHashSet<>();
 
-    private final Set<Connection> members = new LinkedHashSet<>();
+    /** With the firm of each. */
+    private final Map<Connection, Integer> members = new LinkedHashMap<>();
+
+    private final FairPlaces places = new FairPlaces(MAX_SESSIONS);
     private final ArrayDeque<Runnable> stirred = new ArrayDeque<>();
     private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
     private @Nullable Channel listener;
@@ -67,17 +74,25 @@ final class FixServer implements Duty {
     }
 
     /** Returns false if there is no room for another session. */
-    boolean admit(Connection connection, GatewayCore core) {
+    boolean admit(Connection connection, GatewayCore core, Login login) {
         if (members.isEmpty()) {
             reachedNs = core.awakeNs();
         }
         strangers.remove(connection);
-        return members.contains(connection) || (members.size() < MAX_SESSIONS && members.add(connection));
+        int firm = login.firm().id();
+        if (!members.containsKey(connection) && places.hasRoomFor(firm)) {
+            places.take(firm);
+            members.put(connection, firm);
+        }
+        return members.containsKey(connection);
     }
 
     void forget(Connection connection) {
         strangers.remove(connection);
-        members.remove(connection);
+        Integer firm = members.remove(connection);
+        if (firm != null) {
+            places.release(firm);
+        }
     }
 
     /** Runs a step at the end of this turn, when it may call the core. */
@@ -91,6 +106,20 @@ final class FixServer implements Duty {
 
     @Override
     public long work(long nowNs) {
+        try {
+            return takeTurn(nowNs);
+        } catch (RuntimeException failure) {
+            cores.recoverFrom(failure);
+            logOutAll("the gateway had an internal error; log on again"); // Any one's work may have been cut short.
+            return nowNs;
+        }
+    }
+
+    private void logOutAll(String reason) {
+        List.copyOf(members.keySet()).forEach(member -> member.logOut(reason));
+    }
+
+    private long takeTurn(long nowNs) {
         long dueNs = cores.work(nowNs);
         if (nowNs >= nextTickNs) {
             nextTickNs = nowNs + TICK_NS;
@@ -138,7 +167,7 @@ final class FixServer implements Duty {
                 listener.close();
                 withdrawn = true;
             }
-            List.copyOf(members).forEach(member -> member.logOut("this gateway reaches no shard; use another"));
+            logOutAll("this gateway reaches no shard; use another");
         }
     }
 

@@ -1,5 +1,6 @@
 package halyard.monitor;
 
+import halyard.adapter.HeaderLimit;
 import halyard.runtime.Loop;
 import halyard.runtime.Sockets;
 import io.netty.buffer.Unpooled;
@@ -49,7 +50,7 @@ final class HttpServer {
         channel.closeFuture().addListener(closed -> connections.remove(channel));
         var limits =
                 new HttpDecoderConfig().setMaxInitialLineLength(MAX_HEAD_BYTES).setMaxHeaderSize(MAX_HEAD_BYTES);
-        channel.pipeline().addLast(new HttpServerCodec(limits), new Connection(channel));
+        channel.pipeline().addLast(new HttpServerCodec(new HeaderLimit().applyTo(limits)), new Connection(channel));
     }
 
     private final class Connection extends SimpleChannelInboundHandler<Object> {
@@ -73,7 +74,9 @@ final class HttpServer {
                 ending = true;
                 Sockets.abort(channel);
             } else if (request.decoderResult().isFailure()) {
-                refuse(HttpResponseStatus.BAD_REQUEST, "the request is not HTTP, or its head is over 8 KB");
+                refuse(
+                        HttpResponseStatus.BAD_REQUEST,
+                        "the request is not HTTP, or its head is over 8 KB or 100 headers");
             } else if (HttpUtil.getContentLength(request, 0L) > 0 || HttpUtil.isTransferEncodingChunked(request)) {
                 refuse(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "no page here takes a body");
             } else if (isOverRate()) {

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
@@ -40,6 +41,7 @@ public final class GatewayCore implements Duty {
     private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
     private final FeedUpdate update = new FeedUpdate();
     private final ArrayDeque<Session> failed = new ArrayDeque<>();
+    private final Long2LongCounterMap backlogByFirm = new Long2LongCounterMap(0);
     private FairPlaces sessions;
     private @Nullable RuntimeException damage;
     private long totalBacklog;
@@ -93,6 +95,14 @@ public final class GatewayCore implements Duty {
     /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
     public boolean knowsAllListings() {
         return Arrays.stream(shards).allMatch(this::knowsListings);
+    }
+
+    /** The shards for which {@link #knowsAllListings} is false. */
+    public List<Integer> shardsOfUnknownListings() {
+        return Arrays.stream(shards)
+                .filter(shard -> !knowsListings(shard))
+                .map(shard -> shard.index)
+                .toList();
     }
 
     /** Whether a client that is told {@link #instruments} now would miss none but those of a shard that is away. */
@@ -261,8 +271,14 @@ public final class GatewayCore implements Duty {
         return shards[Sharding.shardOf(instrument, shards.length)];
     }
 
-    void addBacklog(int bytes) {
+    /** Whether it is short of memory, and a large part of that is for the firm's clients. */
+    boolean isShortBecauseOf(int firm) {
+        return isShortOfMemory() && backlogByFirm.get(firm) > context.settings().totalBacklogBytes() / 4;
+    }
+
+    void addBacklog(int firm, int bytes) {
         totalBacklog += bytes;
+        backlogByFirm.getAndAdd(firm, bytes);
     }
 
     boolean isShortOfMemory() {
@@ -307,6 +323,7 @@ public final class GatewayCore implements Duty {
         claims.clear();
         repeats.clear();
         totalBacklog = 0;
+        backlogByFirm.clear();
         update.eventCount = 0;
         context.meters().addSessions(-sessions.taken());
         sessions = new FairPlaces(context.settings().sessions());

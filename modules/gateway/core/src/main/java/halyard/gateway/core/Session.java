@@ -315,7 +315,7 @@ public final class Session {
             for (int shard = 0; shard < reports.length; shard++) {
                 core.shards[shard].streams.remove(reports[shard]);
             }
-            core.addBacklog(-countedBacklog);
+            core.addBacklog(firm.id(), -countedBacklog);
             core.onClosed(this);
         }
     }
@@ -406,10 +406,12 @@ public final class Session {
         if (backlog < countedBacklog) {
             hadRoomNs = core.awakeNs();
         }
-        core.addBacklog(backlog - countedBacklog);
+        core.addBacklog(firm.id(), backlog - countedBacklog);
         countedBacklog = backlog;
         boolean stuck = !hasRoom() && (core.awakeNs() - hadRoomNs > STALL_LIMIT_NS || core.isShortOfMemory());
-        if (stuck || !takesAnswers()) {
+        // Thousands of sessions that are each too little behind to be stuck add up.
+        boolean hoards = backlog > 0 && core.isShortBecauseOf(firm.id());
+        if (stuck || hoards || !takesAnswers()) {
             end(EndCause.TOO_SLOW, "the client is not reading; resume from its cursors");
             return;
         }

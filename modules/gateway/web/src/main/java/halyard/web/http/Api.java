@@ -61,12 +61,19 @@ public final class Api {
         this.market = market;
         this.sockets = sockets;
         sessions = new SharedSessions(host.venue().current().shardCount(), chains);
-        fillPages = new FillPage.Shared(sessions.shardCount, new Int2IntCounterMap(0), loop::execute);
+        fillPages = new FillPage.Shared(sessions.shardCount, new Int2IntCounterMap(0), cores::later);
     }
 
     /** Returns whether the connection has become a WebSocket. */
     boolean upgrade(Peer peer, HttpRequest request) {
         return request.uri().equals(Route.STREAM.path) && sockets.upgrade(peer, request);
+    }
+
+    @Nullable
+    Login loginOf(HttpRequest request) {
+        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        boolean hasKey = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
+        return hasKey ? cores.authenticate(header.substring(BEARER.length()).strip()) : null;
     }
 
     /** Starts an action, or refuses a request. It leaves a query for {@link #query}. */
@@ -81,7 +88,7 @@ public final class Api {
             // No cookie is ever read, so a page from elsewhere learns only what anyone may.
             exchange.headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
         }
-        boolean keyless = route.isPublic() && !exchange.request.headers().contains(HttpHeaderNames.AUTHORIZATION);
+        boolean keyless = route.isPublic() && !exchange.showsKey;
         if (keyless ? !admitKeyless(exchange) : !admit(exchange)) {
             return;
         }
@@ -118,7 +125,8 @@ public final class Api {
             }
             case INSTRUMENTS -> {
                 fields.requireAllRead();
-                market.instruments(json -> exchange.respond(HttpResponseStatus.OK, json));
+                cores.usePatiently(core ->
+                        market.instruments(core, exchange, json -> exchange.respond(HttpResponseStatus.OK, json)));
             }
             case TRADING_STATUS -> market.tradingStatus(fields, exchange.connection.peer.isStranger(), exchange);
             case DEPTH -> market.depth(fields, exchange.connection.peer.isStranger(), exchange);
@@ -184,7 +192,7 @@ public final class Api {
 
     /** The key is checked when the core is there, since it may be revoked during the wait. */
     private void onCore(Exchange exchange, BiConsumer<GatewayCore, Login> work) {
-        Consumer<GatewayCore> user = core -> {
+        Consumer<GatewayCore> user = core -> exchange.peer().guard(() -> {
             Login login = authenticate(exchange);
             try {
                 if (login != null) {
@@ -193,7 +201,7 @@ public final class Api {
             } catch (BadRequest e) {
                 e.tell(exchange);
             }
-        };
+        });
         if (exchange.route == null) {
             cores.use(user);
         } else {
@@ -201,18 +209,15 @@ public final class Api {
         }
     }
 
-    /** A connection's first key is checked at once, so that strangers never start a core. */
+    /** The key is also checked at once, so that strangers never start a core. */
     private boolean admit(Exchange exchange) {
-        Peer peer = exchange.connection.peer;
-        if (!peer.isStranger()) {
-            return true;
-        }
         Login login = authenticate(exchange);
-        if (login != null && !peer.admit(login.firm())) {
+        if (login != null && !exchange.peer().admit(login)) {
             exchange.endsConnection = true;
             exchange.reject(RejectCause.OVERLOAD, LIMIT_RETRY_MS, null);
+            return false;
         }
-        return !peer.isStranger();
+        return login != null;
     }
 
     private boolean admitKeyless(Exchange exchange) {
@@ -224,15 +229,13 @@ public final class Api {
     }
 
     private @Nullable Login authenticate(Exchange exchange) {
-        String header = exchange.request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        boolean hasKey = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-        Login login =
-                hasKey ? cores.authenticate(header.substring(BEARER.length()).strip()) : null;
+        Login login = exchange.login == null ? null : cores.renew(exchange.login);
         if (login == null) {
             exchange.headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
             exchange.refuse(
                     HttpResponseStatus.UNAUTHORIZED,
-                    hasKey ? "no firm has this key" : "send the firm's key as 'Authorization: Bearer KEY'");
+                    (exchange.showsKey ? "no firm has this key; " : "")
+                            + "send the firm's key as 'Authorization: Bearer KEY'");
         }
         return login;
     }

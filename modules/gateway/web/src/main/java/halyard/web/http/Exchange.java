@@ -1,11 +1,15 @@
 package halyard.web.http;
 
+import halyard.gateway.core.Login;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reply;
 import halyard.web.json.Reports;
+import halyard.web.net.Peer;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
@@ -20,8 +24,17 @@ final class Exchange implements Reply {
     private static final HttpHeadersFactory HEADERS =
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
+    private static final int OWN_BYTES = 768;
+
     final HttpConnection connection;
+    /** Its line alone. The headers could be most of what a long pipeline keeps. */
     final HttpRequest request;
+
+    final boolean showsKey;
+    /** As of when it was read. */
+    final @Nullable Login login;
+
+    final int keptBytes;
     final long readNs;
     final long expiresNs;
     final HttpHeaders headers = HEADERS.newHeaders();
@@ -34,9 +47,13 @@ final class Exchange implements Reply {
     boolean started;
     boolean endsConnection;
 
-    Exchange(HttpConnection connection, HttpRequest request) {
+    Exchange(HttpConnection connection, HttpRequest request, @Nullable Login login, int bodyBytes) {
         this.connection = connection;
-        this.request = request;
+        this.request = new DefaultHttpRequest(
+                request.protocolVersion(), request.method(), request.uri(), EmptyHttpHeaders.INSTANCE, false);
+        this.login = login;
+        showsKey = request.headers().contains(HttpHeaderNames.AUTHORIZATION);
+        keptBytes = OWN_BYTES + request.method().name().length() + request.uri().length() + bodyBytes;
         readNs = connection.peer.clockNs();
         expiresNs = connection.peer.expiryNs();
         endsConnection = !HttpUtil.isKeepAlive(request);
@@ -62,6 +79,10 @@ final class Exchange implements Reply {
     @Override
     public void invalid(String reason) {
         refuse(HttpResponseStatus.BAD_REQUEST, reason);
+    }
+
+    Peer peer() {
+        return connection.peer;
     }
 
     void unknown() {

@@ -1,5 +1,7 @@
 package halyard.web.http;
 
+import halyard.adapter.HeaderLimit;
+import halyard.gateway.core.Login;
 import halyard.web.net.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -16,7 +18,6 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -51,6 +52,7 @@ public final class HttpConnection implements Peer.Protocol {
     SharedSession lastSession;
 
     private final Api api;
+    private final RequestDecoder decoder = new RequestDecoder(new HeaderLimit());
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
     private @Nullable HttpRequest head;
     private byte[] body = NOTHING;
@@ -66,8 +68,9 @@ public final class HttpConnection implements Peer.Protocol {
     }
 
     public static void serve(Peer peer, Api api) {
-        peer.speak(new HttpConnection(peer, api));
-        peer.channel().pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), peer);
+        var connection = new HttpConnection(peer, api);
+        peer.speak(connection);
+        peer.channel().pipeline().addLast(connection.decoder, new HttpResponseEncoder(), peer);
     }
 
     @Override
@@ -76,7 +79,7 @@ public final class HttpConnection implements Peer.Protocol {
             return;
         }
         if (part.decoderResult().isFailure()) {
-            refuseMalformed("its line, headers or chunks are malformed or too long");
+            refuseMalformed("its line, headers or chunks are malformed, too long or too many");
             return;
         }
         if (part instanceof HttpRequest request) {
@@ -92,7 +95,8 @@ public final class HttpConnection implements Peer.Protocol {
         for (Exchange first = exchanges.peek(); first != null && peer.isOpen(); first = exchanges.peek()) {
             if (!first.started && peer.channel().isWritable()) {
                 first.started = true;
-                api.query(first);
+                Exchange query = first;
+                peer.inShare(() -> api.query(query));
             }
             if (first.answer == null) {
                 break;
@@ -124,6 +128,11 @@ public final class HttpConnection implements Peer.Protocol {
     @Override
     public void onClosed() {
         exchanges.clear();
+    }
+
+    @Override
+    public int keptBytes() {
+        return decoder.keptBytes() + (head == null ? 0 : head.uri().length() + body.length);
     }
 
     void onAnswered(int length) {
@@ -162,13 +171,16 @@ public final class HttpConnection implements Peer.Protocol {
         if (exchanges.isEmpty() && api.upgrade(peer, request)) {
             return;
         }
-        if (peer.isStranger() && exchanges.size() >= MAX_PIPELINED_WITHOUT_KEY) {
+        Login login = api.loginOf(request);
+        if (peer.isStranger() && login == null && exchanges.size() >= MAX_PIPELINED_WITHOUT_KEY) {
             refuseAndEnd(HttpResponseStatus.BAD_REQUEST, "pipeline at most 16 requests without a key");
             return;
         }
-        var exchange = new Exchange(this, request);
+        var exchange = new Exchange(this, request, login, body.length);
         exchanges.add(exchange);
+        peer.hold(exchange.keptBytes);
         api.accept(exchange, body);
+        body = NOTHING;
         ending = exchange.endsConnection;
         if (!exchange.started || !hasRoom()) {
             peer.markDue();
@@ -201,7 +213,9 @@ public final class HttpConnection implements Peer.Protocol {
         if (!ending) {
             ending = true;
             head = null;
-            var exchange = new Exchange(this, new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+            var exchange =
+                    new Exchange(this, new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), null, 0);
+            peer.hold(exchange.keptBytes);
             exchange.started = true;
             exchange.endsConnection = true;
             exchanges.add(exchange);
@@ -210,7 +224,7 @@ public final class HttpConnection implements Peer.Protocol {
     }
 
     private void send(Exchange exchange, byte[] json) {
-        peer.hold(-json.length);
+        peer.hold(-json.length - exchange.keptBytes);
         HttpHeaders headers = exchange.headers
                 .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                 .addInt(HttpHeaderNames.CONTENT_LENGTH, json.length)

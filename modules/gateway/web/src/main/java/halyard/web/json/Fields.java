@@ -169,7 +169,7 @@ public final class Fields {
             return text;
         }
         BigDecimal value = new BigDecimal(text).stripTrailingZeros();
-        if (Math.abs(value.scale()) > MAX_DIGITS / 2) {
+        if (Math.abs((long) value.scale()) > MAX_DIGITS) {
             throw new BadRequest(field + " is too " + (value.scale() < 0 ? "large" : "fine"));
         }
         return value.toPlainString();

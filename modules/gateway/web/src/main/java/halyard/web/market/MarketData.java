@@ -2,8 +2,8 @@ package halyard.web.market;
 
 import halyard.adapter.OnDemandCore;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Instruments;
 import halyard.gateway.core.Login;
+import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import halyard.venue.Instrument;
@@ -17,6 +17,7 @@ import halyard.web.net.Allowance;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,11 @@ public final class MarketData {
     /** Each costs a replica a query. */
     private static final int STRANGERS_STATUSES_PER_SECOND = 50;
 
+    private static final int RETRY_MS = 100;
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Listing(int version, List<Integer> missingShards, byte[] json) {}
+
     private final OnDemandCore cores;
     private final int shardCount;
     private final Loop loop;
@@ -40,9 +46,8 @@ public final class MarketData {
     private final Allowance strangersBooks = new Allowance(STRANGERS_BOOKS_PER_SECOND);
     private final Allowance strangersStatuses = new Allowance(STRANGERS_STATUSES_PER_SECOND);
     private @Nullable StatusDesk statuses;
-    private byte[] listing = {};
-    private @Nullable Instruments listed;
-    private int listedVersion;
+    /** The latest for each core. */
+    private final Map<GatewayCore, Listing> listings = new WeakHashMap<>();
 
     public MarketData(OnDemandCore cores, int shardCount, Loop loop) {
         this.cores = cores;
@@ -50,15 +55,23 @@ public final class MarketData {
         this.loop = loop;
     }
 
-    public void instruments(Consumer<byte[]> answer) {
-        cores.usePatiently(core -> {
-            if (!core.instruments().equals(listed) || core.instruments().version() != listedVersion) {
-                listed = core.instruments();
-                listedVersion = listed.version();
-                listing = describe(listed.all()).finish();
-            }
-            answer.accept(listing);
-        });
+    /** Gives {@code answer} the encoded list, or rejects: a core that has heard no shard can't say that none is listed. */
+    public void instruments(GatewayCore core, Reply reply, Consumer<byte[]> answer) {
+        if (!core.hasListingsToTell()) {
+            reply.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
+            return;
+        }
+        int version = core.instruments().version();
+        List<Integer> missing = core.shardsOfUnknownListings();
+        Listing listing = listings.get(core);
+        if (listing == null || listing.version != version || !listing.missingShards.equals(missing)) {
+            listing = new Listing(
+                    version,
+                    missing,
+                    describe(core.instruments().all(), missing).finish());
+            listings.put(core, listing);
+        }
+        answer.accept(listing.json);
     }
 
     /** Throws {@link BadRequest} for what is wrong at first sight. */
@@ -130,7 +143,13 @@ public final class MarketData {
     }
 
     public JsonOut describe(List<Instrument> all) {
-        JsonOut out = JsonOut.of("instruments").array("instruments");
+        return describe(all, List.of());
+    }
+
+    private JsonOut describe(List<Instrument> all, List<Integer> missingShards) {
+        JsonOut out = JsonOut.of("instruments").array("missing_shards");
+        missingShards.forEach(shard -> out.object().integer("shard", shard).end());
+        out.end().array("instruments");
         for (Instrument instrument : all) {
             out.object()
                     .text("instrument", instrument.symbol())

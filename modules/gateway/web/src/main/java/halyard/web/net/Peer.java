@@ -1,11 +1,11 @@
 package halyard.web.net;
 
 import halyard.gateway.core.Expiry;
+import halyard.gateway.core.Login;
 import halyard.gateway.core.SocketQueue;
 import halyard.runtime.InputClock;
 import halyard.runtime.ReadGate;
 import halyard.runtime.Sockets;
-import halyard.venue.Firm;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,6 +14,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** One client's socket: its unsent bytes, its silence and its end. It is the last handler of the pipeline. */
@@ -34,24 +35,33 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         void onMalformed(DecoderException problem);
 
         void onClosed();
+
+        /** The memory that it holds for input that is not yet a whole message. */
+        int keptBytes();
     }
 
     private static final int LOW_MARK = 512 << 10;
     private static final int HIGH_MARK = 1 << 20;
     private static final int FLUSH_BYTES = 64 << 10;
     private static final int FIRST_GATHERING_BYTES = 2048;
+    private static final int BYTES_A_MESSAGE = 512;
     private static final long STALL_LIMIT_NS = 10_000_000_000L;
 
-    /** Whose key it showed first. */
+    /** The latest key that it showed of the firm that it counts for. */
     @Nullable
-    Firm firm;
+    Login login;
 
     private final Peers peers;
     private final SocketChannel channel;
     private final InputClock inputClock;
     private final ReadGate gate;
     private final SocketQueue queue = SocketQueue.ofText();
+    /** Messages, and failures to decode, that came while it could not handle them. They are those of one read. */
+    private final ArrayDeque<Object> unhandled = new ArrayDeque<>(0);
+
     private @Nullable Protocol protocol;
+    private boolean handling = true;
+    private boolean resuming;
     /** Bytes that have yet to enter the pipeline. */
     private @Nullable ByteBuf gathered;
 
@@ -88,15 +98,48 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** Whether it has yet to show a key. */
     public boolean isStranger() {
-        return firm == null;
+        return login == null;
+    }
+
+    /** The firm that it counts for, or 0. */
+    public int firm() {
+        return login == null ? 0 : login.firm().id();
     }
 
     /** Counts it as a firm's connection. Returns false if that firm, or the gateway, has too many. */
-    public boolean admit(Firm owner) {
-        if (firm == null && peers.admit(this, owner)) {
-            gate.setOwner(owner.id());
+    public boolean admit(Login shown) {
+        if (login == null && peers.admit(this, shown)) {
+            gate.setOwner(shown.firm().id());
+        } else if (firm() == shown.firm().id()) {
+            login = shown;
         }
-        return firm != null;
+        return login != null;
+    }
+
+    /** While it is off, the protocol is given no message, not even of those that have been read. */
+    public void setHandling(boolean on) {
+        handling = on;
+        setReading(on);
+        resumeSoon();
+    }
+
+    /** Runs a step at its firm's cost: now if that has time left in this turn, or else later unless it has closed. */
+    public void inShare(Runnable step) {
+        if (gate.isFree()) {
+            gate.charge(step);
+        } else {
+            gate.defer(() -> guard(step));
+        }
+    }
+
+    /** Runs a step of this connection from outside any core. A failure closes the connection. */
+    public void guard(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException failure) {
+            peers.recoverFrom(failure);
+            close();
+        }
     }
 
     public void setReading(boolean reading) {
@@ -150,10 +193,10 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Counts an answer that waits for its turn, or with a negative length, no longer does. */
+    /** Counts a request or answer that waits for its turn, or with a negative length, no longer does. */
     public void hold(int length) {
         held += length;
-        if (length > FLUSH_BYTES) {
+        if (length > 0) {
             recount();
         }
     }
@@ -174,11 +217,14 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         if (open) {
             open = false;
             passGathered();
-            peers.forget(this);
-            peers.addBacklog(-counted);
+            peers.addBacklog(this, -counted);
             counted = 0;
+            peers.forget(this);
+            while (!unhandled.isEmpty()) {
+                ReferenceCountUtil.release(unhandled.remove());
+            }
             Sockets.closeGently(channel);
-            peers.later(this::announceClosed);
+            peers.later(() -> guard(this::announceClosed));
         }
     }
 
@@ -188,13 +234,19 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         close();
     }
 
+    void onKeyRevoked() {
+        login = null;
+        gate.setNoOwner();
+    }
+
     long countedBacklog() {
         return counted;
     }
 
     void finishTurn() {
         if (open && protocol != null) {
-            protocol.onTurn();
+            Runnable turn = protocol::onTurn;
+            guard(() -> gate.charge(turn));
         }
         due = false;
         if (open) {
@@ -207,21 +259,23 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         if (open && peers.nowNs() - drainedNs > STALL_LIMIT_NS) {
             abort();
         } else if (open && protocol != null) {
-            protocol.onSweep();
+            guard(protocol::onSweep);
         }
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        try {
-            if (open && protocol != null) {
-                protocol.onMessage(message);
-            }
-        } catch (RuntimeException | Error failure) {
-            peers.fail(failure); // The core may be half-way through it.
-        } finally {
-            ReferenceCountUtil.release(message);
+        if (!open || (handling && unhandled.isEmpty() && gate.hasTime())) {
+            handle(message);
+        } else {
+            unhandled.add(message);
+            resumeSoon();
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        countInput();
     }
 
     @Override
@@ -240,9 +294,48 @@ public final class Peer extends ChannelInboundHandlerAdapter {
                 && protocol != null
                 && cause instanceof DecoderException problem
                 && !(cause.getCause() instanceof IOException)) {
-            protocol.onMalformed(problem);
+            channelRead(context, problem);
         } else if (open) {
             abort();
+        }
+    }
+
+    private void handle(Object message) {
+        try {
+            if (open && protocol != null && message instanceof DecoderException problem) {
+                protocol.onMalformed(problem);
+            } else if (open && protocol != null) {
+                protocol.onMessage(message);
+            }
+        } catch (RuntimeException failure) {
+            peers.recoverFrom(failure);
+            close();
+        } catch (Error failure) {
+            peers.fail(failure);
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    private void resumeSoon() {
+        if (handling && !resuming && !unhandled.isEmpty()) {
+            resuming = true;
+            gate.resume(this::resume);
+        }
+    }
+
+    private void resume() {
+        resuming = false;
+        while (handling && !unhandled.isEmpty() && gate.hasTime()) {
+            handle(unhandled.remove());
+        }
+        resumeSoon();
+        countInput();
+    }
+
+    private void countInput() {
+        if (open && protocol != null) {
+            gate.setKept(protocol.keptBytes() + (long) BYTES_A_MESSAGE * unhandled.size());
         }
     }
 
@@ -287,7 +380,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         if (now < counted || now == held) {
             drainedNs = peers.nowNs();
         }
-        peers.addBacklog(now - counted);
+        peers.addBacklog(this, now - counted);
         counted = now;
         peers.limitBacklog(this);
     }

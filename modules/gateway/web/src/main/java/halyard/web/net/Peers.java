@@ -1,22 +1,27 @@
 package halyard.web.net;
 
+import halyard.gateway.core.FairPlaces;
+import halyard.gateway.core.Login;
 import halyard.runtime.NettyLoop;
-import halyard.venue.Firm;
 import io.netty.channel.socket.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
 
 /** All the sockets of one port, and their common limits. */
 public final class Peers {
     private static final long SWEEP_NS = 500_000_000;
     private static final long PEER_BACKLOG = 64 << 20;
-    private static final long TOTAL_BACKLOG = 128 << 20;
-    private static final long STRANGERS_BACKLOG = TOTAL_BACKLOG / 4;
+    private static final long TOTAL_BACKLOG =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4);
 
     /** How many connections may be open: without a key, with one firm's keys, and with any. */
     public record Limits(int strangers, int perFirm, int members) {
@@ -30,11 +35,23 @@ public final class Peers {
 
     private final Set<Peer> members = new LinkedHashSet<>();
     private final Int2IntCounterMap countByFirm = new Int2IntCounterMap(0);
+    /** Strangers are firm 0. */
+    private final Map<Integer, Long> backlogByFirm = new HashMap<>();
+
+    private final FairPlaces places;
+    private final Consumer<RuntimeException> onFailure;
     private final ArrayDeque<Peer> due = new ArrayDeque<>();
     private long backlog;
     private long nextSweepNs;
 
     public Peers(NettyLoop loop, Limits limits) {
+        this(loop, limits, loop::fail);
+    }
+
+    /** {@code onFailure} hears the exception for which a connection is closed. */
+    public Peers(NettyLoop loop, Limits limits, Consumer<RuntimeException> onFailure) {
+        this.onFailure = onFailure;
+        places = new FairPlaces(limits.members());
         this.loop = loop;
         this.limits = limits;
     }
@@ -62,25 +79,53 @@ public final class Peers {
         return due.isEmpty() ? nextSweepNs : nowNs;
     }
 
+    /** Those whose key has gone become strangers, so they take none of the firm's places and have none of its limits. */
+    public void review(Predicate<Login> isValid) {
+        for (Peer peer : List.copyOf(members)) {
+            if (peer.login == null || isValid.test(peer.login)) {
+                continue;
+            }
+            if (strangers.size() >= limits.strangers()) {
+                peer.close();
+            } else {
+                forget(peer);
+                addBacklog(peer, -peer.countedBacklog());
+                peer.onKeyRevoked();
+                addBacklog(peer, peer.countedBacklog());
+                strangers.add(peer);
+            }
+        }
+    }
+
+    public void closeAll() {
+        List.copyOf(strangers).forEach(Peer::close);
+        List.copyOf(members).forEach(Peer::close);
+    }
+
     long nowNs() {
         return loop.nanoTime();
     }
 
-    boolean admit(Peer peer, Firm firm) {
-        if (!peer.isOpen() || members.size() >= limits.members() || countByFirm.get(firm.id()) >= limits.perFirm()) {
+    boolean admit(Peer peer, Login login) {
+        int firm = login.firm().id();
+        if (!peer.isOpen() || !places.hasRoomFor(firm) || countByFirm.get(firm) >= limits.perFirm()) {
             return false;
         }
         strangers.remove(peer);
         members.add(peer);
-        countByFirm.incrementAndGet(firm.id());
-        peer.firm = firm;
+        places.take(firm);
+        countByFirm.incrementAndGet(firm);
+        addBacklog(peer, -peer.countedBacklog());
+        peer.login = login;
+        addBacklog(peer, peer.countedBacklog());
         return true;
     }
 
     void forget(Peer peer) {
         strangers.remove(peer);
-        if (members.remove(peer) && peer.firm != null) {
-            countByFirm.decrementAndGet(peer.firm.id());
+        if (members.remove(peer)) {
+            places.release(peer.firm());
+            countByFirm.decrementAndGet(peer.firm());
         }
     }
 
@@ -88,21 +133,32 @@ public final class Peers {
         due.add(peer);
     }
 
-    void addBacklog(long bytes) {
-        backlog += bytes;
+    void addBacklog(Peer peer, long bytes) {
+        if (bytes != 0) {
+            backlog += bytes;
+            backlogByFirm.merge(peer.firm(), bytes, Long::sum);
+        }
     }
 
-    /** Past the total, whoever holds the most is dropped, and strangers go first. */
+    /** Past the total, the firm that holds the most loses its largest. So none is closed for what another holds. */
     void limitBacklog(Peer grown) {
         if (grown.countedBacklog() > PEER_BACKLOG) {
             grown.abort();
         }
         while (backlog > TOTAL_BACKLOG) {
-            boolean strangersFirst =
-                    strangers.stream().mapToLong(Peer::countedBacklog).sum() > STRANGERS_BACKLOG;
-            Collections.max(strangersFirst ? strangers : members, Comparator.comparingLong(Peer::countedBacklog))
-                    .abort();
+            int firm = Collections.max(backlogByFirm.entrySet(), Map.Entry.comparingByValue())
+                    .getKey();
+            (firm == 0 ? strangers : members)
+                    .stream()
+                            .filter(peer -> peer.firm() == firm)
+                            .max(Comparator.comparingLong(Peer::countedBacklog))
+                            .orElseThrow()
+                            .abort();
         }
+    }
+
+    void recoverFrom(RuntimeException failure) {
+        onFailure.accept(failure);
     }
 
     void later(Runnable task) {

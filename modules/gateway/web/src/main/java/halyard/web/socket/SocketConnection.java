@@ -10,16 +10,18 @@ import halyard.web.json.JsonOut;
 import halyard.web.json.Names;
 import halyard.web.json.Reports;
 import halyard.web.net.Peer;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,7 @@ final class SocketConnection implements Peer.Protocol {
     private static final long PING_AFTER_NS = 400_000_000;
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
     private static final int CONTROL_BYTES = 128;
+    private static final int MAX_CONTROLS_BEFORE_LOGON = 32;
     // A frame's head, from RFC 6455.
     private static final byte FINAL_TEXT = (byte) 0x81;
     private static final byte LENGTH_IN_SHORT = 126;
@@ -44,13 +47,19 @@ final class SocketConnection implements Peer.Protocol {
 
     private final SocketServer server;
     private final ByteBuffer head = ByteBuffer.allocate(2 + Long.BYTES);
-    /** What was read after the logon, while the core is still being built. After one such read, no more follow. */
+    /** What came after the logon, while the core is still being built. After one message, no more follow. */
     private final List<Early> early = new ArrayList<>();
 
+    private final FrameDecoder decoder;
+    /** The start of a message that comes in fragments. Each is copied, since one of a byte takes hundreds. */
+    private @Nullable ByteBuf fragments;
+
+    private int controlsBeforeLogon;
     private @Nullable Logon accepted;
     private @Nullable SocketSession session;
 
-    SocketConnection(SocketServer server, Peer peer) {
+    SocketConnection(SocketServer server, Peer peer, FrameDecoder decoder) {
+        this.decoder = decoder;
         this.server = server;
         this.peer = peer;
     }
@@ -80,8 +89,10 @@ final class SocketConnection implements Peer.Protocol {
         if (session != null) {
             peer.markHeard();
         }
-        if (message instanceof TextWebSocketFrame text) {
-            onText(ByteBufUtil.getBytes(text.content()));
+        if (message instanceof TextWebSocketFrame || message instanceof ContinuationWebSocketFrame) {
+            onFragment((WebSocketFrame) message);
+        } else if (accepted == null && ++controlsBeforeLogon > MAX_CONTROLS_BEFORE_LOGON) {
+            close(Closing.MALFORMED, "the first message must be a logon");
         } else if (message instanceof PingWebSocketFrame ping) {
             byte[] payload = ByteBufUtil.getBytes(ping.content());
             peer.write(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload)), CONTROL_BYTES);
@@ -109,8 +120,6 @@ final class SocketConnection implements Peer.Protocol {
         WebSocketCloseStatus status = WebSocketCloseStatus.PROTOCOL_ERROR;
         if (problem instanceof CorruptedWebSocketFrameException corrupted) {
             status = corrupted.closeStatus();
-        } else if (problem instanceof TooLongFrameException) {
-            status = WebSocketCloseStatus.MESSAGE_TOO_BIG;
         }
         close(Closing.MALFORMED, status, Objects.requireNonNullElse(problem.getMessage(), status.reasonText()));
     }
@@ -119,6 +128,29 @@ final class SocketConnection implements Peer.Protocol {
     public void onClosed() {
         if (session != null) {
             session.close();
+        }
+    }
+
+    @Override
+    public int keptBytes() {
+        return decoder.keptBytes() + (fragments == null ? 0 : fragments.capacity());
+    }
+
+    /** The decoder has checked that a continuation continues something. */
+    private void onFragment(WebSocketFrame frame) {
+        if (fragments == null && frame.isFinalFragment()) {
+            onText(ByteBufUtil.getBytes(frame.content()));
+            return;
+        }
+        ByteBuf whole = fragments == null ? Unpooled.buffer() : fragments;
+        fragments = frame.isFinalFragment() ? null : whole;
+        if (whole.readableBytes() + frame.content().readableBytes() > SocketServer.MAX_MESSAGE_BYTES) {
+            close(Closing.MALFORMED, WebSocketCloseStatus.MESSAGE_TOO_BIG, "a message may have 64 KiB");
+            return;
+        }
+        whole.writeBytes(frame.content());
+        if (frame.isFinalFragment()) {
+            onText(ByteBufUtil.getBytes(whole));
         }
     }
 
@@ -131,7 +163,7 @@ final class SocketConnection implements Peer.Protocol {
             early.add(new Early(json, peer.expiryNs()));
             if (early.size() == 1) {
                 // It may be an action, whose time is running.
-                peer.setReading(false);
+                peer.setHandling(false);
                 server.cores.use(this::finishLogon);
             }
         } else {
@@ -153,7 +185,7 @@ final class SocketConnection implements Peer.Protocol {
         }
         if (problem != null) {
             close(Closing.BAD_CURSOR, problem);
-        } else if (!peer.admit(login.firm())) {
+        } else if (!peer.admit(login)) {
             close(Closing.UNAVAILABLE, "this gateway has all the connections that it takes");
         } else {
             accepted = logon;
@@ -178,7 +210,7 @@ final class SocketConnection implements Peer.Protocol {
             session.onRequest(each.json, each.expiresNs);
         }
         early.clear();
-        peer.setReading(true);
+        peer.setHandling(true);
     }
 
     private @Nullable Login authenticate(Logon logon) {

@@ -6,19 +6,18 @@ import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
 import halyard.web.orders.Chains;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 
 /** Turns HTTP connections into WebSockets, and holds what those share. */
 public final class SocketServer {
-    private static final int MAX_MESSAGE_BYTES = 64 << 10;
+    static final int MAX_MESSAGE_BYTES = 64 << 10;
     private static final WebSocketDecoderConfig DECODING = WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(MAX_MESSAGE_BYTES)
             .closeOnProtocolViolation(false) // The client is told why first.
@@ -52,17 +51,19 @@ public final class SocketServer {
                 Unpooled.EMPTY_BUFFER,
                 request.headers(),
                 EmptyHttpHeaders.INSTANCE);
+        var decoder = new FrameDecoder(DECODING);
+        var handshaker = new WebSocketServerHandshaker13(request.uri(), null, DECODING) {
+            @Override
+            protected WebSocketFrameDecoder newWebsocketDecoder() {
+                return decoder;
+            }
+        };
         try {
-            new WebSocketServerHandshaker13(request.uri(), null, DECODING).handshake(peer.channel(), whole);
+            handshaker.handshake(peer.channel(), whole);
         } catch (WebSocketHandshakeException e) {
             return false;
         }
-        ChannelPipeline pipeline = peer.channel().pipeline();
-        if (pipeline.context(peer) != null) {
-            String last = pipeline.context(peer).name();
-            pipeline.addBefore(last, null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
-        }
-        peer.speak(new SocketConnection(this, peer));
+        peer.speak(new SocketConnection(this, peer, decoder));
         return true;
     }
 }
