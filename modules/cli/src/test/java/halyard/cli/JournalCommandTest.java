@@ -11,6 +11,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -105,7 +106,7 @@ class JournalCommandTest {
         assertStale("is behind", "book", west, "--instrument", "I0001");
         assertThat(folder.resolve("backup")).doesNotExist();
         assertThat(journal("trades", west, "--as-is").succeeds()).hasLineCount(2);
-        assertThat(journal("trades", west, "--to", "2020-01-01").succeeds()).hasLineCount(1);
+        assertStale("is behind", "trades", west, "--to", "2020-01-01"); // A later primary's clock may be behind.
         Path north = cluster.resolve("data/north-engine");
         assertThat(journal("trades", north, "--venue", venueFile).succeeds()).hasLineCount(3);
 
@@ -114,6 +115,7 @@ class JournalCommandTest {
         assertThat(journal("trades", north).succeeds()).hasLineCount(3);
         assertStale("may be behind", "trades", west, "--venue", venueFile);
         assertThat(journal("verify", west, "--venue", venueFile).err()).contains("may be behind");
+        assertStale("may be behind", "backup", north, "--venue", venueFile, "--to", folder.resolve("backup"));
     }
 
     @Test
@@ -147,6 +149,38 @@ class JournalCommandTest {
         assertStale("no longer gives", "trades", old);
         assertStale("no longer gives", "backup", old, "--to", folder.resolve("backup"));
         journal("verify", old, "--shard", 0).succeeds();
+    }
+
+    @Test
+    void aBackupHasEveryShardOfItsEngineAndTheLiveVenueFileOrItFails() throws IOException {
+        Path cluster = folder.resolve("cluster");
+        Path venueFile = cluster.resolve("venue.toml");
+        Path west = cluster.resolve("data/west-engine");
+        Object basePort = Objects.requireNonNull(
+                new ClusterPlan(2, null, null, null).onFreePorts().basePort());
+        Run.of("up", "--dir", cluster, "--shards", 2, "--base-port", basePort).succeeds();
+        Path monday = folder.resolve("monday");
+        journal("backup", west, "--to", monday).succeeds();
+        Run.of("key", "add", "firm-1", "--dir", cluster, "--out", folder.resolve("key"))
+                .succeeds();
+        Run.of("down", "--dir", cluster).succeeds();
+
+        // What a restore leaves behind.
+        Files.copy(monday.resolve("venue.toml"), west.resolve("venue.toml"));
+        journal("backup", west, "--to", folder.resolve("tuesday")).succeeds();
+        assertThat(folder.resolve("tuesday/venue.toml")).hasSameTextualContentAs(venueFile);
+        Path elsewhere = Files.move(west, folder.resolve("elsewhere"));
+        Path never = folder.resolve("never");
+        journal("backup", elsewhere, "--as-is", "--to", never).failsWith("give the venue file");
+
+        Files.move(elsewhere.resolve("shard-1"), folder.resolve("lost"));
+        journal("backup", elsewhere, "--venue", venueFile, "--as-is", "--to", never)
+                .failsWith("shard-1: the folder is missing");
+        Files.move(elsewhere, west);
+        journal("backup", west, "--to", never).failsWith("shard-1: the folder is missing");
+        assertThat(never).doesNotExist();
+        Files.move(monday.resolve("shard-0"), folder.resolve("lost-too"));
+        assertThat(List.of(journal("verify", west), journal("verify", monday))).allMatch(run -> run.status() == 3);
     }
 
     private void trade(Path cluster, String name) throws IOException {

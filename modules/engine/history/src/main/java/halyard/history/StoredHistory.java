@@ -3,6 +3,7 @@ package halyard.history;
 import halyard.events.EventBlock;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,11 @@ public final class StoredHistory implements AutoCloseable {
     /** Whether an emptied replica had yet to fetch this offset from its peers when this was opened. */
     public boolean isStillToFetch(long offset) {
         return missing != null && missing.includes(offset);
+    }
+
+    /** Whether there was any such offset. */
+    public boolean hasEventsToFetch() {
+        return missing != null && missing.length() > 0;
     }
 
     /** Where the files ended at the last {@link #refresh}, which may be inside a block. */
@@ -163,16 +169,36 @@ public final class StoredHistory implements AutoCloseable {
         }
     }
 
+    /** The archive's files that are damaged or missing. {@link #find} doesn't miss blocks that were recalled from them. */
+    public List<String> badArchivedFiles() {
+        List<String> bad = new ArrayList<>();
+        for (Stub stub : stubs()) {
+            try {
+                var check = new ArchiveCheck(folder, stub, stub.nameInArchive());
+                while (!check.step(SETTINGS.chunkBytes())) {}
+            } catch (UncheckedIOException e) {
+                bad.add(Archive.PATH + stub.nameInArchive());
+            }
+        }
+        return bad;
+    }
+
     /** How much of the log has moved to the archive. */
     public long archivedBytes() {
-        long bytes = 0;
+        return stubs().stream().mapToLong(stub -> stub.end() - stub.start()).sum();
+    }
+
+    private List<Stub> stubs() {
+        List<Stub> stubs = new ArrayList<>();
         for (int index = 0; index < segments.count(); index++) {
             DiskFile file = segments.open(segments.start(index));
             Stub stub = segments.stubOf(segments.start(index), file);
-            bytes += stub == null ? 0 : stub.end() - stub.start();
             folder.close(file);
+            if (stub != null) {
+                stubs.add(stub);
+            }
         }
-        return bytes;
+        return stubs;
     }
 
     /** Where each file of the log starts. */

@@ -80,6 +80,9 @@ public final class Backup {
     }
 
     private static Verifier.Report copy(Replica original, Path dataFolder) {
+        if (original.ask(StoredHistory::hasEventsToFetch)) {
+            throw new UnfetchedException(original);
+        }
         try (var from = new ReadOnlyDisk(original.folder())) {
             var backup = new Backup(original, from, dataFolder.resolve("shard-" + original.shard()));
             backup.copyHistory(Replay.retrying(backup::copyJournal));

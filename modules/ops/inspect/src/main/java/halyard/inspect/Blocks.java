@@ -1,9 +1,13 @@
 package halyard.inspect;
 
 import halyard.events.EventBlock;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
 import halyard.history.StoredHistory;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * again from the journal.
  */
 final class Blocks implements AutoCloseable {
+    private static final int TRIES_FOR_FILLS = 10;
+    private static final long PAUSE_NS = 100_000_000;
+
     private final Replica replica;
     private final ReadOnlyDisk disk;
     private final StoredHistory history;
@@ -20,6 +27,7 @@ final class Blocks implements AutoCloseable {
     private int block;
     private long nextOffset;
     private long reached;
+    private boolean endsInDoubt;
 
     /** Starts at a block's offset. {@code notes} hears of what is left out at the end. */
     Blocks(Replica replica, long offset, Consumer<String> notes) {
@@ -42,15 +50,45 @@ final class Blocks implements AutoCloseable {
     }
 
     static String describeDamage(StoredHistory history, long offset) {
-        if (history.isStillToFetch(offset)) {
-            return "nothing is damaged, but the replica has yet to fetch its events from offset " + offset;
-        }
         return "history/" + history.fileNameOf(offset) + " is damaged or missing: no intact block at offset " + offset;
     }
 
     /** Throws {@link DamageException} rather than skip a block, or end early. */
     boolean next() {
-        boolean found = findInHistory() || Replay.retrying(this::findNearEnd);
+        return advanceIf(findInHistory() ? isInJournalAsRead() : Replay.retrying(this::findNearEnd));
+    }
+
+    /** The same for a caller that has read all of the last block, and must not be left among an action's fills. */
+    boolean nextAfter(EventReader last) {
+        boolean amongFills = last.kind != EventKind.EPOCH_START && !last.endsGroup;
+        for (int tries = 1; !next(); tries++) {
+            if (!amongFills) {
+                return false;
+            }
+            if (tries == TRIES_FOR_FILLS) {
+                throw replica.damage("it ends among the fills of position " + last.position + "; read another replica");
+            }
+            // A running replica may have matched a batch that its own disk had yet to take.
+            LockSupport.parkNanos(PAUSE_NS);
+            closeReplay();
+        }
+        return true;
+    }
+
+    /**
+     * Once {@link #next} has ended, goes on through the batches that the folder doesn't show to be final. They may have
+     * been acked, and may never have been.
+     */
+    boolean nextUnconfirmed() {
+        Replay tail = replay;
+        if (!endsInDoubt || tail == null) {
+            return false;
+        }
+        while (nextOffset >= tail.state.historyOffset() && tail.next()) {}
+        return advanceIf(findInLastBatch(tail));
+    }
+
+    private boolean advanceIf(boolean found) {
         if (found) {
             nextOffset += length();
             reached = lastCompletePosition();
@@ -91,6 +129,11 @@ final class Blocks implements AutoCloseable {
         return EventBlock.checksum(buffer, block);
     }
 
+    boolean hasSameBlockAs(Blocks other) {
+        return new UnsafeBuffer(buffer, block, length())
+                .equals(new UnsafeBuffer(other.buffer, other.block, other.length()));
+    }
+
     @Override
     public void close() {
         closeReplay();
@@ -103,20 +146,35 @@ final class Blocks implements AutoCloseable {
         return block >= 0;
     }
 
+    /** A history that was looked at after the journal may go further, and then end anywhere, even among fills. */
+    private boolean isInJournalAsRead() {
+        return replay == null || reached < replay.lastPosition() || EventBlock.continuesGroup(buffer, block);
+    }
+
     private boolean findNearEnd() {
         try {
             if (replay == null) {
                 replay = new Replay(replica);
                 history.refresh(); // A running replica's checkpoint may have passed the end that was seen before.
             }
-            return findInHistory() || findWith(replay);
+            return findInHistory() ? isInJournalAsRead() : findWith(replay);
         } catch (Replay.OvertakenException e) {
             closeReplay();
             throw e;
         }
     }
 
+    private boolean findInLastBatch(Replay tail) {
+        long batchStart = tail.state.historyOffset() - tail.length();
+        buffer = tail.blocks();
+        block = (int) (nextOffset - batchStart);
+        return nextOffset >= batchStart && nextOffset < tail.state.historyOffset();
+    }
+
     private boolean findWith(Replay tail) {
+        if (history.isStillToFetch(nextOffset)) {
+            throw new UnfetchedException(replica);
+        }
         reached = nextOffset == tail.state.historyOffset() ? tail.state.position() : reached;
         if (reached >= tail.lastActionPosition() && history.endsWithinBlock(nextOffset)) {
             return false;
@@ -124,18 +182,16 @@ final class Blocks implements AutoCloseable {
         while (nextOffset >= tail.state.historyOffset() && tail.isNextFinal(history.end())) {
             tail.next();
         }
-        long batchStart = tail.state.historyOffset() - tail.length();
-        if (nextOffset >= batchStart && nextOffset < tail.state.historyOffset()) {
-            buffer = tail.blocks();
-            block = (int) (nextOffset - batchStart);
+        if (findInLastBatch(tail)) {
             return true;
         }
-        if (nextOffset < batchStart || !history.endsWithinBlock(nextOffset)) {
+        if (nextOffset < tail.state.historyOffset() || !history.endsWithinBlock(nextOffset)) {
             throw replica.damage(describeDamage(history, nextOffset));
         }
-        if (Math.max(reached, tail.state.position()) < tail.lastActionPosition()) {
+        endsInDoubt = Math.max(reached, tail.state.position()) < tail.lastActionPosition();
+        if (endsInDoubt) {
             notes.accept(replica + ": the journal's last actions are left out, since this folder doesn't show yet that"
-                    + " they are final");
+                    + " they are final; 'trades --unconfirmed' lists their trades");
         }
         return false;
     }

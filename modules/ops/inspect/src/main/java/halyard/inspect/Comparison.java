@@ -1,12 +1,12 @@
 package halyard.inspect;
 
 import halyard.engine.StoredState;
+import halyard.orders.Era;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,25 @@ import org.jspecify.annotations.Nullable;
  */
 public record Comparison(
         List<Replica> replicas, List<Long> ends, @Nullable String difference) {
-    /** Compares every byte of their events. One that only ends sooner is behind, not different. */
+    /** Where a replica's present block is from. */
+    private enum Part {
+        FINAL,
+        UNCONFIRMED,
+        ENDED;
+
+        /** Moves on to the next block. */
+        Part after(Blocks blocks) {
+            if (this == FINAL && blocks.next()) {
+                return FINAL;
+            }
+            return this != ENDED && blocks.nextUnconfirmed() ? UNCONFIRMED : ENDED;
+        }
+    }
+
+    /**
+     * Compares every byte of their events. One that only ends sooner is behind, not different, unless its journal has
+     * further actions that a 'halyard resume' has put others in place of.
+     */
     public static Comparison of(List<Replica> replicas) {
         List<Blocks> all = new ArrayList<>();
         try {
@@ -47,42 +65,45 @@ public record Comparison(
 
     private static Comparison compare(List<Replica> replicas, List<Blocks> all) {
         Long[] ends = Collections.nCopies(all.size(), 0L).toArray(Long[]::new);
-        boolean[] ended = new boolean[all.size()];
-        var views = new UnsafeBuffer[all.size()];
-        Arrays.setAll(views, unused -> new UnsafeBuffer(0, 0));
-        for (int first = 0; first >= 0; ) {
-            first = -1;
+        Part[] parts = Collections.nCopies(all.size(), Part.FINAL).toArray(Part[]::new);
+        while (true) {
+            Arrays.setAll(parts, i -> parts[i].after(all.get(i)));
+            int first = Arrays.asList(parts).indexOf(Part.FINAL);
+            if (first < 0) {
+                return new Comparison(replicas, List.of(ends), null);
+            }
             boolean same = true;
             for (int i = 0; i < all.size(); i++) {
                 Blocks blocks = all.get(i);
-                ended[i] = ended[i] || !blocks.next();
-                if (!ended[i]) {
-                    first = first < 0 ? i : first;
-                    views[i].wrap(blocks.buffer(), blocks.block(), blocks.length());
-                    same &= i == first || views[i].equals(views[first]);
+                boolean differs = i != first && parts[i] != Part.ENDED && !blocks.hasSameBlockAs(all.get(first));
+                if (parts[i] == Part.FINAL) {
                     ends[i] = blocks.lastCompletePosition();
+                } else if (differs
+                        && Era.of(blocks.epoch()) >= Era.of(all.get(first).epoch())) {
+                    parts[i] = Part.ENDED; // An ordinary takeover gives up only what was never acked.
                 }
+                same &= !differs || parts[i] == Part.ENDED;
             }
             if (!same) {
-                return new Comparison(replicas, List.of(ends), describe(replicas, all, ended));
+                return new Comparison(replicas, List.of(ends), describe(replicas, all, parts));
             }
         }
-        return new Comparison(replicas, List.of(ends), null);
     }
 
-    private static String describe(List<Replica> replicas, List<Blocks> all, boolean[] ended) {
+    private static String describe(List<Replica> replicas, List<Blocks> all, Part[] parts) {
         var sides = new StringJoiner("; ");
         long position = 0;
         for (int i = 0; i < all.size(); i++) {
-            if (!ended[i]) {
+            if (parts[i] != Part.ENDED) {
                 Blocks blocks = all.get(i);
                 position = blocks.position();
-                sides.add("%s has block %08x of epoch %d, stamped %s"
+                sides.add("%s has block %08x of epoch %d, stamped %s%s"
                         .formatted(
                                 nameOf(replicas, i),
                                 blocks.checksum(),
                                 blocks.epoch(),
-                                Cells.time(blocks.timeMicros())));
+                                Cells.time(blocks.timeMicros()),
+                                parts[i] == Part.FINAL ? "" : ", which is unconfirmed but may have been acked"));
             }
         }
         return "from position " + position + ": " + sides;

@@ -28,6 +28,7 @@ public final class ControlExport {
     private String operator = "";
     private int signedSettings;
     private long count;
+    private boolean seedHasBegun;
 
     public ControlExport(Names names, Writer out, Consumer<String> notes) {
         this.names = names;
@@ -41,6 +42,7 @@ public final class ControlExport {
 
     /** Writes the changes that are stamped from {@code fromMicros} and before {@code toMicros}. */
     public void write(Replica replica, long fromMicros, long toMicros) throws IOException {
+        seedHasBegun = false;
         try (var blocks = Blocks.near(replica, 1, notes)) {
             while (blocks.next()) {
                 event.wrapBlock(blocks.buffer(), blocks.block());
@@ -65,8 +67,10 @@ public final class ControlExport {
         } else if (control instanceof Setting setting && !(setting instanceof Setting.Guard)) {
             boolean signed = signedSettings > 0;
             signedSettings -= signed ? 1 : 0;
-            // Unsigned definitions come from a venue file. Other unsigned settings are those that 0.1.0 stored.
-            if (wanted && (signed || !(setting instanceof Setting.Definition))) {
+            // A venue file's definitions are unsigned, and begin with its firms. So was all that 0.1.0's operators
+            // gave.
+            seedHasBegun |= setting instanceof Setting.Accounts || setting instanceof Setting.Seeded;
+            if (wanted && (signed || !seedHasBegun || !(setting instanceof Setting.Definition))) {
                 writeRow(signed ? operator : "", describe(setting), shard);
             }
         }
@@ -109,7 +113,7 @@ public final class ControlExport {
     }
 
     private String describeLimits(Setting.Limits limits) {
-        Instrument instrument = names.instrument(limits.instrument());
+        Instrument instrument = instrumentOf(limits);
         Setting.Limits widest = Setting.Limits.widest(limits.instrument());
         return "max-quantity=" + format(instrument.lot(), limits.maxQuantity(), widest.maxQuantity())
                 + " min-price=" + format(instrument.tick(), limits.minPrice(), widest.minPrice())
@@ -121,7 +125,13 @@ public final class ControlExport {
     }
 
     private String symbolOf(Setting setting) {
-        return Cells.text(names.instrument(setting.subject()).symbol());
+        return Cells.text(instrumentOf(setting).symbol());
+    }
+
+    /** Earlier releases took settings for an instrument that was never listed. It is shown by ID, in ticks and lots. */
+    private Instrument instrumentOf(Setting setting) {
+        return names.find(setting.subject())
+                .orElseGet(() -> new Instrument(setting.subject(), "unlisted-" + setting.subject()));
     }
 
     private String firmOf(Setting setting) {

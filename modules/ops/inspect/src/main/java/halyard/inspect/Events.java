@@ -58,7 +58,7 @@ final class Events implements AutoCloseable {
                     return true;
                 }
             }
-            if (hasEndedEarly() || blocks.nextOffset() >= endOffset || !blocks.next()) {
+            if (hasEndedEarly() || blocks.nextOffset() >= endOffset || !blocks.nextAfter(event)) {
                 return false;
             }
             event.wrapBlock(blocks.buffer(), blocks.block());

@@ -22,9 +22,9 @@ public final class Freshness {
     /**
      * What a running replica has said of itself.
      *
-     * @param hasPrimary whether it is the primary, or hears one
+     * @param isFresh whether a peer has just confirmed that all that was acked lies at or before the position
      */
-    public record Word(Site site, int era, long position, boolean hasPrimary) {}
+    public record Word(Site site, int era, long position, boolean isFresh) {}
 
     /** A running replica writes its history up to a second late. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -33,26 +33,24 @@ public final class Freshness {
     private static final Verdict CURRENT = new Verdict(Standing.CURRENT, "");
 
     private final Replica replica;
-    private final long neededUntilMicros;
     private final long giveUpNs = System.nanoTime() + PATIENCE.toNanos();
 
-    /** What is stamped from {@code neededUntilMicros} on may be missing. */
-    public Freshness(Replica replica, long neededUntilMicros) {
+    /** No time that the folder has reached is enough by itself, since times may step back at a takeover. */
+    public Freshness(Replica replica) {
         this.replica = replica;
-        this.neededUntilMicros = neededUntilMicros;
     }
 
-    /** By the word of the shard's running replicas, and unless one of them has a primary, by its other folders too. */
+    /** By the word of the shard's running replicas, and unless one of them is fresh, by its other folders too. */
     public Verdict judge(List<Word> words, List<Replica> otherFolders) {
         Word furthest = words.stream()
                 .max(Comparator.comparingInt(Word::era)
                         .thenComparingLong(Word::position)
-                        .thenComparing(Word::hasPrimary))
+                        .thenComparing(Word::isFresh))
                 .orElse(null);
         if (furthest != null && !reaches(furthest.era, furthest.position)) {
             return behind("the running replica in " + furthest.site, furthest.era, furthest.position);
         }
-        if (furthest != null && words.stream().anyMatch(word -> word.hasPrimary && word.era == furthest.era)) {
+        if (furthest != null && words.stream().anyMatch(word -> word.isFresh && word.era == furthest.era)) {
             return CURRENT;
         }
         Set<Site> heard = EnumSet.of(replica.site());
@@ -74,7 +72,7 @@ public final class Freshness {
             }
         }
         boolean allHeard = heard.size() == Site.values().length;
-        if (own.timeMicros() >= neededUntilMicros || (allHeard && !inDoubt)) {
+        if (allHeard && !inDoubt) {
             return CURRENT;
         }
         if (allHeard) {
@@ -82,15 +80,16 @@ public final class Freshness {
         }
         return words.isEmpty()
                 ? unknown("no running replica has answered, and the other sites' folders are not at hand")
-                : new Verdict(Standing.BEHIND, replica + " may be behind: the replicas in reach hear no primary");
+                : new Verdict(
+                        Standing.BEHIND,
+                        replica + " may be behind: the replicas in reach hear no primary, or lag behind it");
     }
 
     private boolean reaches(int era, long position) {
         while (true) {
             boolean isLastTry = System.nanoTime() >= giveUpNs;
             Reach reach = Reach.of(replica, position);
-            boolean farEnough = reach.position() >= position || reach.timeMicros() >= neededUntilMicros;
-            if (reach.era() > era || (reach.era() == era && farEnough)) {
+            if (reach.era() > era || (reach.era() == era && reach.position() >= position)) {
                 return true;
             }
             if (isLastTry) {

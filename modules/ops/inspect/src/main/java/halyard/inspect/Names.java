@@ -56,16 +56,16 @@ public final class Names {
 
     /** Throws rather than guess a tick and a lot. */
     Instrument instrument(int id) {
+        return find(id).orElseThrow(() -> new IllegalArgumentException(
+                "instrument " + id + " has traded, but neither the journal nor the venue file gives its"
+                        + " symbol, tick and lot; use a venue file that does"));
+    }
+
+    Optional<Instrument> find(int id) {
         if (!instruments.containsKey(id)) {
             read(Sharding.shardOf(id, venue.shardCount()));
         }
-        Instrument instrument = instruments.get(id);
-        if (instrument == null) {
-            throw new IllegalArgumentException(
-                    "instrument " + id + " has traded, but neither the journal nor the venue file gives its"
-                            + " symbol, tick and lot; use a venue file that does");
-        }
-        return instrument;
+        return Optional.ofNullable(instruments.get(id));
     }
 
     /** The name of a session's firm as a cell, or its number if it left the venue file before the journal was seeded. */

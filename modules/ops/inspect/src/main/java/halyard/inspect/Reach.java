@@ -10,17 +10,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * @param endsInDoubt whether its journal has further actions, which it doesn't show to be final
  */
-record Reach(int era, long position, long timeMicros, boolean endsInDoubt) {
+record Reach(int era, long position, boolean endsInDoubt) {
     /** Reads no further than a position, so that it ends beside a busy replica too. */
     static Reach of(Replica replica, long enough) {
         var inDoubt = new AtomicBoolean();
-        var reach = new Reach(0, 0, 0, false);
+        var reach = new Reach(0, 0, false);
         try (var blocks = Blocks.near(replica, enough, note -> inDoubt.set(true))) {
             while (reach.position < enough && blocks.next()) {
-                reach = new Reach(Era.of(blocks.epoch()), blocks.lastCompletePosition(), blocks.timeMicros(), false);
+                reach = new Reach(Era.of(blocks.epoch()), blocks.lastCompletePosition(), false);
             }
         }
-        return new Reach(reach.era, reach.position, reach.timeMicros, inDoubt.get());
+        return new Reach(reach.era, reach.position, inDoubt.get());
     }
 
     /** Whether a replica has more than start records after a position. Engines that stop in turn leave some of those. */

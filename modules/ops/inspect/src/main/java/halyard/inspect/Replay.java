@@ -32,6 +32,7 @@ final class Replay implements AutoCloseable {
     private int length;
     private long knownFinal;
     private long lastActionPosition;
+    private long lastPosition;
     private long end;
 
     /** Throws {@link DamageException} for a damaged checkpoint, or a journal that ends before what was synced. */
@@ -78,6 +79,11 @@ final class Replay implements AutoCloseable {
         return lastActionPosition;
     }
 
+    /** The position of the journal's last entry, or else the checkpoint's. */
+    long lastPosition() {
+        return lastPosition;
+    }
+
     /** Matches the next batch, if there is one. Its blocks are then the first {@link #length} bytes of {@link #blocks}. */
     boolean next() {
         length = 0;
@@ -108,11 +114,12 @@ final class Replay implements AutoCloseable {
         journal.seek(state.anchor());
         end = state.anchor().offset();
         lastActionPosition = state.position();
-        for (long position = state.position(); readBatch(); ) {
-            position += state.positionsIn(journal.buffer(), journal.batch());
+        for (lastPosition = state.position(); readBatch(); ) {
+            lastPosition += state.positionsIn(journal.buffer(), journal.batch());
             knownFinal = Math.max(knownFinal, Batch.finalWhenStamped(journal.buffer(), journal.batch(), end));
             end = journal.end().offset();
-            lastActionPosition = Batch.isStartRecord(journal.buffer(), journal.batch()) ? lastActionPosition : position;
+            lastActionPosition =
+                    Batch.isStartRecord(journal.buffer(), journal.batch()) ? lastActionPosition : lastPosition;
         }
         if (end < journal.syncedAtLeast()) {
             if (!checkpointStamp.equals(replica.checkpointStamp())) {

@@ -41,8 +41,16 @@ public record Replica(Path folder, ReplicaIdentity owner) {
 
     /** Whether {@link Backup} made it. Nobody takes one of those for the present state. */
     public boolean isBackup() {
+        return askJournal(StoredJournal::isCopy);
+    }
+
+    boolean isIncomplete() {
+        return askJournal(StoredJournal::isIncomplete);
+    }
+
+    <T> T askJournal(Function<StoredJournal, T> question) {
         try (var disk = new ReadOnlyDisk(folder)) {
-            return new StoredJournal(disk.journal(), disk.nodeFolder(), owner).isCopy();
+            return question.apply(new StoredJournal(disk.journal(), disk.nodeFolder(), owner));
         }
     }
 

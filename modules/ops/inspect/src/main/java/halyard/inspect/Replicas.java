@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -44,7 +45,7 @@ public final class Replicas {
         this.site = site;
     }
 
-    /** Adds an engine's data folder, or one shard's folder in it. */
+    /** Adds an engine's data folder, which must have each of that engine's shards, or one shard's folder in it. */
     public void add(Path folder) {
         if (!Files.isDirectory(folder)) {
             throw new IllegalArgumentException(
@@ -54,7 +55,15 @@ public final class Replicas {
         if (shardFolders.isEmpty()) {
             throw new IllegalArgumentException(folder + " holds no replica: it has no shard-N folder and no journal");
         }
+        int known = found.size();
         shardFolders.forEach(each -> addShard(each, null));
+        if (!shardFolders.contains(folder)) {
+            enginesOf(folder, List.copyOf(found.subList(known, found.size())))
+                    .flatMap(engine -> engine.shards().stream())
+                    .map(shard -> folder.resolve("shard-" + shard))
+                    .filter(expected -> !shardFolders.contains(expected))
+                    .forEach(missing -> addShard(missing, null));
+        }
     }
 
     /** Adds the data folder of an engine, which must have each of that engine's shards. */
@@ -68,6 +77,11 @@ public final class Replicas {
     public List<Replica> all() {
         if (found.isEmpty() && unreadable.isEmpty()) {
             throw new IllegalArgumentException("no replica there is of that shard and site");
+        }
+        for (int shard : shards) {
+            if (unreadable.isEmpty() && found.stream().noneMatch(replica -> replica.shard() == shard)) {
+                throw new IllegalArgumentException("no replica there is of shard " + shard);
+            }
         }
         return found.stream()
                 .sorted(Comparator.comparingInt(Replica::shard).thenComparing(Replica::site))
@@ -100,6 +114,19 @@ public final class Replicas {
                         ? new IllegalArgumentException(
                                 "shard " + shard + " is needed, and is not among the folders and shards given")
                         : unreadable.get(0));
+    }
+
+    /** The engine that a data folder is named after, or else those that the venue file gives its replicas to. */
+    private Stream<EngineNode> enginesOf(Path folder, List<Replica> inside) {
+        List<EngineNode> engines = venue == null ? List.of() : venue.engines();
+        Predicate<EngineNode> named =
+                engine -> folder.toAbsolutePath().normalize().endsWith(engine.name());
+        Predicate<EngineNode> owns = engine -> inside.stream()
+                .anyMatch(replica ->
+                        replica.site() == engine.site() && engine.shards().contains(replica.shard()));
+        return engines.stream()
+                .filter(engines.stream().anyMatch(named) ? named : owns)
+                .filter(engine -> site == null || site == engine.site());
     }
 
     private void addShard(Path folder, @Nullable Site expectedSite) {
@@ -149,11 +176,7 @@ public final class Replicas {
     }
 
     private static Reach reach(Replica replica) {
-        try (var disk = new ReadOnlyDisk(replica.folder())) {
-            return new Reach(
-                    Era.of(new StoredJournal(disk.journal(), disk.nodeFolder(), replica.owner()).incarnation()),
-                    replica.ask(StoredHistory::end));
-        }
+        return new Reach(Era.of(replica.askJournal(StoredJournal::incarnation)), replica.ask(StoredHistory::end));
     }
 
     private static boolean holdsReplica(Path folder) {

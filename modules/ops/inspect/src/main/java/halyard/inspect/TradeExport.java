@@ -48,31 +48,48 @@ public final class TradeExport {
 
     /** Writes a shard's trades after a mark, and returns the mark at its end. */
     public Mark write(Replica replica, Mark after) throws IOException {
+        return write(replica, after, false);
+    }
+
+    /** The same, and if asked, then the trades that the folder doesn't show to be final. The mark lies before those. */
+    public Mark write(Replica replica, Mark after, boolean withUnconfirmed) throws IOException {
         Mark end = after;
-        try (var blocks = Blocks.near(replica, after.position() + 1, notes)) {
+        try (var blocks = Blocks.near(replica, after.position() + 1, withUnconfirmed ? unused -> {} : notes)) {
             long timeMicros = 0;
-            while (blocks.next()) {
+            while (blocks.nextAfter(event)) {
                 timeMicros = blocks.timeMicros();
-                if (timeMicros >= filter.fromMicros && timeMicros < filter.toMicros) {
-                    writeBlock(blocks, after);
-                }
+                writeBlock(blocks, after);
                 if (blocks.lastCompletePosition() > end.position()) {
                     end = new Mark(replica.shard(), blocks.epoch(), blocks.lastCompletePosition());
                 }
             }
-            if (event.kind != EventKind.EPOCH_START && !event.endsGroup) {
-                throw replica.damage(
-                        "it ends among the fills of position " + event.position + "; read another replica");
-            }
             notes.accept(replica + ": read through position " + end.position()
                     + (timeMicros == 0 ? "" : ", stamped " + Cells.time(timeMicros)));
+            if (withUnconfirmed) {
+                writeUnconfirmed(replica, blocks, end);
+            }
         } finally {
             csv.flush();
         }
         return end;
     }
 
+    private void writeUnconfirmed(Replica replica, Blocks blocks, Mark end) {
+        long confirmed = count;
+        while (blocks.nextUnconfirmed()) {
+            writeBlock(blocks, end);
+        }
+        notes.accept(replica + ": unconfirmed trades after position " + end.position()
+                + ", which may or may not have been acked: " + (count - confirmed));
+        if (replica.isIncomplete()) {
+            notes.accept(replica + " is marked incomplete, or lacks its commit-log, so it may lack later trades");
+        }
+    }
+
     private void writeBlock(Blocks blocks, Mark after) {
+        if (blocks.timeMicros() < filter.fromMicros || blocks.timeMicros() >= filter.toMicros) {
+            return;
+        }
         event.wrapBlock(blocks.buffer(), blocks.block());
         String time = null;
         while (event.next()) {

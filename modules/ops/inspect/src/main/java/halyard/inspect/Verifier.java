@@ -34,12 +34,14 @@ public final class Verifier {
     private Checkpoint checkpoint = new Checkpoint(0, 0, 0);
     private long journalBytes;
     private boolean incomplete;
+    private boolean unfetched;
 
     private Verifier(Replica replica, StoredHistory history) {
         this.replica = replica;
         this.history = history;
     }
 
+    /** Throws {@link UnfetchedException} if it finds no damage, but the history is not all there yet. */
     public static Report verify(Replica replica) {
         try (var disk = new ReadOnlyDisk(replica.folder());
                 var history = new StoredHistory(disk.history())) {
@@ -56,8 +58,14 @@ public final class Verifier {
         }
         checkHistory();
         history.badHeaders().forEach(name -> report("history/" + name + " has a damaged header"));
+        history.badArchivedFiles().stream()
+                .filter(name -> findings.stream().noneMatch(finding -> finding.contains(name)))
+                .forEach(name -> report("history/" + name + " is damaged or missing"));
         StoredIndex index = history.index();
         index.files().forEach(name -> checkIndexFile(index, name));
+        if (unfetched && findings.isEmpty()) {
+            throw new UnfetchedException(replica);
+        }
         return new Report(
                 replica,
                 new Mark(replica.shard(), order.epoch(), order.position()),
@@ -111,7 +119,11 @@ public final class Verifier {
             } else if (offset >= checkpoint.historyOffset && history.endsWithinBlock(offset)) {
                 return;
             } else {
-                report(Blocks.describeDamage(history, offset) + ", after position " + order.position());
+                if (history.isStillToFetch(offset)) {
+                    unfetched = true;
+                } else {
+                    report(Blocks.describeDamage(history, offset) + ", after position " + order.position());
+                }
                 whole = false;
                 order.skip();
                 offset = history.nextFileAfter(offset);

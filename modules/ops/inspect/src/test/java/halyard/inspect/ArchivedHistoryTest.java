@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.IoUtil;
@@ -90,5 +92,24 @@ class ArchivedHistoryTest {
         var trace = new OrderTrace(replica, TradingShard.GOLD, TradingShard.names(replica), note -> {});
         trace.write(trace.nameOf(1), out);
         return out.toString();
+    }
+
+    @Test
+    void blocksThatWereRecalledDoNotHideAMissingFileOfTheArchive() throws IOException {
+        Replica before = new TradingShard(root).trade(FLOW).rest().replica(Site.NORTH);
+        Path first = before.folder().resolve("history/events-0000000000000000");
+        byte[] whole = Files.readAllBytes(first);
+        Replica after = new TradingShard(root, CAPPED).rest().replica(Site.NORTH);
+        int header = (int) Files.size(first);
+        Files.write(first, Arrays.copyOfRange(whole, header, whole.length), StandardOpenOption.APPEND);
+        assertThat(Verifier.verify(after).findings()).isEmpty();
+
+        Files.delete(FileTree.files(after.folder(), "history/archive/files/events-0000000000000000")
+                .get(0));
+
+        assertThat(Verifier.verify(after).findings())
+                .singleElement()
+                .asString()
+                .contains("history/archive/files/events-");
     }
 }

@@ -94,4 +94,22 @@ class BackupTest {
         IoUtil.delete(root.resolve(site.toString()).toFile(), false);
         Files.move(root.resolve("backup"), root.resolve(site.toString()));
     }
+
+    @Test
+    void anEmptiedReplicaThatIsStillFetchingIsNeitherDamagedNorFitForABackup() throws IOException {
+        new TradingShard(root).trade(Flow.random(10, 3000)).rest();
+        IoUtil.delete(root.resolve("west").toFile(), false);
+        var shard = new TradingShard(root);
+        Path history = shard.folder(Site.WEST).resolve("history");
+        assertThat(shard.world.runUntil(
+                        () -> Files.exists(history.resolve("missing"))
+                                && Files.exists(history.resolveSibling("checkpoint")),
+                        30_000 * TradingShard.MS))
+                .isTrue();
+        Replica west = shard.replica(Site.WEST);
+
+        assertThatThrownBy(() -> Verifier.verify(west)).isInstanceOf(UnfetchedException.class);
+        assertThatThrownBy(() -> Backup.make(List.of(west), null, root.resolve("backup")))
+                .isInstanceOf(UnfetchedException.class);
+    }
 }

@@ -48,4 +48,21 @@ class ControlsTest {
                 .isEmpty();
         assertThat(Verifier.verify(replica).findings()).isEmpty();
     }
+
+    @Test
+    void anUnsignedListingFromBeforeTheSeedWasAnOperatorsAndASettingWithoutAListingIsShownById() throws IOException {
+        Replica replica = new TradingShard(root)
+                .define(new Setting.Listing(3, "ZINC", "0.5", "0.1"))
+                .define(
+                        TradingShard.VENUE.firms().get(0).toAccounts(),
+                        TradingShard.GOLD.toListing(),
+                        new Setting.Seeded(1))
+                .change(new Setting.Trading(9, TradingState.HALTED))
+                .replica(Site.SOUTH);
+
+        var rows = new StringWriter();
+        new ControlExport(TradingShard.names(replica), rows, note -> {}).write(replica, 0, Long.MAX_VALUE);
+
+        assertThat(rows.toString()).hasLineCount(3).contains("Z,,listed,ZINC,", ",halted,unlisted-9,");
+    }
 }

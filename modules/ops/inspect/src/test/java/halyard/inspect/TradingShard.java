@@ -18,9 +18,11 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
+import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.ResumeEncoder;
 import halyard.shardprotocol.sbe.SubmitsEncoder;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
@@ -30,6 +32,7 @@ import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +54,7 @@ final class TradingShard implements LinkHandler {
 
     private final Path root;
     private final List<ShardReplica> replicas = new ArrayList<>();
+    private final List<FakeLoop> loops = new ArrayList<>();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final FakeLoop caller = world.newLoop("caller", 0);
     private @Nullable Link link;
@@ -65,7 +69,8 @@ final class TradingShard implements LinkHandler {
         this.root = root;
         caller.start(unused -> nowNs -> Long.MAX_VALUE);
         for (Site site : Site.values()) {
-            world.newLoop(site.toString(), site.ordinal()).start(loop -> {
+            loops.add(world.newLoop(site.toString(), site.ordinal()));
+            loops.get(site.ordinal()).start(loop -> {
                 var log = new CommitLog(FileDisk.scratch(root.resolve(site.toString())), settings.journal(), 1);
                 var crew = new Crew(VENUE, site, loop);
                 replicas.add(new ShardReplica(
@@ -146,6 +151,33 @@ final class TradingShard implements LinkHandler {
         return rest();
     }
 
+    /** As a gateway would, and as release 0.1.0 stored an operator's listing: with no signature. */
+    TradingShard define(Setting... definitions) {
+        trade(List.of());
+        byte[] bytes = Setting.encode(List.of(definitions));
+        link().commit(new DefineEncoder()
+                .wrapAndApplyHeader(link().claim(256), 0, header)
+                .putDefinitions(bytes, 0, bytes.length)
+                .limit());
+        return rest();
+    }
+
+    /** Stops a site, and overrides the halt as an operator would. */
+    TradingShard resumeWithout(Site missing) {
+        loops.get(missing.ordinal()).kill();
+        rest();
+        for (Site site : EnumSet.complementOf(EnumSet.of(missing))) {
+            Link open = connect(site);
+            open.commit(new ResumeEncoder()
+                    .wrapAndApplyHeader(open.claim(256), 0, header)
+                    .missingSite((short) missing.ordinal())
+                    .leastEra(1)
+                    .limit());
+        }
+        await(this::hasPrimary);
+        return rest();
+    }
+
     /** Lets the background writes finish. */
     TradingShard rest() {
         world.runFor(2500 * MS);
@@ -162,16 +194,21 @@ final class TradingShard implements LinkHandler {
 
     private Link link() {
         if (link == null) {
-            link = caller.connect(VENUE.replicaAddress(0, Site.NORTH), 1 << 20, this);
-            await(link::isOpen);
-            link.commit(new HelloEncoder()
-                    .wrapAndApplyHeader(link.claim(256), 0, header)
-                    .venueId(VENUE.id())
-                    .shardCount(1)
-                    .shard(0)
-                    .limit());
+            link = connect(Site.NORTH);
         }
         return link;
+    }
+
+    private Link connect(Site site) {
+        Link open = caller.connect(VENUE.replicaAddress(0, site), 1 << 20, this);
+        await(open::isOpen);
+        open.commit(new HelloEncoder()
+                .wrapAndApplyHeader(open.claim(256), 0, header)
+                .venueId(VENUE.id())
+                .shardCount(1)
+                .shard(0)
+                .limit());
+        return open;
     }
 
     private void submit(Link to, Action action, int epoch) {

@@ -41,7 +41,7 @@ final class FreshnessCheck {
         }
     }
 
-    Verdict judge(Replica replica, long neededUntilMicros) {
+    Verdict judge(Replica replica) {
         EngineNode former = formerEngineOf(replica);
         if (former != null) {
             return new Verdict(
@@ -60,7 +60,7 @@ final class FreshnessCheck {
                         other.shard() == replica.shard() && !placeOf(other).equals(placeOf(replica)))
                 .filter(other -> !other.isBackup() && formerEngineOf(other) == null)
                 .toList();
-        return new Freshness(replica, neededUntilMicros).judge(words, others);
+        return new Freshness(replica).judge(words, others);
     }
 
     private @Nullable EngineNode formerEngineOf(Replica replica) {

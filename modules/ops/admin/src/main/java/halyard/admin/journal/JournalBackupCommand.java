@@ -25,11 +25,17 @@ final class JournalBackupCommand extends JournalSubcommand {
         if (all.stream().map(Replica::site).distinct().count() > 1) {
             throw new IllegalArgumentException("a backup is of one site; choose it with --site");
         }
-        refuseIfBehind(all);
-        for (Verifier.Report report : Backup.make(all, source.findVenueFile().orElse(null), target)) {
+        if (all.stream().map(Replica::shard).distinct().count() < all.size()) {
+            throw new IllegalArgumentException("a backup has one folder of each shard; give only one");
+        }
+        Path venueFile = source.findVenueFile()
+                .orElseThrow(() -> new IllegalArgumentException("give the venue file with --venue: a backup holds it"));
+        requireCurrent(all);
+        for (Verifier.Report report : Backup.make(all, venueFile, target)) {
             print(report.replica() + ": copied and verified, through " + report.end());
         }
-        print("The backup is in " + target + ".");
+        print("The backup is in " + target + ". It has " + all.size() + " of the venue's "
+                + count(all.get(0).owner().shardCount(), "shard") + ".");
         return true;
     }
 }

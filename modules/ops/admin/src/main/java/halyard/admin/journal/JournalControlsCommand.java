@@ -21,7 +21,7 @@ final class JournalControlsCommand extends JournalSubcommand {
         Names names = source.names(replicas);
         List<Replica> chosen =
                 replicas.wantedShards().stream().map(replicas::best).toList();
-        requireCurrent(chosen, period.toMicros);
+        requireCurrent(chosen);
         chosen.forEach(replica -> names.learn(replica.shard()));
 
         var export = new ControlExport(names, out(), this::note);

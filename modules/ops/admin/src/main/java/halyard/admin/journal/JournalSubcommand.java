@@ -5,6 +5,7 @@ import halyard.inspect.Freshness.Standing;
 import halyard.inspect.Freshness.Verdict;
 import halyard.inspect.Mark;
 import halyard.inspect.Replica;
+import halyard.inspect.UnfetchedException;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.ArrayList;
@@ -59,31 +60,32 @@ abstract class JournalSubcommand implements Callable<Integer> {
         } catch (StaleException e) {
             note("halyard: " + e.getMessage() + ". Use a current replica, or --as-is to take the folder as it is.");
             return STALE;
+        } catch (UnfetchedException e) {
+            note("halyard: " + e.getMessage() + ". Use another replica, or wait until this one serves.");
+            return STALE;
         }
     }
 
     /** Ends the command if a replica is behind. If that can't be told, there is only a remark. */
     void refuseIfBehind(List<Replica> chosen) {
-        refuseFrom(Standing.BEHIND, chosen, Long.MAX_VALUE);
+        refuseFrom(Standing.BEHIND, chosen);
     }
 
-    /** Ends the command unless each replica is known to have all that was acked, or all that is stamped before a time. */
-    void requireCurrent(List<Replica> chosen, long untilMicros) {
-        refuseFrom(Standing.UNKNOWN, chosen, untilMicros);
+    /** Ends the command unless each replica is known to have all that was acked. */
+    void requireCurrent(List<Replica> chosen) {
+        refuseFrom(Standing.UNKNOWN, chosen);
     }
 
-    private void refuseFrom(Standing refused, List<Replica> chosen, long untilMicros) {
+    private void refuseFrom(Standing refused, List<Replica> chosen) {
         List<Replica> live = chosen.stream()
-                .filter(replica -> !source.asIs && !replica.isBackup())
+                .filter(replica -> !source.asIs && !ReplicaOptions.isStoredBackup(replica))
                 .toList();
         if (live.isEmpty()) {
             return;
         }
         var check = new FreshnessCheck(source.findVenueFile().orElse(null), source.replicas(), this::note);
         List<String> refusals = new ArrayList<>();
-        for (Verdict verdict : live.parallelStream()
-                .map(replica -> check.judge(replica, untilMicros))
-                .toList()) {
+        for (Verdict verdict : live.parallelStream().map(check::judge).toList()) {
             if (verdict.standing().compareTo(refused) >= 0) {
                 refusals.add(verdict.why());
             } else if (verdict.standing() == Standing.UNKNOWN) {

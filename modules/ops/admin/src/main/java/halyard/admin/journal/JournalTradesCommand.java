@@ -31,6 +31,13 @@ final class JournalTradesCommand extends JournalSubcommand {
     @Nullable
     String symbol;
 
+    @Option(
+            names = "--unconfirmed",
+            description =
+                    "Takes the folder as it is, and adds its journal's last trades, which may or may not have been"
+                            + " acked. It is for a folder that 'resume' left out.")
+    boolean unconfirmed;
+
     @Override
     boolean run() throws IOException {
         period.check(spec.commandLine());
@@ -40,7 +47,9 @@ final class JournalTradesCommand extends JournalSubcommand {
         // Every shard is found before the first row, so that a missing one can't pass for a quiet one.
         List<Replica> chosen = (only == null ? replicas.wantedShards() : List.of(names.shardOf(only)))
                 .stream().map(replicas::best).toList();
-        requireCurrent(chosen, period.toMicros);
+        if (!unconfirmed) {
+            requireCurrent(chosen);
+        }
         chosen.forEach(replica -> TradeExport.requireReached(replica, startOf(replica)));
 
         chosen.forEach(replica -> names.learn(replica.shard()));
@@ -48,10 +57,12 @@ final class JournalTradesCommand extends JournalSubcommand {
         var export = new TradeExport(names, filter, out(), this::note);
         List<Mark> ends = new ArrayList<>();
         for (Replica replica : chosen) {
-            ends.add(export.write(replica, startOf(replica)));
+            ends.add(export.write(replica, startOf(replica), unconfirmed));
         }
         note("Exported " + count(export.count(), "trade") + "."
-                + (period.toMicros == Long.MAX_VALUE ? " To go on from here: --after " + Mark.join(ends) : ""));
+                + (period.toMicros == Long.MAX_VALUE && !unconfirmed
+                        ? " To go on from here: --after " + Mark.join(ends)
+                        : ""));
         return true;
     }
 

@@ -2,9 +2,11 @@ package halyard.admin.journal;
 
 import halyard.inspect.DamageException;
 import halyard.inspect.Replicas;
+import halyard.inspect.UnfetchedException;
 import halyard.inspect.Verifier;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import picocli.CommandLine.Command;
 
 @Command(name = "verify", description = "Checks each replica's checkpoint, journal and history, and that they agree.")
@@ -12,8 +14,16 @@ final class JournalVerifyCommand extends JournalSubcommand {
     @Override
     boolean run() throws IOException {
         Replicas replicas = source.replicas();
-        List<Verifier.Report> reports =
-                replicas.all().parallelStream().map(Verifier::verify).toList();
+        var unfetched = new ConcurrentLinkedQueue<UnfetchedException>();
+        List<Verifier.Report> reports = replicas.all().parallelStream()
+                .<Verifier.Report>mapMulti((replica, verified) -> {
+                    try {
+                        verified.accept(Verifier.verify(replica));
+                    } catch (UnfetchedException e) {
+                        unfetched.add(e);
+                    }
+                })
+                .toList();
         long unsound = replicas.unreadable().size();
         for (DamageException damage : replicas.unreadable()) {
             print("DAMAGED: " + damage.getMessage());
@@ -25,6 +35,10 @@ final class JournalVerifyCommand extends JournalSubcommand {
             }
             unsound += report.findings().isEmpty() ? 0 : 1;
         }
+        if (unsound == 0 && !unfetched.isEmpty()) {
+            throw unfetched.element();
+        }
+        unfetched.forEach(each -> note(each.getMessage() + "."));
         if (unsound == 0) {
             refuseIfBehind(replicas.all());
         }

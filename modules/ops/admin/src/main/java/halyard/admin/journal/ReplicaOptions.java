@@ -2,6 +2,7 @@ package halyard.admin.journal;
 
 import halyard.admin.LocalFolder;
 import halyard.inspect.Names;
+import halyard.inspect.Replica;
 import halyard.inspect.Replicas;
 import halyard.orders.Site;
 import halyard.venue.Venue;
@@ -55,7 +56,7 @@ final class ReplicaOptions {
         }
         var replicas = new Replicas(venue(), shards, site);
         for (Path folder : folders()) {
-            if (Files.exists(folder.resolve(VENUE_FILE)) && Files.isDirectory(folder.resolve("data"))) {
+            if (isCluster(folder)) {
                 var paths = new VenueFolder(folder.toAbsolutePath().normalize());
                 VenueFile.read(paths.venueFile())
                         .engines()
@@ -67,14 +68,24 @@ final class ReplicaOptions {
         return replicas;
     }
 
-    /** The one that was given, or the one in a folder, or the one of the local cluster that a folder is in. */
+    /**
+     * The one that was given, or else a cluster's or the one above {@code data/}, or else a backup's. A folder that was
+     * restored from a backup still holds that backup's, which is out of date.
+     */
     Optional<Path> findVenueFile() {
         return venueFile != null
                 ? Optional.of(venueFile)
-                : folders().stream()
-                        .flatMap(ReplicaOptions::placesOfVenueFile)
-                        .filter(Files::exists)
+                : Stream.concat(
+                                folders().stream().flatMap(ReplicaOptions::liveVenueFiles),
+                                folders().stream()
+                                        .filter(ReplicaOptions::hasOwnVenueFile)
+                                        .map(folder -> folder.resolve(VENUE_FILE)))
                         .findFirst();
+    }
+
+    /** Whether it is a backup, and has not been put in an engine's place. */
+    static boolean isStoredBackup(Replica replica) {
+        return replica.isBackup() && liveVenueFiles(replica.folder()).findAny().isEmpty();
     }
 
     Names names(Replicas replicas) {
@@ -99,11 +110,27 @@ final class ReplicaOptions {
         return all.isEmpty() ? List.of(LocalFolder.defaultPath()) : all;
     }
 
-    private static Stream<Path> placesOfVenueFile(Path folder) {
-        Stream<Path> clusters = Stream.of(folder.resolve(".."), folder.resolve("../.."))
+    private static boolean isCluster(Path folder) {
+        return Files.exists(folder.resolve(VENUE_FILE)) && Files.isDirectory(folder.resolve("data"));
+    }
+
+    private static Stream<Path> liveVenueFiles(Path folder) {
+        if (isCluster(folder)) {
+            return Stream.of(folder.resolve(VENUE_FILE));
+        }
+        return Stream.of(folder.resolve(".."), folder.resolve("../.."))
                 .map(above -> above.toAbsolutePath().normalize())
                 .filter(above -> above.endsWith("data"))
-                .map(data -> data.resolveSibling(VENUE_FILE));
-        return Stream.concat(Stream.of(folder.resolve(VENUE_FILE)), clusters);
+                .map(data -> data.resolveSibling(VENUE_FILE))
+                .filter(Files::exists);
+    }
+
+    private static boolean hasOwnVenueFile(Path folder) {
+        if (!Files.exists(folder.resolve(VENUE_FILE))) {
+            return false;
+        }
+        var inside = new Replicas(null, Set.of(), null);
+        inside.add(folder);
+        return inside.all().stream().allMatch(Replica::isBackup);
     }
 }
