@@ -78,6 +78,11 @@ public final class Halyard {
                 Cores.avoidDiskInterrupts();
             }
             status = commandLine().execute(args);
+            // The stream keeps a full disk or a closed pipe to itself.
+            if (status == CommandLine.ExitCode.OK && System.out.checkError()) {
+                System.err.println("halyard: the command was carried out, but its output could not be written");
+                status = CommandLine.ExitCode.SOFTWARE;
+            }
         } catch (Error failure) {
             System.err.println("halyard: " + failure);
             failure.printStackTrace();

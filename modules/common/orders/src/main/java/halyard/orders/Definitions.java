@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,11 @@ public final class Definitions {
     private final Int2ObjectHashMap<Setting.Listing> byId = new Int2ObjectHashMap<>();
     private final Map<String, Setting.Listing> bySymbol = new HashMap<>();
     private final List<Setting.Accounts> accounts = new ArrayList<>();
+    private final Int2ObjectHashMap<List<Setting.Accounts>> accountsByFirm = new Int2ObjectHashMap<>();
+    private final Map<String, Setting.Accounts> accountsByName = new HashMap<>();
+    /** By first account. One firm's ranges may overlap, but none that is here lies within another. */
+    private final TreeMap<Integer, Setting.Accounts> outermost = new TreeMap<>();
+
     private Setting.@Nullable Seeded seeded;
 
     /** Whether it is new, and agrees with all before it. */
@@ -42,6 +49,15 @@ public final class Definitions {
             bySymbol.put(folded(listing.symbol()), listing);
         } else if (definition instanceof Setting.Accounts range) {
             accounts.add(range);
+            accountsByFirm
+                    .computeIfAbsent(range.firm(), firm -> new ArrayList<>())
+                    .add(range);
+            accountsByName.putIfAbsent(range.name(), range);
+            outermost
+                    .subMap(range.first(), true, range.last(), true)
+                    .values()
+                    .removeIf(each -> each.last() <= range.last());
+            outermost.put(range.first(), range);
         } else {
             seeded = (Setting.Seeded) definition;
         }
@@ -75,19 +91,26 @@ public final class Definitions {
 
     /** Whether the whole range is already that firm's. */
     public boolean covers(Setting.Accounts range) {
-        return accounts.stream()
-                .anyMatch(each -> each.firm() == range.firm()
-                        && each.name().equals(range.name())
+        return accountsByFirm.getOrDefault(range.firm(), List.of()).stream()
+                .anyMatch(each -> each.name().equals(range.name())
                         && each.first() <= range.first()
                         && each.last() >= range.last());
     }
 
     /** An entry that has the firm's ID under another name, or gives its name or one of its accounts to another ID. */
     public Setting.@Nullable Accounts rivalOf(Setting.Accounts range) {
-        for (Setting.Accounts each : accounts) {
-            boolean sameName = each.name().equals(range.name());
-            boolean overlaps = each.first() <= range.last() && range.first() <= each.last();
-            if (each.firm() == range.firm() ? !sameName : sameName || overlaps) {
+        List<Setting.Accounts> own = accountsByFirm.get(range.firm());
+        if (own != null && !own.get(0).name().equals(range.name())) {
+            return own.get(0);
+        }
+        Setting.Accounts named = accountsByName.get(range.name());
+        if (named != null && named.firm() != range.firm()) {
+            return named;
+        }
+        int from = Objects.requireNonNullElse(outermost.floorKey(range.first()), range.first());
+        for (Setting.Accounts each :
+                outermost.subMap(from, true, range.last(), true).values()) {
+            if (each.firm() != range.firm() && each.last() >= range.first()) {
                 return each;
             }
         }

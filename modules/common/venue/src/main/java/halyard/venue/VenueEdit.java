@@ -17,10 +17,11 @@ final class VenueEdit {
     private static final String LINE_START = "(?im)^[ \\t]*";
     private static final Pattern CREDENTIALS = Pattern.compile(LINE_START + "\\[ *credentials *][^\\r\\n]*");
     private static final Pattern ANY_TABLE = Pattern.compile(LINE_START + "\\[");
-    private static final Pattern KEY_DIGESTS = Pattern.compile(LINE_START + "key_digests *= *(\\[[^]]*])");
+    private static final Pattern KEY_DIGESTS =
+            Pattern.compile(LINE_START + "key_digests *= *\\[(" + DigestList.TEXT + ")]");
 
     private static final Pattern OPERATOR_DIGESTS =
-            Pattern.compile(LINE_START + "operator_key_digests *= *(\\[[^]]*])");
+            Pattern.compile(LINE_START + "operator_key_digests *= *\\[(" + DigestList.TEXT + ")]");
 
     private final Path file;
     private final String newline;
@@ -72,9 +73,7 @@ final class VenueEdit {
     void setKeys(Firm firm, List<String> digests) {
         int index = venue.firms().indexOf(firm);
         List<MatchResult> lists = KEY_DIGESTS.matcher(text).results().toList();
-        String next = lists.size() == venue.firms().size()
-                ? splice(lists.get(index).start(1), lists.get(index).end(1), VenueText.literal(digests))
-                : text;
+        String next = lists.size() == venue.firms().size() ? withDigests(lists.get(index), digests) : text;
         adopt(next, read -> read.firms().get(index).keyDigests().equals(digests));
     }
 
@@ -82,9 +81,13 @@ final class VenueEdit {
         String list = VenueText.literal(digests);
         Matcher old = OPERATOR_DIGESTS.matcher(text);
         String next = old.find()
-                ? splice(old.start(1), old.end(1), list)
+                ? withDigests(old, digests)
                 : splice(endOfTopLevel(), endOfTopLevel(), "operator_key_digests = " + list + newline + newline);
         adopt(next, read -> read.operatorKeyDigests().equals(digests));
+    }
+
+    private String withDigests(MatchResult list, List<String> digests) {
+        return splice(list.start(1), list.end(1), DigestList.change(list.group(1), digests, newline));
     }
 
     private int endOfTopLevel() {

@@ -209,16 +209,23 @@ final class VenueParser {
 
     private List<Firm> firms() {
         List<Firm> firms = new ArrayList<>();
+        var byId = new HashMap<Integer, Firm>();
+        var byName = new HashMap<String, Firm>();
+        var byFirstAccount = new TreeMap<Integer, Firm>();
         for (Table table : root.tables("firm")) {
             Firm firm = firm(table);
-            for (Firm other : firms) {
-                if (other.id() == firm.id() || other.name().equals(firm.name())) {
-                    throw table.problem("its id or name is already that of " + other.name());
-                }
-                if (other.owns(firm.firstAccount()) || firm.owns(other.firstAccount())) {
-                    throw table.problem("its accounts overlap those of " + other.name());
-                }
+            Firm twin = byId.getOrDefault(firm.id(), byName.get(firm.name()));
+            if (twin != null) {
+                throw table.problem("its id or name is already that of " + twin.name());
             }
+            Map.Entry<Integer, Firm> below = byFirstAccount.floorEntry(firm.lastAccount());
+            if (below != null && below.getValue().lastAccount() >= firm.firstAccount()) {
+                throw table.problem(
+                        "its accounts overlap those of " + below.getValue().name());
+            }
+            byId.put(firm.id(), firm);
+            byName.put(firm.name(), firm);
+            byFirstAccount.put(firm.firstAccount(), firm);
             firms.add(firm);
         }
         return List.copyOf(firms);

@@ -24,6 +24,7 @@ public final class VenueWatch {
     private volatile Venue current;
     private String seenVersion = "";
     private String readVersion = "";
+    private String reportedProblem = "";
 
     public VenueWatch(Path file) {
         this(file, VenueFile.read(file));
@@ -82,7 +83,10 @@ public final class VenueWatch {
                 .scheduleWithFixedDelay(() -> look(log), PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** A file that can't be used is reported once, and changes nothing. */
+    /**
+     * A file that can't be used is reported once, and changes nothing. Unless its text is at fault it is tried again,
+     * since neither chmod nor the end of a passing fault makes another version.
+     */
     synchronized void look(Consumer<String> log) {
         String version = version();
         // Half of a file can be valid, and would revoke the keys in the other half. So it must first stand still.
@@ -102,10 +106,14 @@ public final class VenueWatch {
             if (!read.equals(current)) {
                 adopt(read, log);
             }
+            readVersion = version;
         } catch (RuntimeException e) {
-            log.accept("ignores a change to the venue file: " + e.getMessage());
+            readVersion = e instanceof InvalidVenueException ? version : readVersion;
+            if (!reportedProblem.equals(version + e.getMessage())) {
+                reportedProblem = version + e.getMessage();
+                log.accept("ignores a change to the venue file: " + e.getMessage());
+            }
         }
-        readVersion = version;
     }
 
     private void requireSameVenue(Venue read) {

@@ -3,6 +3,7 @@ package halyard.venue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -110,5 +111,20 @@ class VenueWatchTest {
 
         assertThat(later).last().isEqualTo(files.read());
         assertThat(files.log).anyMatch(line -> line.contains("broken"));
+    }
+
+    @Test
+    void aChangeThatMetAPassingFaultIsTriedAgainAndReportedOnce() {
+        watch.vetWith(changed -> {
+            throw new UncheckedIOException("can't read it", new IOException("Permission denied"));
+        });
+        files.edit(text -> text.replace("firm-8", "acme"));
+        files.show(watch, watch);
+        assertThat(files.log).singleElement().asString().startsWith("ignores a change");
+
+        watch.vetWith(changed -> {});
+        files.show(watch);
+
+        assertThat(watch.current()).isEqualTo(files.read());
     }
 }

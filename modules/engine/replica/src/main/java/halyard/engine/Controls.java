@@ -48,7 +48,7 @@ final class Controls {
     /** The epoch that the commands belong to, or 0. */
     private int epoch;
 
-    private int seedsBeingChecked;
+    private boolean isCheckingSeed;
 
     Controls(Loop loop, int shard, int shardCount, MatcherView matcher, Sequencer sequencer, Admission admission) {
         this.loop = loop;
@@ -83,17 +83,21 @@ final class Controls {
         if (!offered.stream().allMatch(Setting.Definition.class::isInstance)) {
             throw new MalformedDataException("a seed holds only definitions");
         }
-        if (seedsBeingChecked < MAX_COMMANDS) {
-            seedsBeingChecked++;
+        if (!isCheckingSeed && !hasSeed()) {
+            isCheckingSeed = true;
             matcher.ask(stage -> stage.seedCheck().newsIn(offered), this::onSeedChecked);
         }
     }
 
     private void onSeedChecked(List<Setting> fresh) {
-        seedsBeingChecked--;
-        if (!fresh.isEmpty() && isOpen() && commands.stream().allMatch(command -> command.replies != null)) {
+        isCheckingSeed = false;
+        if (!fresh.isEmpty() && isOpen()) {
             commands.add(new Command(fresh, null));
         }
+    }
+
+    private boolean hasSeed() {
+        return commands.stream().anyMatch(command -> command.replies == null);
     }
 
     /** A guard that finds no room is journaled when its session is next named. */

@@ -35,10 +35,10 @@ final class SeedCheck {
 
     /** The first seed gives all older entries their meaning, so one machine's file is not enough for it. */
     private boolean admits(List<Setting> offered) {
-        var definitions = new Definitions();
-        offered.forEach(setting -> definitions.add((Setting.Definition) setting));
         try {
             if (!journal().isSeeded()) {
+                var definitions = new Definitions();
+                offered.forEach(setting -> definitions.add((Setting.Definition) setting));
                 own.requireAgreesWith(definitions);
             }
             return true;

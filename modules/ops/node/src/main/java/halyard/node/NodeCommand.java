@@ -48,7 +48,8 @@ public class NodeCommand implements Runnable {
 
     @Override
     public void run() {
-        Map<String, Runner> runners = runnersByName(venueFile, new VenueWatch(venueFile));
+        var watch = new VenueWatch(venueFile);
+        Map<String, Runner> runners = runnersByName(venueFile, watch);
         Runner runner = runners.get(name);
         if (runner == null) {
             throw new IllegalArgumentException(
@@ -58,7 +59,10 @@ public class NodeCommand implements Runnable {
             throw new IllegalArgumentException(name + " is a " + runner.kind + " and keeps no data; leave --data out");
         }
         if (printJvmFlags) {
-            spec.commandLine().getOut().println(String.join(" ", NodeJvm.flags(runner.kind, Machine.here())));
+            spec.commandLine()
+                    .getOut()
+                    .println(String.join(
+                            " ", NodeJvm.flags(runner.kind, Machine.here(), enginesOnHost(watch.current()))));
             return;
         }
         runner.process.run();
@@ -93,6 +97,19 @@ public class NodeCommand implements Runnable {
             }));
         }
         return runners;
+    }
+
+    /** With this one. It is 1 for a node that is no engine, and so has no budget. */
+    private int enginesOnHost(Venue venue) {
+        return venue.engines().stream()
+                .filter(own -> own.name().equals(name))
+                .mapToInt(own -> (int) venue.engines().stream()
+                        .filter(other -> other.address()
+                                .host()
+                                .equalsIgnoreCase(own.address().host()))
+                        .count())
+                .findAny()
+                .orElse(1);
     }
 
     private static Map<String, Path> foldersOf(EngineNode engine, Path data) {

@@ -14,9 +14,12 @@ public final class NodeJvm {
 
     private NodeJvm() {}
 
-    /** For a node on a machine of its own. It touches its heap at the start: doing so later stalled shards for 300 ms. */
-    public static List<String> flags(NodeKind kind, Machine machine) {
-        return flags(kind, machine, 1, machine.memoryMb() / 2);
+    /**
+     * For a deployed node. The engines on its host share half of the memory. It touches its heap at the start: doing so
+     * later stalled shards for 300 ms.
+     */
+    public static List<String> flags(NodeKind kind, Machine machine, int enginesOnHost) {
+        return flags(kind, machine, 1, machine.memoryMb() / 2 / enginesOnHost);
     }
 
     private static List<String> flags(NodeKind kind, Machine machine, int firstHeapDivisor, long engineBudgetMb) {

@@ -37,6 +37,7 @@ final class Seeding {
     private long firstHeardNs;
     private long offerNs;
     private boolean contradicts;
+    private boolean hasChanged;
     private @Nullable InvalidVenueException refusal;
 
     Seeding(Context context, Shard[] shards) {
@@ -51,12 +52,13 @@ final class Seeding {
         if (!venue.instruments().equals(seed.venue().instruments())
                 || !venue.firms().equals(seed.venue().firms())) {
             seed = new Seed(venue);
+            hasChanged = true;
             contradicts = false;
             Arrays.stream(standings).forEach(standing -> standing.compared = null);
         }
     }
 
-    /** Set if the file contradicts a shard that it has never agreed with. */
+    /** Set if the file that the gateway started with contradicts a shard that it has never agreed with. */
     @Nullable
     InvalidVenueException refusal() {
         return refusal;
@@ -115,8 +117,8 @@ final class Seeding {
                 context.loop().log("takes no instrument or firm from its venue file: " + e.getMessage());
             }
             contradicts = true;
-            // One that lost a race with an operator's listing must not stop every gateway at once.
-            refusal = standing.hasAgreed ? refusal : e;
+            // A change, or a file that lost a race with an operator's listing, must not stop every gateway at once.
+            refusal = standing.hasAgreed || hasChanged ? refusal : e;
         }
     }
 

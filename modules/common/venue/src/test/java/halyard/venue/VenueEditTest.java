@@ -1,0 +1,37 @@
+package halyard.venue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VenueEditTest {
+    private final TestVenue files;
+    private final Path key;
+
+    VenueEditTest(@TempDir Path root) {
+        files = new TestVenue(root);
+        key = root.resolve("new.key");
+    }
+
+    @Test
+    void commentsInAListOfKeysStay() throws IOException {
+        String ann = files.read().firms().get(0).keyDigests().get(0);
+        String bob = Firm.digestOf("bob's");
+        files.edit(text -> text.replace(
+                "[\"" + ann + "\"]", "[ # desks\n  \"" + ann + "\", # Ann [London], \"ab\"\n  '" + bob + "' # Bob\n]"));
+
+        String added = AccessKeys.add(files.file, "firm-1", key);
+        assertThat(files.read().firms().get(0).keyDigests()).containsExactly(ann, bob, added);
+        for (String digest : List.of(bob, added, ann)) {
+            AccessKeys.revoke(files.file, "firm-1", digest);
+        }
+
+        assertThat(files.read().firms().get(0).keyDigests()).isEmpty();
+        assertThat(Files.readString(files.file)).contains("# desks\n", "# Ann [London], \"ab\"\n", "# Bob\n");
+    }
+}
