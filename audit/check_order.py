@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from .evidence import Attempt, Evidence, Promise, Sequenced, Violations
-from .wire import Kind, key_of
+from .wire import Kind
 
 
 def _in_turn(evidence: Evidence, actions: list[Sequenced]) -> Iterator[tuple[Sequenced, int, list[Attempt]]]:
@@ -14,27 +14,16 @@ def _in_turn(evidence: Evidence, actions: list[Sequenced]) -> Iterator[tuple[Seq
                 yield action, min(action.sessions), causes
 
 
-def _may_have_been_rejected(evidence: Evidence, action: Sequenced, causes: list[Attempt]) -> bool:
-    """Whether a resubmission may have let later actions by, while an attempt at another gateway was still alive."""
-    last = causes[-1]
-    later = (a for a in evidence.attempts[key_of(action.ack)] if last.sent.time < a.sent.time < action.public_at)
-    return (len(causes) > 1 and last.answer is None) or any(attempt.refused for attempt in later)
-
-
 def sessions_keep_their_order(evidence: Evidence) -> Violations:
     """An action was overtaken if one before it was first sent after its own last attempt."""
     for actions in evidence.shards.values():
-        newest: dict[tuple[int, int], Attempt] = {}  # by session and connection, where 0 is any
+        newest: dict[int, Attempt] = {}  # by session
         for action, session, causes in _in_turn(evidence, actions):
             first, last = causes[0], causes[-1]
-            here = [(session, first.sent.connection)] if first.sent.connection == last.sent.connection else []
-            lines = [*here, (session, 0)]
-            binding = here if _may_have_been_rejected(evidence, action, causes) else lines
-            rivals = (newest[line] for line in binding if line in newest)
-            if ahead := next((rival for rival in rivals if rival.sent.time > last.sent.time), None):
+            ahead = newest.get(session, first)
+            if ahead.sent.time > last.sent.time:
                 yield Promise.ORDERED, f"{ahead.sent} overtook {last.sent} ({evidence.during(last.sent.time)})"
-            for line in lines:
-                newest[line] = max(newest.get(line, first), first, key=lambda attempt: attempt.sent.time)
+            newest[session] = max(ahead, first, key=lambda attempt: attempt.sent.time)
 
 
 def chances_to_overtake(evidence: Evidence) -> tuple[int, int]:

@@ -52,10 +52,10 @@ class OrderTest(unittest.TestCase):
     def test_resubmission_is_passed_after_a_move(self) -> None:
         self.assertTrue(_swap_is_found((1, _sent(2, "a")), (2, _sent(3, "a")), (2, _sent(4, "b")), told_on=2))
 
-    def test_rejected_resubmission_says_nothing_of_the_attempt_at_the_old_gateway(self) -> None:
+    def test_rejected_resubmission_excuses_no_late_attempt_at_the_old_gateway(self) -> None:
         moved: list[Step] = [(1, _sent(2, "a")), (2, _sent(3, "a")), (2, _sent(4, "b"))]
-        self.assertFalse(_swap_is_found(*moved, (2, Reject(3, 10, Cause.NO_PRIMARY, 3)), told_on=2))
-        self.assertFalse(_swap_is_found(*moved, told_on=1))  # The reject may have been lost.
+        self.assertTrue(_swap_is_found(*moved, (2, Reject(3, 10, Cause.NO_PRIMARY, 3)), told_on=2))
+        self.assertTrue(_swap_is_found(*moved, told_on=1))
 
     def test_rejected_resubmission_excuses_no_swap_on_one_connection(self) -> None:
         reject = Reject(4, 10, Cause.NO_PRIMARY, 3)

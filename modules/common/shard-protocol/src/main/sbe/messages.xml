@@ -48,6 +48,7 @@
   <sbe:message name="Submits" id="3" description="Attempts, in order. Each ends in the event stream, in a Reject, in a Repeat, or with its epoch. Those with an epoch need credit.">
     <field name="epoch" id="1" type="int32" description="Only the primary of this epoch may sequence them. With 0, any replica just looks the IDs up."/>
     <field name="sentNs" id="2" type="int64" description="The gateway's own clock, so that time spent in socket buffers shows."/>
+    <field name="fencesSeen" id="4" type="int64" description="The highest number of a Fence or FencesTold that the gateway had read on this link."/>
     <data name="attempts" id="3" type="Bytes" description="SubmitEntry.write and Action.write, repeated"/>
   </sbe:message>
   <sbe:message name="Follow" id="4" description="Starts the live Events on this link, in place of any earlier Follow.">
@@ -100,9 +101,14 @@
     <field name="sentNs" id="2" type="int64"/>
     <field name="attempt" id="3" type="int64"/>
     <field name="session" id="4" type="int32"/>
+    <field name="fencesSeen" id="6" type="int64" description="As in Submits."/>
+    <field name="connection" id="7" type="int64" description="As in SubmitEntry."/>
+    <field name="followsMassCancel" id="8" type="Bool" description="As in SubmitEntry."/>
     <data name="request" id="5" type="Bytes" description="MassCancel.write"/>
   </sbe:message>
   <sbe:message name="Presence" id="16" description="To the primary, every 100 ms: the connected sessions that asked for cancel-on-disconnect.">
+    <field name="fencesSeen" id="2" type="int64" description="As in Submits."/>
+    <field name="arms" id="3" type="Bool" description="If not, these sessions may have gone on elsewhere, so their guards are only prolonged."/>
     <data name="guards" id="1" type="Bytes" description="Setting.encode, of guards"/>
   </sbe:message>
   <sbe:message name="ChangeRules" id="17" description="An operator asks the primary to journal settings. Answered by CommandResult, once they are final.">
@@ -209,6 +215,18 @@
   <sbe:message name="Fresh" id="35">
     <field name="request" id="1" type="int64"/>
     <field name="position" id="2" type="int64" description="Matched here. It covers all that was acked anywhere before the QueryFresh came."/>
+  </sbe:message>
+  <sbe:message name="Fence" id="81" description="From the primary to every gateway: a connection has begun to act for a session. Other links' attempts for it are refused until they have seen this.">
+    <field name="epoch" id="1" type="int32"/>
+    <field name="session" id="2" type="int32"/>
+    <field name="number" id="3" type="int64"/>
+    <field name="connection" id="4" type="int64"/>
+    <field name="ageNs" id="5" type="int64"/>
+  </sbe:message>
+  <sbe:message name="FencesTold" id="82" description="Comes before a gateway's first PRIMARY status of an epoch. The link has had each session's last Fence since ageNs ago, and gets all later ones.">
+    <field name="number" id="1" type="int64"/>
+    <field name="ageNs" id="2" type="int64"/>
+    <field name="position" id="3" type="int64" description="A stream that has come this far, and into the epoch, has shown what was sequenced before then."/>
   </sbe:message>
   <sbe:message name="Define" id="60" description="A gateway offers the primary what its venue file has and the journal lacks. There is no answer but ShardRules.">
     <data name="definitions" id="1" type="Bytes" description="Setting.encode, of definitions"/>

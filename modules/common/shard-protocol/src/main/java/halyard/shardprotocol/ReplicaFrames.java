@@ -4,6 +4,8 @@ import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.FenceDecoder;
+import halyard.shardprotocol.sbe.FencesToldDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
@@ -52,6 +54,8 @@ public final class ReplicaFrames {
                 holds(frame, header, ReplicaStatusDecoder.BLOCK_LENGTH, TEXT) && hasKnownPhase(frame);
             case RejectDecoder.TEMPLATE_ID -> holds(frame, header, RejectDecoder.BLOCK_LENGTH, NO_DATA);
             case CreditDecoder.TEMPLATE_ID -> holds(frame, header, CreditDecoder.BLOCK_LENGTH, NO_DATA);
+            case FenceDecoder.TEMPLATE_ID -> holds(frame, header, FenceDecoder.BLOCK_LENGTH, NO_DATA);
+            case FencesToldDecoder.TEMPLATE_ID -> holds(frame, header, FencesToldDecoder.BLOCK_LENGTH, NO_DATA);
             case FilteredDecoder.TEMPLATE_ID -> holds(frame, header, FilteredDecoder.BLOCK_LENGTH, NO_DATA);
             case RepeatDecoder.TEMPLATE_ID -> holds(frame, header, RepeatDecoder.BLOCK_LENGTH, BYTES);
             case RefusalDecoder.TEMPLATE_ID -> holds(frame, header, RefusalDecoder.BLOCK_LENGTH, TEXT);

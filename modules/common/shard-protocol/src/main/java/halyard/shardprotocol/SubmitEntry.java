@@ -7,10 +7,13 @@ import halyard.orders.ByteWriter;
 /** What goes before each action in a Submits message. Mutable and reused. */
 public final class SubmitEntry {
     /** Room that {@link #write} and the action need. */
-    public static final int MAX_ENCODED_LENGTH = 32 + Action.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 40 + Action.MAX_ENCODED_LENGTH;
 
     private static final int RESUBMISSION = 1;
     private static final int HAS_GRACE = 2;
+    private static final int HAS_CONNECTION = 16;
+    private static final int SHARED = 32;
+    private static final int FOLLOWS_MASS_CANCEL = 64;
     private static final int LIFE_SHIFT = 10;
     private static final int LIFE_BYTES = 3;
     private static final long MAX_LIFE = (1 << (LIFE_BYTES * Byte.SIZE)) - 1;
@@ -21,14 +24,27 @@ public final class SubmitEntry {
     public boolean resubmission;
     /** The session's grace period for cancel-on-disconnect, or 0. A new order puts it in force. */
     public int graceMs;
-    /** How long after the message's sentNs a new order or a replace may be sequenced. It is sent as 17 s at most. */
+    /** Names the client's connection, until the gateway has heard a Fence for it in this epoch. Then it is 0. */
+    public long connection;
+    /** Many clients share the session, so it is not fenced, and its cancel-on-disconnect stays as it is. */
+    public boolean isShared;
+    /** It is refused if a mass cancel that its session sent on this link is, from the last one that followed none. */
+    public boolean followsMassCancel;
+    /** How long after the message's sentNs anything but a cancel may be sequenced. It is sent as 17 s at most. */
     public long lifeNs;
 
     public void write(ByteWriter out) {
         long life = Math.min(MAX_LIFE, Math.max(0, lifeNs) >> LIFE_SHIFT);
         out.writeWord(attempt, Long.BYTES);
-        out.writeWord(
-                life << Byte.SIZE | (resubmission ? RESUBMISSION : 0) | (graceMs == 0 ? 0 : HAS_GRACE), 1 + LIFE_BYTES);
+        int flags = (resubmission ? RESUBMISSION : 0)
+                | (graceMs == 0 ? 0 : HAS_GRACE)
+                | (connection == 0 ? 0 : HAS_CONNECTION)
+                | (isShared ? SHARED : 0)
+                | (followsMassCancel ? FOLLOWS_MASS_CANCEL : 0);
+        out.writeWord(life << Byte.SIZE | flags, 1 + LIFE_BYTES);
+        if (connection != 0) {
+            out.writeWord(connection, Long.BYTES);
+        }
         if (graceMs != 0) {
             out.writeVarLong(graceMs);
         }
@@ -39,6 +55,9 @@ public final class SubmitEntry {
         long word = in.readWord(1 + LIFE_BYTES);
         resubmission = (word & RESUBMISSION) != 0;
         lifeNs = word >>> Byte.SIZE << LIFE_SHIFT;
+        isShared = (word & SHARED) != 0;
+        followsMassCancel = (word & FOLLOWS_MASS_CANCEL) != 0;
+        connection = (word & HAS_CONNECTION) == 0 ? 0 : in.readWord(Long.BYTES);
         graceMs = (word & HAS_GRACE) == 0 ? 0 : in.readVarInt();
     }
 }

@@ -25,6 +25,7 @@ final class Admission implements MatcherView.Answers {
     private final MatcherView matcher;
     private final Room room;
     private final HeldAttempts held;
+    private final Fences fences = new Fences();
     private final HeldAttempts.Judge settleHeld = this::settleHeld;
     private final HeldAttempts.Judge settleOutOfTurn = this::settleOutOfTurn;
 
@@ -51,6 +52,10 @@ final class Admission implements MatcherView.Answers {
         return openEpoch;
     }
 
+    Fences fences() {
+        return fences;
+    }
+
     /** An attempt is copied if it has to wait. */
     void offer(Attempt[] group, int count, long nowNs) {
         if (sequencer.isReady()) {
@@ -58,7 +63,12 @@ final class Admission implements MatcherView.Answers {
         }
         for (int i = 0; i < count; i++) {
             Attempt attempt = group[i];
-            if (!refuseIfDue(attempt, nowNs) && (isBehindHeld(attempt.action, nowNs) || !settle(attempt))) {
+            if (refuseIfDue(attempt, nowNs)) {
+                continue;
+            }
+            if (!fences.admits(attempt, nowNs)) {
+                refuse(attempt, RejectCause.OVERLOAD);
+            } else if (isBehindHeld(attempt.action, nowNs) || !settle(attempt)) {
                 hold(attempt, nowNs);
             }
         }
@@ -82,6 +92,7 @@ final class Admission implements MatcherView.Answers {
         int epoch = opens ? replication.epoch() : 0;
         boolean due = epoch != openEpoch || nowNs >= nextReviewNs;
         openEpoch = epoch;
+        fences.open(epoch, nowNs);
         if (held.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -184,7 +195,7 @@ final class Admission implements MatcherView.Answers {
             refuse(attempt, ended ? RejectCause.EPOCH_ENDED : RejectCause.NO_PRIMARY);
             return true;
         }
-        if (nowNs > attempt.expiresNs) {
+        if (nowNs > attempt.expiresNs || (attempt.convoy != null && attempt.convoy.isRefused)) {
             refuse(attempt, RejectCause.OVERLOAD);
             return true;
         }
@@ -193,6 +204,7 @@ final class Admission implements MatcherView.Answers {
 
     /** A resubmission is looked up whatever the cause, so that it gets its first outcome if there is one. */
     private void refuse(Attempt attempt, RejectCause cause) {
+        attempt.onRefused();
         if (attempt.resubmission && matcher.isServing(replication)) {
             lookUp(attempt, cause);
         } else {

@@ -1,6 +1,7 @@
 package halyard.engine;
 
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
@@ -29,6 +30,7 @@ final class Arrivals {
     private ByteReader in = new ByteReader();
     private int epoch;
     private long arrivedNs;
+    private long fencesSeen;
 
     Arrivals(Admission admission, int shard, int shardCount) {
         this.admission = admission;
@@ -37,7 +39,8 @@ final class Arrivals {
     }
 
     /** {@code arrivedNs} is when the frame would have arrived if no buffer had held it up. */
-    void begin(RelayedLink from, Credits.Account account, int epoch, long arrivedNs, ByteReader in) {
+    void begin(RelayedLink from, Credits.Account account, int epoch, long arrivedNs, long fencesSeen, ByteReader in) {
+        this.fencesSeen = fencesSeen;
         this.from = from;
         this.account = account;
         this.epoch = epoch;
@@ -53,11 +56,11 @@ final class Arrivals {
             Action action = attempt.action;
             action.read(in);
             requireValid(action);
-            attempt.expiresNs = switch (action.kind) {
-                case CANCEL -> Long.MAX_VALUE;
-                case REDUCE -> arrivedNs + MAX_AGE_NS;
-                case NEW, REPLACE -> arrivedNs + Math.min(MAX_AGE_NS, entry.lifeNs);
-            };
+            attempt.expiresNs =
+                    action.kind == ActionKind.CANCEL ? Long.MAX_VALUE : arrivedNs + Math.min(MAX_AGE_NS, entry.lifeNs);
+            attempt.connection = entry.connection;
+            attempt.isShared = entry.isShared;
+            attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;
             if (epoch != 0) {
                 Objects.requireNonNull(account).take(action.kind.isUrgent());
             }
@@ -66,7 +69,7 @@ final class Arrivals {
     }
 
     /** Throws {@link MalformedDataException}. */
-    void readMassCancel(long number, int session) {
+    void readMassCancel(long number, int session, long connection, boolean followsAnother) {
         MassCancel request = MassCancel.read(in);
         int instrument = request.instrument();
         if (session < 0 || (instrument != 0 && Sharding.shardOf(instrument, shardCount) != shard)) {
@@ -74,6 +77,12 @@ final class Arrivals {
         }
         Attempt attempt = next(number, true, 0);
         request.toStandIn(session, attempt.action);
+        attempt.connection = connection;
+        attempt.isShared = false;
+        if (!followsAnother) {
+            attempt.from.convoys.put(session, new Convoy());
+        }
+        attempt.convoy = SessionKey.number(session) == 0 ? null : attempt.from.convoys.get(session);
         attempt.expiresNs = arrivedNs + MAX_AGE_NS; // A late one would cover orders that came after it.
     }
 
@@ -98,6 +107,7 @@ final class Arrivals {
         attempt.from = link;
         attempt.number = number;
         attempt.epoch = epoch;
+        attempt.fencesSeen = fencesSeen;
         attempt.resubmission = resubmission;
         attempt.graceMs = graceMs;
         return attempt;

@@ -2,7 +2,9 @@ package halyard.engine;
 
 import halyard.history.IdState;
 import halyard.orders.Action;
+import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
+import org.jspecify.annotations.Nullable;
 
 /** An action that a gateway has sent, with whom to answer. Mutable and reused. */
 final class Attempt {
@@ -17,6 +19,16 @@ final class Attempt {
     int graceMs;
     /** After this it may not be sequenced. */
     long expiresNs;
+
+    /** Many clients share its session, so it is not fenced and says nothing of cancel-on-disconnect. */
+    boolean isShared;
+    /** The mass cancel that it is or follows, if any. */
+    @Nullable
+    Convoy convoy;
+
+    // For Fences, which judge it as it comes.
+    long fencesSeen;
+    long connection;
 
     // For KnownIds.
     long ownHash;
@@ -45,6 +57,8 @@ final class Attempt {
         resubmission = other.resubmission;
         graceMs = other.graceMs;
         expiresNs = other.expiresNs;
+        isShared = other.isShared;
+        convoy = other.convoy;
         ownHash = other.ownHash;
         refHash = other.refHash;
         ownInHistory = other.ownInHistory;
@@ -52,7 +66,15 @@ final class Attempt {
         historyReaches = other.historyReaches;
     }
 
+    /** It will not be sequenced, though it may yet be answered as a repeat. */
+    void onRefused() {
+        if (convoy != null && MassCancel.isStandIn(action)) {
+            convoy.isRefused = true;
+        }
+    }
+
     void reject(RejectCause cause) {
+        onRefused();
         from.direct.reject(number, cause);
     }
 }

@@ -7,6 +7,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Role;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
@@ -23,6 +24,7 @@ import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.venue.Venue;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,8 @@ final class Caller implements LinkHandler {
     private boolean identified;
     private long dialer;
     private int generation;
+    /** The last epoch whose fences it has been told. */
+    private int fencedEpoch;
 
     /** {@code onIdentified} hears when a gateway has said which of its links this is. */
     Caller(Desk desk, Link link, Consumer<Caller> onIdentified) {
@@ -105,7 +109,18 @@ final class Caller implements LinkHandler {
         }
     }
 
+    void onFence(Fences.Fence fence) {
+        if (fencedEpoch == fence.epoch()) {
+            replies.fence(fence, 0);
+        }
+    }
+
     void sendStatus(Phase phase, long openOrders, String note, long nowNs) {
+        Fences fences = desk.controls.fences();
+        if (identified && fencedEpoch != fences.epoch()) {
+            fencedEpoch = fences.epoch();
+            fences.tell(replies, desk.matcher.progress.position, nowNs);
+        }
         if (relayed != null) {
             replies.status(phase, desk.replication, desk.matcher.progress, openOrders, nowNs - heardNs, note);
             statusDue = false;
@@ -164,14 +179,18 @@ final class Caller implements LinkHandler {
             requireGateway();
             request.as(submits);
             long arrivedNs = transit.unhinderedArrival(submits.sentNs(), heardNs);
-            desk.arrivals.begin(relayed, account, submits.epoch(), arrivedNs, request.rest());
+            desk.arrivals.begin(relayed, account, submits.epoch(), arrivedNs, submits.fencesSeen(), request.rest());
             return desk.arrivals.readGroup();
         } else if (templateId == SubmitMassCancelDecoder.TEMPLATE_ID) {
             requireGateway();
             SubmitMassCancelDecoder message = request.as(new SubmitMassCancelDecoder());
             long arrivedNs = transit.unhinderedArrival(message.sentNs(), heardNs);
-            desk.arrivals.begin(relayed, account, message.epoch(), arrivedNs, request.rest());
-            desk.arrivals.readMassCancel(message.attempt(), message.session());
+            desk.arrivals.begin(relayed, account, message.epoch(), arrivedNs, message.fencesSeen(), request.rest());
+            desk.arrivals.readMassCancel(
+                    message.attempt(),
+                    message.session(),
+                    message.connection(),
+                    message.followsMassCancel() == Bool.YES);
         } else if (!obey(templateId)
                 && desk.matcher.forward(relayed, frame, frame.capacity()) > MAX_UNREAD_REQUEST_BYTES) {
             throw new MalformedDataException("it asks faster than the replica answers");
@@ -226,7 +245,7 @@ final class Caller implements LinkHandler {
                 fresh.ask(request.as(new QueryFreshDecoder()).request(), heardNs);
             case PresenceDecoder.TEMPLATE_ID -> {
                 requireGateway();
-                desk.controls.onPresence(request.settings());
+                onPresence(request.as(new PresenceDecoder()));
             }
             case DefineDecoder.TEMPLATE_ID -> {
                 requireGateway();
@@ -260,6 +279,14 @@ final class Caller implements LinkHandler {
             }
         }
         return true;
+    }
+
+    private void onPresence(PresenceDecoder presence) {
+        RelayedLink from = Objects.requireNonNull(relayed);
+        desk.controls.onPresence(
+                request.settings(),
+                session -> presence.arms() == Bool.YES
+                        && !desk.controls.fences().hasMissed(from, presence.fencesSeen(), session));
     }
 
     private void requireGateway() {

@@ -33,6 +33,7 @@ final class Callers {
         var timeouts = new Timeouts(desk.venue().tuning().takeoverTimeoutNs());
         statusIntervalNs = timeouts.takeoverNs() / 4;
         noteLastsNs = timeouts.deadLinkNs();
+        desk.controls().fences().onRaised(fence -> all.forEach(caller -> caller.onFence(fence)));
     }
 
     long statusIntervalNs() {

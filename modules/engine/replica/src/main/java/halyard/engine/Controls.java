@@ -9,6 +9,7 @@ import halyard.runtime.Loop;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** On the primary: journals all that is not an action. That is operators' settings, guards, disconnects and sweeps. */
@@ -100,13 +101,20 @@ final class Controls {
         return commands.stream().anyMatch(command -> command.replies == null);
     }
 
-    /** A guard that finds no room is journaled when its session is next named. */
-    void onPresence(List<Setting> connected) {
+    Fences fences() {
+        return admission.fences();
+    }
+
+    /** Only sessions that {@code mayArm} get a new guard. One that finds no room is journaled when its session is next named. */
+    void onPresence(List<Setting> connected, IntPredicate mayArm) {
         for (Setting setting : connected) {
             if (!(setting instanceof Setting.Guard guard)) {
                 throw new MalformedDataException("a presence holds only guards");
             }
-            if (isOpen() && !guards.hear(guard.session(), guard.graceMs()) && sequencer.hasRoom(true)) {
+            if (isOpen()
+                    && !guards.hear(guard.session(), guard.graceMs())
+                    && mayArm.test(guard.session())
+                    && sequencer.hasRoom(true)) {
                 sequencer.append(guard);
             }
         }

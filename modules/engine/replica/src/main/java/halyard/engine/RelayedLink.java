@@ -4,6 +4,7 @@ import halyard.runtime.Link;
 import halyard.runtime.Mailbox;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * A caller's link as the matcher's thread has it. The sequencer's thread owns the socket, so frames pass through the
@@ -13,6 +14,9 @@ final class RelayedLink implements Link {
     final int id;
     /** The sequencer's own replies on the socket. */
     final Replies direct;
+
+    /** For the sequencer's thread: each session's latest on this link. */
+    final Int2ObjectHashMap<Convoy> convoys = new Int2ObjectHashMap<>();
 
     private final Link socket;
     private final Mailbox.Sender toSequencer;

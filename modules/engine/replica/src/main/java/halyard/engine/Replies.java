@@ -16,6 +16,8 @@ import halyard.shardprotocol.sbe.CheckpointPartEncoder;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
+import halyard.shardprotocol.sbe.FenceEncoder;
+import halyard.shardprotocol.sbe.FencesToldEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
@@ -66,6 +68,26 @@ final class Replies {
     void reject(long attempt, RejectCause cause) {
         reject.wrapAndApplyHeader(claim(0), 0, header).attempt(attempt).cause((short) cause.ordinal());
         link.commit(reject.limit());
+    }
+
+    void fence(Fences.Fence fence, long ageNs) {
+        link.commit(new FenceEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .epoch(fence.epoch())
+                .session(fence.session())
+                .number(fence.number())
+                .connection(fence.connection())
+                .ageNs(ageNs)
+                .limit());
+    }
+
+    void fencesTold(long number, long ageNs, long position) {
+        link.commit(new FencesToldEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .number(number)
+                .ageNs(ageNs)
+                .position(position)
+                .limit());
     }
 
     void credit(long orders, long urgent) {

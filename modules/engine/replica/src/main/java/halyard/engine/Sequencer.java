@@ -156,6 +156,7 @@ final class Sequencer {
         // The guard goes first, so that no order is ever final without it. Both fit in the room of the longest action.
         if ((attempt.graceMs != 0 || !guards.isEmpty())
                 && action.kind == ActionKind.NEW
+                && !attempt.isShared
                 && !guards.hear(action.session, attempt.graceMs)) {
             append(new Setting.Guard(action.session, attempt.graceMs));
         }

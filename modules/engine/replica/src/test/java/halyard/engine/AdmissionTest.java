@@ -52,6 +52,25 @@ class AdmissionTest {
     }
 
     @Test
+    void whatFollowsARefusedMassCancelIsRefusedToo() {
+        MassCancel all = MassCancel.ofAccount(9, 0, ClientId.of("all"));
+        link.ping();
+        link.delayNs = 2000 * MS;
+        link.sendMassCancel(1, all);
+        link.delayNs = 0;
+        link.followsMassCancel = true;
+        send(1);
+        String other = send(2);
+        link.sendMassCancel(1, all);
+        String again = send(1);
+
+        world.runFor(100 * MS);
+
+        assertThat(link.rejected).containsExactlyInAnyOrder(0L, 1L);
+        assertThat(link.matched).containsExactly(other, again);
+    }
+
+    @Test
     void creditComesBackOnlyAsTheMatcherAdvancesAndItsStallCostsNoTakeover() {
         int epoch = shard.replicas.get(shard.primary().ordinal()).epoch();
         primaryLoop().stallSpawned(400 * MS);

@@ -72,6 +72,8 @@ final class ShardLink implements LinkHandler {
     long delayNs;
     /** How long after they are sent its orders may be sequenced. */
     long lifeNs = Long.MAX_VALUE;
+    /** Whether the attempts from now on share the fate of their session's last mass cancel. */
+    boolean followsMassCancel;
     /** The new orders that the replica has released. */
     long ordersReleased;
     /** The same for cancels and reduces. */
@@ -171,12 +173,14 @@ final class ShardLink implements LinkHandler {
         entry.attempt = attempts;
         entry.resubmission = true;
         entry.lifeNs = lifeNs;
+        entry.followsMassCancel = followsMassCancel;
         entry.write(writer);
         action.write(writer);
         send(frame -> new SubmitsEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .epoch(replica.epoch())
                 .sentNs(loop.nanoTime() - delayNs)
+                .fencesSeen(0)
                 .putAttempts(bytes, 0, writer.offset())
                 .limit());
         return attempts++;
@@ -227,8 +231,11 @@ final class ShardLink implements LinkHandler {
                 .wrapAndApplyHeader(frame, 0, out)
                 .attempt(attempts++)
                 .epoch(replica.epoch())
-                .sentNs(loop.nanoTime())
+                .sentNs(loop.nanoTime() - delayNs)
                 .session(session)
+                .fencesSeen(0)
+                .connection(0)
+                .followsMassCancel(Bool.NO)
                 .putRequest(bytes, 0, writer.offset())
                 .limit());
     }

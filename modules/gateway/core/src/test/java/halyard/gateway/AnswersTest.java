@@ -54,6 +54,20 @@ class AnswersTest {
     }
 
     @Test
+    void aResubmissionThatDiesWithItsEpochIsLookedUp() {
+        client.submit(order);
+        venue.run(5);
+        north.swallowing = true;
+        client.resubmit(order);
+        venue.run(5);
+
+        shard.lead(SOUTH);
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("a RESTED #1", "repeat a RESTED #1");
+    }
+
+    @Test
     void badActionsAreInvalidAndNeverSent() {
         Action foreign = sell("f", 1, 1);
         foreign.account = TestVenue.OTHER_ACCOUNT;

@@ -187,6 +187,7 @@ class BacklogTest {
             sendOrders(loud, 1, 150);
             sendOrders(quiet, 1, 1);
         });
+        overload(1, () -> {}); // The last order may have come just behind the last credit.
         venue.run(20);
 
         assertThat(rejects(loud)).isBetween(29_000L, 30_500L);

@@ -64,21 +64,24 @@ class HandoverTest {
     }
 
     @Test
-    void aMassCancelRejectsThoseThatAreWaiting() {
+    void aMassCancelWaitsBehindThoseThatAreWaitingAndRejectsNobodys() {
+        RawClient other = venue.logOn(2);
         north.handOver();
         venue.run(5);
+        other.submit(sell("other", 1, 100));
+        venue.run(1);
         client.submit(sell("waiting", 1, 100));
         client.cancelAll("all");
         venue.run(5);
         venue.shard.lead(SOUTH);
         venue.run(5);
 
-        assertThat(client.answers).containsExactly("reject 1 NO_PRIMARY");
-        assertThat(venue.shard.in(SOUTH).attempts).isEmpty();
+        assertThat(other.answers).containsExactly("other RESTED #1");
+        assertThat(venue.shard.in(SOUTH).attempts).endsWith("other@4", "waiting@4", "mass cancel@4");
     }
 
     @Test
-    void noneWaitsOnEitherSideOfItsSessionsMassCancel() {
+    void nonePassesItsSessionsMassCancelEitherWay() {
         RawClient other = venue.logOn(2);
         north.swallowing = true;
         client.submit(sell("before", 1, 100));
@@ -92,7 +95,8 @@ class HandoverTest {
         venue.shard.lead(SOUTH);
         venue.run(5);
 
-        assertThat(client.answers).containsExactly("reject 3 EPOCH_ENDED", "reject 1 EPOCH_ENDED");
+        assertThat(client.answers).containsExactly("reject 1 EPOCH_ENDED", "after RESTED #2");
+        assertThat(venue.shard.in(SOUTH).attempts).containsExactly("other@4", "mass cancel@4", "after@4");
         assertThat(other.answers).containsExactly("other RESTED #1");
     }
 

@@ -42,6 +42,7 @@ import halyard.shardprotocol.sbe.RejectEncoder;
 import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
+import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
@@ -205,6 +206,11 @@ final class ScriptedReplica implements Duty {
                             .limit());
                 }
                 case SubmitsDecoder.TEMPLATE_ID -> take(new SubmitsDecoder().wrapAndApplyHeader(frame, 0, in));
+                case SubmitMassCancelDecoder.TEMPLATE_ID ->
+                    attempts.add("mass cancel@"
+                            + new SubmitMassCancelDecoder()
+                                    .wrapAndApplyHeader(frame, 0, in)
+                                    .epoch());
                 case ReadHistoryDecoder.TEMPLATE_ID -> read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in));
                 case QueryFreshDecoder.TEMPLATE_ID ->
                     confirm(new QueryFreshDecoder()

@@ -8,26 +8,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that one session's actions on a shard are sequenced in the order sent, but for cancels and rejected attempts. An
  * ack doesn't say which attempt it came of, so an action is overtaken only if every attempt that could be its cause is.
  */
 final class SendOrderAudit {
-    private static final int ANY_CONNECTION = 0;
-
     private record Attempt(long number, int connection, ScopedId id) {}
-
-    private record Line(int shard, int connection) {}
 
     private final int shardCount;
     private final Tally tally;
     private final Map<Long, Attempt> awaited = new HashMap<>();
     private final Map<ScopedId, List<Attempt>> unrejected = new HashMap<>();
-    private final Map<ScopedId, Integer> lastConnections = new HashMap<>();
     /** Of each sequenced action's first possible cause, the one that was sent last. */
-    private final Map<Line, Attempt> newest = new HashMap<>();
+    private final Map<Integer, Attempt> newestByShard = new HashMap<>();
     /** How many attempts had been sent when the last ack came. */
     private final Map<Integer, Long> sentAtAckByShard = new HashMap<>();
 
@@ -48,7 +42,6 @@ final class SendOrderAudit {
             var attempt = new Attempt(++sent, connection, ScopedId.of(action));
             awaited.put(tag, attempt);
             unrejected.computeIfAbsent(attempt.id, id -> new ArrayList<>()).add(attempt);
-            lastConnections.put(attempt.id, connection);
         }
     }
 
@@ -73,22 +66,12 @@ final class SendOrderAudit {
         int shard = Sharding.shardOf(ack.instrument, shardCount);
         Attempt first = causes.get(0);
         Attempt last = causes.get(causes.size() - 1);
-        if (causes.stream().allMatch(cause -> overtakerOf(cause, shard) != null)) {
-            throw new SimulationFailure(overtakerOf(last, shard) + " overtook " + last);
+        Attempt newest = newestByShard.getOrDefault(shard, first);
+        if (newest.number > last.number) {
+            throw new SimulationFailure(newest + " overtook " + last + ", which has position " + ack.position);
         }
-        // If a later connection may have caused it, the first one's order says nothing.
-        int connectionOfCause = first.connection == last.connection ? first.connection : ANY_CONNECTION;
-        for (Line line : List.of(new Line(shard, connectionOfCause), new Line(shard, ANY_CONNECTION))) {
-            newest.merge(line, first, (one, other) -> one.number > other.number ? one : other);
-        }
+        newestByShard.put(shard, newest.number > first.number ? newest : first);
         tally.add(Milestone.PIPELINED_IN_ORDER, last.number <= sentAtAckByShard.getOrDefault(shard, 0L) ? 1 : 0);
         sentAtAckByShard.put(shard, sent);
-    }
-
-    /** A resubmission that another gateway turns away lets later actions by, while this attempt may still be alive. */
-    private @Nullable Attempt overtakerOf(Attempt cause, int shard) {
-        boolean wasResubmittedElsewhere = lastConnections.getOrDefault(cause.id, cause.connection) != cause.connection;
-        Attempt rival = newest.get(new Line(shard, wasResubmittedElsewhere ? cause.connection : ANY_CONNECTION));
-        return rival != null && rival.number > cause.number ? rival : null;
     }
 }

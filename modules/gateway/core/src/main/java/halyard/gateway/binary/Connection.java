@@ -49,6 +49,9 @@ final class Connection implements LinkHandler, Client {
     private RequestReader.@Nullable Logon logon;
     private @Nullable Session session;
     private long heardNs;
+    /** Its logon may be held before it is acted on. */
+    private long firstInputNs = Long.MAX_VALUE;
+
     private boolean closed;
     private int readBytes;
     /** A client of version 2 gets the nearest cause that it knows, and no trading status. */
@@ -106,6 +109,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
+        firstInputNs = Math.min(firstInputNs, link.inputSinceNs());
         try {
             read(from, frame, length);
         } catch (RuntimeException failure) {
@@ -133,6 +137,7 @@ final class Connection implements LinkHandler, Client {
         } else if (link.backlog() > server.settings.clientBacklogBytes()) {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
+            session.onInput(server.earlyLogons.isReleasing() ? firstInputNs : link.inputSinceNs());
             requests.dispatch(session, this);
         }
     }
@@ -292,6 +297,7 @@ final class Connection implements LinkHandler, Client {
                 onListed(server.core.instruments().all());
             }
             session = server.core.open(login, logon.session(), logon.cursors(), this);
+            session.onInput(firstInputNs);
             sendHeartbeat();
         }
         return session != null;

@@ -174,7 +174,8 @@ final class RequestReader {
         }
         long deadlineNs = hasDeadlines() ? submit.deadlineNs() : 0;
         long expiresNs = deadlineNs == 0 ? connection.defaultExpiryNs() : Math.max(0, deadlineNs);
-        session.submit(submit.request(), action, resubmission, sheds ? Expiry.SHED : expiresNs);
+        session.submit(
+                submit.request(), action, resubmission, sheds && !action.kind.isUrgent() ? Expiry.SHED : expiresNs);
     }
 
     private void massCancel(Session session, Connection connection) {

@@ -15,6 +15,9 @@ final class Attempt {
     /** In place of an epoch: not sent, or sent in vain, and waiting for a {@link Handover} to end. */
     static final int PARKED = -2;
 
+    /** In place of an epoch: not sent, and waiting in the {@link Holds}. */
+    static final int IN_LINE = -3;
+
     final Action action = new Action();
     /** Unique to each sending. The low bits are the attempt's slot. */
     long number;
@@ -27,7 +30,7 @@ final class Attempt {
 
     /** On the loop's own clock, for the meters. */
     long receivedNs;
-    /** On the loop's own clock. A new order or a replace is not sequenced after it. */
+    /** On the loop's own clock. Only a cancel is sequenced after it. */
     long expiresNs;
 
     int epoch;
@@ -37,6 +40,12 @@ final class Attempt {
     boolean resubmission;
     /** Its session's grace period for cancel-on-disconnect, or 0. */
     int graceMs;
+    /** Its place among its shard's attempts and mass cancels. */
+    long turn;
+    // As in SubmitEntry, for its latest sending.
+    long connection;
+    boolean isShared;
+    boolean followsMassCancel;
     /** Why it was only looked up. */
     RejectCause lookupCause = RejectCause.OVERLOAD;
 

@@ -61,10 +61,24 @@ final class Interests {
         if (reader.version != 0) {
             reader.version = 0;
             for (int topic : reader.topics()) {
-                if (--wishes.get(topic).readers == 0) {
-                    unwanted.add(topic);
-                }
+                release(topic);
             }
+        }
+    }
+
+    /** Keeps a topic until it is {@link #release}d. Returns false if no reader has asked for it. */
+    boolean keep(int topic) {
+        Wish wish = wishes.get(topic);
+        if (wish != null) {
+            wish.readers++;
+            unwanted.remove(topic);
+        }
+        return wish != null;
+    }
+
+    void release(int topic) {
+        if (--wishes.get(topic).readers == 0) {
+            unwanted.add(topic);
         }
     }
 

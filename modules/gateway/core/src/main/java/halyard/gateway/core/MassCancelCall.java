@@ -22,6 +22,7 @@ final class MassCancelCall {
     private final List<MassCancelResult.Shard> results = new ArrayList<>();
     private boolean repeat = true;
     private boolean over;
+    private boolean rejected;
 
     MassCancelCall(Session session, long request, MassCancel cancel, int shardCount, long nowNs) {
         this.session = session;
@@ -41,12 +42,18 @@ final class MassCancelCall {
         }
     }
 
+    /** No shard may be sent it from then on. */
+    boolean isRejected() {
+        return rejected;
+    }
+
     /** It is called rejected only if no shard can have sequenced it. */
     void giveUp(RejectCause cause, @Nullable Site trySite) {
         if (!end()) {
             return;
         }
         if (unrefuted == 0 && results.isEmpty()) {
+            rejected = true;
             session.reject(request, cause, trySite);
         } else {
             session.unknown(request);

@@ -5,6 +5,7 @@ import halyard.orders.Action;
 import halyard.orders.Control;
 import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes mass cancels to one shard. Each is sent again after a reject or a takeover until its time is up, which is safe
- * because its ID is sequenced only once. It goes on if its session closes, as a client may cancel all and leave.
+ * because its ID is sequenced only once. It goes on if its session closes, as a client may cancel all and leave. It keeps
+ * its place: the primary refuses what follows it if it refuses it, and the {@link Holds} keep the rest until it is sent again.
  */
 final class MassCancels {
     private static final long ANSWER_LIMIT_NS = 1_500_000_000;
@@ -24,9 +26,15 @@ final class MassCancels {
     /** Its attempts' numbers count up from here, far below those of the {@link Lookups}. */
     private static final long FIRST_NUMBER = Long.MIN_VALUE;
 
-    private static final class Part {
+    private final class Part implements Holds.MassCancel {
         final MassCancelCall call;
         final Action standIn = new Action();
+        final long turn = holds.nextTurn();
+        /** The stream has shown its start, so where it is sent from now on no longer matters. */
+        boolean started;
+        /** Its session has gone on elsewhere, so it is not sent again. */
+        boolean passed;
+
         long number;
         /** Where it is waiting for an answer, if anywhere. */
         @Nullable
@@ -49,6 +57,21 @@ final class MassCancels {
             call.cancel.toStandIn(call.session.key, standIn);
         }
 
+        @Override
+        public long turn() {
+            return turn;
+        }
+
+        @Override
+        public Session session() {
+            return call.session;
+        }
+
+        @Override
+        public boolean isOnItsWay() {
+            return awaitsPrimary(this);
+        }
+
         void count(int sendings) {
             unrefuted += sendings;
             call.unrefuted += sendings;
@@ -64,15 +87,22 @@ final class MassCancels {
     private final Context context;
     private final int shard;
     private final Replicas replicas;
+    private final Router router;
+    private final Holds holds;
+    private final Rivals rivals;
+    private final Action startedStandIn = new Action();
     private final List<Part> parts = new ArrayList<>();
     private final Long2ObjectHashMap<Part> sent = new Long2ObjectHashMap<>();
     private long lastNumber = FIRST_NUMBER;
     private long nextLookNs;
 
-    MassCancels(Context context, int shard, Replicas replicas) {
+    MassCancels(Context context, Shard owner) {
         this.context = context;
-        this.shard = shard;
-        this.replicas = replicas;
+        shard = owner.index;
+        replicas = owner.replicas;
+        router = owner.router;
+        holds = owner.holds;
+        rivals = owner.rivals;
     }
 
     static boolean owns(long number) {
@@ -87,6 +117,9 @@ final class MassCancels {
     void submit(MassCancelCall call) {
         var part = new Part(call);
         parts.add(part);
+        if (isNamed(part)) {
+            holds.add(part);
+        }
         send(part);
     }
 
@@ -94,7 +127,7 @@ final class MassCancels {
         Part part = sent.remove(number);
         if (part != null && part.ended != null) {
             parts.remove(part);
-            finish(part, part.ended, number == part.number);
+            finish(part, part.ended, number == part.number && part.unrefuted == 1);
         } else if (part != null) {
             part.count(part.epoch == Attempt.LOOKUP ? 0 : -1);
             part.link = null;
@@ -108,12 +141,15 @@ final class MassCancels {
         Control.Swept swept = event.endedMassCancel();
         if (part != null && swept != null && part.isFor(event.action)) {
             parts.remove(part);
-            finish(part, outcome(swept, event), number == part.number);
+            finish(part, outcome(swept, event), number == part.number && wasNeverSequenced(part));
         }
     }
 
     /** Hears each control of the live stream. */
     void onEvent(EventReader event) {
+        if (event.control instanceof Control.StartMassCancel start && !parts.isEmpty()) {
+            onStart(start);
+        }
         Control.Swept swept = event.endedMassCancel();
         if (swept == null) {
             return;
@@ -145,8 +181,29 @@ final class MassCancels {
         return Streams.POLL_NS;
     }
 
+    private void onStart(Control.StartMassCancel start) {
+        start.request().toStandIn(start.session(), startedStandIn);
+        for (Part part : parts) {
+            if (part.isFor(startedStandIn)) {
+                part.started = true;
+                holds.remove(part);
+            }
+        }
+    }
+
+    /** For a part whose latest sending was answered as a repeat. An earlier one may have been the original. */
+    private static boolean wasNeverSequenced(Part part) {
+        return part.unrefuted == (part.epoch == Attempt.LOOKUP ? 0 : 1);
+    }
+
+    private static boolean isNamed(Part part) {
+        return SessionKey.number(part.call.session.key) != 0;
+    }
+
     private boolean endsNow(Part part) {
-        boolean late = context.clock().busyNs() - part.call.arrivedNs > ANSWER_LIMIT_NS;
+        boolean late = context.clock().busyNs() - part.call.arrivedNs > ANSWER_LIMIT_NS
+                || (part.passed && part.unrefuted == 0)
+                || part.call.isRejected();
         if (part.ended != null && (late || !awaitsPrimary(part))) {
             finish(part, part.ended, false);
             return true;
@@ -157,6 +214,7 @@ final class MassCancels {
         RejectCause cause = replicas.primary() == null ? replicas.absenceCause() : RejectCause.OVERLOAD;
         part.call.giveUp(cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
         sent.remove(part.number);
+        holds.remove(part);
         return true;
     }
 
@@ -168,7 +226,12 @@ final class MassCancels {
         if (to == null
                 || (to.equals(part.link) && to.generation == part.generation && epoch == part.epoch)
                 || context.clock().nowNs() < part.notBeforeNs
-                || to.requests.backlog() > 2L * context.settings().replicaBacklogBytes()) {
+                || to.requests.backlog() > 2L * context.settings().replicaBacklogBytes()
+                || part.call.isRejected()) {
+            return;
+        }
+        boolean takesPlace = primary != null && isNamed(part) && !part.started;
+        if (takesPlace && !clearWay(part, to)) {
             return;
         }
         sent.remove(part.number);
@@ -178,7 +241,26 @@ final class MassCancels {
         part.epoch = epoch;
         part.count(primary != null ? 1 : 0);
         sent.put(part.number, part);
-        to.requests.massCancel(part.number, epoch, context.loop().nanoTime(), part.call.session.key, part.call.cancel);
+        long connection = takesPlace ? rivals.announcementOf(part.session(), to) : 0;
+        boolean follows = !takesPlace || holds.followsMassCancel(part.session().key, part.turn);
+        to.requests.massCancel(part.number, epoch, part.call, connection, follows);
+    }
+
+    /** Returns whether it would now be sequenced in its place. Later ones that followed a refused sending must come back first. */
+    private boolean clearWay(Part part, ReplicaLink primary) {
+        Rivals.Verdict verdict = part.passed ? Rivals.Verdict.REFUSE : rivals.judge(part.session(), primary);
+        if (verdict == Rivals.Verdict.REFUSE) {
+            part.passed = true;
+            holds.remove(part);
+        }
+        boolean clear = verdict == Rivals.Verdict.GO
+                && !router.awaitsSuccessor()
+                && !holds.blocks(part.session().key, part.turn)
+                && !holds.hasLaterOnItsWay(part);
+        if (clear) {
+            router.clearWayFor(part.session(), part.turn);
+        }
+        return clear;
     }
 
     private boolean awaitsPrimary(Part part) {
@@ -196,14 +278,7 @@ final class MassCancels {
     private void checkOrigin(Part part) {
         part.checkNumber = ++lastNumber;
         sent.put(part.checkNumber, part);
-        Objects.requireNonNull(part.link)
-                .requests
-                .massCancel(
-                        part.checkNumber,
-                        part.epoch,
-                        context.loop().nanoTime(),
-                        part.call.session.key,
-                        part.call.cancel);
+        Objects.requireNonNull(part.link).requests.massCancel(part.checkNumber, part.epoch, part.call, 0, true);
     }
 
     private MassCancelResult.Shard outcome(Control.Swept swept, EventReader event) {
@@ -213,6 +288,7 @@ final class MassCancels {
     private void finish(Part part, MassCancelResult.Shard outcome, boolean repeat) {
         sent.remove(part.number);
         sent.remove(part.checkNumber);
+        holds.remove(part);
         part.call.onSwept(outcome, repeat);
     }
 }

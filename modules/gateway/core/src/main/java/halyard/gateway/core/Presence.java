@@ -2,7 +2,9 @@ package halyard.gateway.core;
 
 import halyard.orders.Setting;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Keeps telling each primary which sessions with cancel-on-disconnect are here. Its silence is the disconnect. */
 final class Presence {
@@ -30,17 +32,30 @@ final class Presence {
             return;
         }
         dueNs = context.clock().busyNs() + INTERVAL_NS;
-        byte[] guards = Setting.encode(guarded.stream()
+        List<Session> present = guarded.stream()
                 .filter(session -> session.client.isResponsive())
-                .map(session -> new Setting.Guard(session.key, session.graceMs))
-                .toList());
+                .toList();
         for (Shard shard : shards) {
             ReplicaLink primary = shard.replicas.primary();
             // Beyond the room of every attempt, so that a flood of orders can't pass for a disconnect.
             if (primary != null
                     && primary.requests.backlog() < 3L * context.settings().replicaBacklogBytes()) {
-                primary.requests.presence(guards);
+                tell(primary, shard.rivals, present);
             }
         }
+    }
+
+    /** A connection that its session may have left must not bring back an option that the next one has dropped. */
+    private static void tell(ReplicaLink primary, Rivals rivals, List<Session> present) {
+        present.stream()
+                .collect(Collectors.partitioningBy(
+                        session -> rivals.judge(session, primary) == Rivals.Verdict.GO,
+                        Collectors.mapping(
+                                session -> new Setting.Guard(session.key, session.graceMs), Collectors.toList())))
+                .forEach((arms, guards) -> {
+                    if (!guards.isEmpty()) {
+                        primary.requests.presence(Setting.encode(guards), arms);
+                    }
+                });
     }
 }

@@ -14,6 +14,8 @@ import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.FenceDecoder;
+import halyard.shardprotocol.sbe.FencesToldDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.Phase;
@@ -37,6 +39,8 @@ final class ReplicaLink implements LinkHandler {
 
     final Site site;
     final ReplicaRequests requests;
+    /** Drawn at random, so that the replica can tell this gateway's links from others'. */
+    final long dialer;
 
     Phase phase = Phase.RECOVERING;
     int epoch;
@@ -51,12 +55,15 @@ final class ReplicaLink implements LinkHandler {
     boolean hasHandedOver;
     /** Counts the links that have ended. What was asked on one is never answered on the next. */
     int generation;
+    /** It has told of every fence since this time on the loop's clock. */
+    long fencesSinceNs = Long.MIN_VALUE;
+    /** By this position, a stream in its epoch has shown all that was sequenced before that time. */
+    long fencesPosition;
 
     private final Context context;
     private final AwakeClock clock;
     private final Shard shard;
     private final Dials dials;
-    private final long dialer;
     private final RepeatedGroup repeated = new RepeatedGroup();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
@@ -212,6 +219,9 @@ final class ReplicaLink implements LinkHandler {
                 shard.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
             }
             case CreditDecoder.TEMPLATE_ID -> requests.onCredit(credit.wrapAndApplyHeader(frame, 0, header));
+            case FenceDecoder.TEMPLATE_ID -> onFence(new FenceDecoder().wrapAndApplyHeader(frame, 0, header));
+            case FencesToldDecoder.TEMPLATE_ID ->
+                onFencesTold(new FencesToldDecoder().wrapAndApplyHeader(frame, 0, header));
             case FilteredDecoder.TEMPLATE_ID -> {
                 filterVersion = Math.max(
                         filterVersion,
@@ -226,6 +236,22 @@ final class ReplicaLink implements LinkHandler {
                 drop(new RefusalDecoder().wrapAndApplyHeader(frame, 0, header).reason());
             default -> shard.queries.onAnswer(header, frame);
         }
+    }
+
+    private void onFence(FenceDecoder fence) {
+        requests.onFence(fence.number());
+        shard.rivals.onFence(this, fence.session(), fence.connection(), fence.epoch(), timeAgo(fence.ageNs()));
+    }
+
+    private void onFencesTold(FencesToldDecoder told) {
+        requests.onFence(told.number());
+        fencesSinceNs = timeAgo(told.ageNs());
+        fencesPosition = told.position();
+    }
+
+    /** It is late by the message's trip, which only makes more input doubtful. */
+    private long timeAgo(long ageNs) {
+        return context.loop().nanoTime() - Math.max(0, ageNs);
     }
 
     private void onStatus(DirectBuffer frame) {

@@ -4,9 +4,9 @@ import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
-import halyard.orders.MassCancel;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
@@ -53,6 +53,7 @@ final class ReplicaRequests {
     private long urgentSent;
     private long ordersReleased;
     private long urgentReleased;
+    private long fencesSeen;
 
     /** It may have {@code window} attempts of each kind that the replica has not released. */
     ReplicaRequests(Loop loop, Interests interests, int window) {
@@ -70,6 +71,13 @@ final class ReplicaRequests {
         urgentSent = 0;
         ordersReleased = 0;
         urgentReleased = 0;
+        fencesSeen = 0;
+    }
+
+    /** What is sent from now on has been judged with that fence in mind. */
+    void onFence(long number) {
+        flushAttempts();
+        fencesSeen = Math.max(fencesSeen, number);
     }
 
     /** How many more attempts of a kind may be sent now. */
@@ -133,7 +141,7 @@ final class ReplicaRequests {
         if (batch.isEmpty()) {
             loop.wake(); // This turn's flush may be over.
         }
-        batch.add(attempt, nowNs);
+        batch.add(attempt, nowNs, fencesSeen);
         if (attempt.epoch != Attempt.LOOKUP) {
             urgentSent += attempt.action.kind.isUrgent() ? 1 : 0;
             ordersSent += attempt.action.kind.isUrgent() ? 0 : 1;
@@ -156,16 +164,20 @@ final class ReplicaRequests {
         }
     }
 
-    void massCancel(long number, int epoch, long sentNs, int session, MassCancel request) {
+    void massCancel(long number, int epoch, MassCancelCall call, long connection, boolean follows) {
+        int session = call.session.key;
         flushAttempts();
         MutableDirectBuffer frame = claim(ROOM);
         var message = new SubmitMassCancelEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
                 .attempt(number)
                 .epoch(epoch)
-                .sentNs(sentNs)
-                .session(session);
-        request.write(out.wrap(frame, message.limit() + LENGTH_PREFIX));
+                .sentNs(loop.nanoTime())
+                .session(session)
+                .fencesSeen(fencesSeen)
+                .connection(connection)
+                .followsMassCancel(follows ? Bool.YES : Bool.NO);
+        call.cancel.write(out.wrap(frame, message.limit() + LENGTH_PREFIX));
         commitAttempt(frame, message.limit(), session);
     }
 
@@ -199,9 +211,11 @@ final class ReplicaRequests {
         } while (left > 0);
     }
 
-    void presence(byte[] guards) {
+    void presence(byte[] guards, boolean arms) {
         commit(new PresenceEncoder()
                 .wrapAndApplyHeader(claim(ROOM + guards.length), 0, header)
+                .fencesSeen(fencesSeen)
+                .arms(arms ? Bool.YES : Bool.NO)
                 .putGuards(guards, 0, guards.length)
                 .limit());
     }

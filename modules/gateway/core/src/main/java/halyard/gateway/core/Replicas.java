@@ -88,6 +88,10 @@ final class Replicas {
         return true;
     }
 
+    boolean hasStreamed(int epoch) {
+        return streamEpoch >= epoch;
+    }
+
     void choose() {
         choosePrimary();
         chooseSource();

@@ -6,14 +6,19 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a shard's attempts and gives each exactly one answer. It says "not sequenced" only when that is certain. */
 final class Router {
     // Clients are promised an explicit answer within two seconds.
     private static final long ANSWER_LIMIT_NS = 1_500_000_000;
+
+    /** As long as the primary lets an order wait aside. */
+    private static final long LINE_LIMIT_NS = 400_000_000;
 
     private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
 
@@ -28,6 +33,9 @@ final class Router {
     private final ShardRules rules;
     private final Backlog backlog;
     private final Handover handover;
+    private final Holds holds;
+    private final Rivals rivals;
+    private final Predicate<Attempt> leavesLine = this::leavesLine;
     private final Lane.Exit sendWaiting = this::sendWaiting;
     private final Lane.Exit shedOrder = this::shedOrder;
     /** The numbers of attempts that get a copy of the group now being read. */
@@ -37,11 +45,13 @@ final class Router {
     private int newestEpoch;
     private boolean hadPrimary;
 
-    Router(Context context, int shard, Replicas replicas, ShardRules rules, Int2ObjectHashMap<Session> sessions) {
-        this.rules = rules;
+    Router(Context context, Shard parts, Int2ObjectHashMap<Session> sessions) {
         this.context = context;
-        this.shard = shard;
-        this.replicas = replicas;
+        shard = parts.index;
+        rules = parts.rules;
+        replicas = parts.replicas;
+        holds = parts.holds;
+        rivals = parts.rivals;
         this.sessions = sessions;
         backlog = new Backlog(context.clock(), shard);
         handover = new Handover(context.clock());
@@ -49,6 +59,7 @@ final class Router {
                 shard,
                 context.settings().pendingAttempts(),
                 context.loop().random().nextLong());
+        holds.findAttemptsWith(table::find);
     }
 
     void submit(Session session, long request, Action action, boolean resubmission, long expiresNs) {
@@ -70,25 +81,25 @@ final class Router {
         attempt.doubtfulEpoch = 0;
         attempt.arrivedNs = context.clock().busyNs();
         attempt.receivedNs = nowNs;
-        attempt.expiresNs = expiresNs;
-
-        ReplicaLink primary = replicas.primary();
-        if (admitted && handover.isUnderWay() && action.kind != ActionKind.CANCEL) {
-            if (!parks(attempt)) {
-                turnAway(attempt, RejectCause.EPOCH_ENDED);
-            }
-        } else if (!admitted || primary == null) {
+        attempt.expiresNs = urgent && expiresNs == Expiry.SHED ? Expiry.ofInputSince(nowNs) : expiresNs;
+        attempt.isShared = !session.input.hasBegun() && session.graceMs == 0;
+        attempt.turn = holds.nextTurn();
+        if (!admitted) {
             turnAway(attempt, withinRate ? ownCause() : RejectCause.RATE_LIMIT);
-        } else if (primary.requests.credit(urgent) > 0 && backlog.isClearFor(attempt)) {
-            send(attempt, primary, primary.epoch, nowNs);
-        } else {
-            enqueue(attempt, false);
+        } else if (!route(attempt, nowNs)) {
+            attempt.epoch = Attempt.IN_LINE;
+            holds.add(attempt);
         }
     }
 
+    /** Until then, a session's attempts may be parked, and its mass cancel would pass them. */
+    boolean awaitsSuccessor() {
+        return handover.isUnderWay();
+    }
+
     /** A mass cancel may pass nothing of its own session's. What waits is rejected if it adds risk, and else sent. */
-    void clearWayFor(Session session) {
-        endHandover(false);
+    void clearWayFor(Session session, long turn) {
+        session.massCancelTurns[shard] = Math.max(session.massCancelTurns[shard], turn);
         for (Attempt attempt = backlog.firstOf(session);
                 attempt != null && replicas.primary() != null;
                 attempt = backlog.firstOf(session)) {
@@ -116,9 +127,7 @@ final class Router {
                 from.refusing = true;
                 replicas.choose();
             }
-            if (!parks(attempt)) {
-                holdOrReject(attempt, cause);
-            }
+            onLostWithPrimary(attempt, cause);
         } else {
             reject(attempt, cause);
         }
@@ -137,8 +146,9 @@ final class Router {
     void onEvent(EventReader event, DirectBuffer buffer, int start, Streams streams) {
         if (event.kind == EventKind.ACTION) {
             Session session = sessions.get(event.action.session);
-            if (session != null) {
-                settle(session, event, streams);
+            boolean awaited = session != null && settle(session, event, streams);
+            if (!awaited && event.action.kind != ActionKind.CANCEL) {
+                noteForeign(session, event.action);
             }
         }
         if (!awaitingCopy.isEmpty() && copy.append(buffer, start, event.offset() - start)) {
@@ -169,8 +179,8 @@ final class Router {
             if (attempt.epoch > Attempt.LOOKUP && attempt.epoch < epoch) {
                 if (!attempt.owner().isOpen()) {
                     forget(attempt);
-                } else if (!parks(attempt)) {
-                    holdOrReject(attempt, RejectCause.EPOCH_ENDED);
+                } else {
+                    onLostWithPrimary(attempt, RejectCause.EPOCH_ENDED);
                 }
             }
         }
@@ -226,9 +236,74 @@ final class Router {
             endHandover(false);
         }
         serveBacklog();
+        if (!holds.isEmpty()) {
+            holds.release(leavesLine);
+        }
         backlog.forEachOverdue(context.clock().turnNs(), shedOrder);
 
-        return backlog.isEmpty() || !hadPrimary ? Long.MAX_VALUE : Backlog.LOOK_NS;
+        return holds.isEmpty() && (backlog.isEmpty() || !hadPrimary) ? Long.MAX_VALUE : Backlog.LOOK_NS;
+    }
+
+    /** Returns false, having done nothing, if it must wait in the {@link Holds}. */
+    private boolean route(Attempt attempt, long nowNs) {
+        ReplicaLink primary = replicas.primary();
+        if (handover.isUnderWay() && attempt.action.kind != ActionKind.CANCEL) {
+            if (holds.hasMassCancelBefore(attempt) || holds.blocks(attempt.action.session, attempt.turn)) {
+                return false;
+            }
+            if (!parks(attempt)) {
+                turnAway(attempt, RejectCause.EPOCH_ENDED);
+            }
+            return true;
+        }
+        if (primary == null) {
+            turnAway(attempt, ownCause());
+            return true;
+        }
+        Rivals.Verdict verdict = judge(attempt, primary);
+        if (verdict == Rivals.Verdict.WAIT) {
+            return false;
+        }
+        if (verdict == Rivals.Verdict.REFUSE) {
+            turnAway(attempt, RejectCause.OVERLOAD);
+        } else if (primary.requests.credit(attempt.action.kind.isUrgent()) > 0 && backlog.isClearFor(attempt)) {
+            send(attempt, primary, primary.epoch, nowNs);
+        } else {
+            enqueue(attempt, false);
+        }
+        return true;
+    }
+
+    /** Whether sending it now would keep its session's order. A connection that has been replaced here never does. */
+    private Rivals.Verdict judge(Attempt attempt, ReplicaLink primary) {
+        Session owner = attempt.owner();
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            return Rivals.Verdict.GO;
+        }
+        if (!owner.isOpen() && sessions.containsKey(owner.key)) {
+            return Rivals.Verdict.REFUSE;
+        }
+        return holds.blocks(owner.key, attempt.turn) ? Rivals.Verdict.WAIT : rivals.judge(owner, primary);
+    }
+
+    private boolean leavesLine(Attempt attempt) {
+        long nowNs = context.loop().nanoTime();
+        if (nowNs >= attempt.expiresNs
+                || context.clock().busyNs() - attempt.arrivedNs > LINE_LIMIT_NS
+                || !attempt.owner().isOpen()) {
+            turnAway(attempt, ownCause());
+            return true;
+        }
+        return route(attempt, nowNs);
+    }
+
+    private void noteForeign(@Nullable Session session, Action action) {
+        if (session != null) {
+            rivals.onForeignAction(session);
+        }
+        if (holds.hasMassCancel(action.session) && !table.isCrowded(action, table.hashOf(action), 1)) {
+            holds.forEachMassCanceller(action.session, rivals::onForeignAction);
+        }
     }
 
     /**
@@ -247,15 +322,16 @@ final class Router {
         }
     }
 
-    /** The session's own report answers one attempt, if it is coming soon. Any others get a copy. */
-    private void settle(Session session, EventReader event, Streams streams) {
+    /** The session's own report answers one attempt, if it is coming soon. Any others get a copy. Returns whether there were any. */
+    private boolean settle(Session session, EventReader event, Streams streams) {
+        boolean awaited = false;
         boolean reportIsAnswer = streams.sentLiveAck() || streams.reportsSoon(session.reports(shard), event);
         for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
             next = table.candidateAfter(attempt);
             if (!attempt.isFor(event.action)) {
                 continue;
             }
-
+            awaited = true;
             if (!attempt.owner().isOpen()) {
                 forget(attempt);
             } else if (reportIsAnswer) {
@@ -266,6 +342,7 @@ final class Router {
                 copy.begin(event.position, event.epoch, event.timeMicros);
             }
         }
+        return awaited;
     }
 
     /** A report that is not yet sent may slip out of the gateway's memory, so the attempt keeps its time limit. */
@@ -292,6 +369,9 @@ final class Router {
     private void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
         table.renumber(attempt);
         attempt.epoch = epoch;
+        boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
+        attempt.connection = isOrdered ? rivals.announcementOf(attempt.owner(), to) : 0;
+        attempt.followsMassCancel = isOrdered && holds.hasMassCancelBefore(attempt);
         to.requests.submit(attempt, nowNs);
     }
 
@@ -310,12 +390,13 @@ final class Router {
     private void sendWaiting(Attempt attempt) {
         ReplicaLink primary = Objects.requireNonNull(replicas.primary());
         long nowNs = context.loop().nanoTime();
-        if (attempt.action.kind.isUrgent()
-                || (nowNs < attempt.expiresNs && attempt.owner().isOpen())) {
-            backlog.remove(attempt);
+        boolean wanted = attempt.action.kind.isUrgent()
+                || (nowNs < attempt.expiresNs && attempt.owner().isOpen());
+        backlog.remove(attempt);
+        if (wanted && judge(attempt, primary) == Rivals.Verdict.GO) {
             send(attempt, primary, primary.epoch, nowNs);
         } else {
-            shedOrder(attempt);
+            turnAway(attempt, RejectCause.OVERLOAD);
         }
     }
 
@@ -323,6 +404,15 @@ final class Router {
         if (!attempt.action.kind.isUrgent()) {
             backlog.remove(attempt);
             turnAway(attempt, RejectCause.OVERLOAD);
+        }
+    }
+
+    /** This attempt was not sequenced, but an earlier one with its ID may have been. */
+    private void onLostWithPrimary(Attempt attempt, RejectCause cause) {
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            holdOrReject(attempt, cause);
+        } else if (!parks(attempt)) {
+            turnAway(attempt, cause);
         }
     }
 
@@ -341,7 +431,7 @@ final class Router {
     private boolean parks(Attempt attempt) {
         boolean parks = handover.keeps(attempt)
                 && attempt.action.kind != ActionKind.CANCEL
-                && attempt.owner().pendingMassCancels == 0;
+                && attempt.turn > attempt.owner().massCancelTurns[shard];
         if (parks) {
             table.renumber(attempt);
             attempt.epoch = Attempt.PARKED;

@@ -36,6 +36,11 @@ public final class Session {
     final Backlog.@Nullable Lines[] lines;
     final AttemptTable.@Nullable Share[] shares;
 
+    final Rivals.@Nullable News[] rivals;
+    /** The turn of the latest mass cancel that was sent. */
+    final long[] massCancelTurns;
+
+    final Input input;
     final Set<StatusWatch> watches = new LinkedHashSet<>();
 
     int pendingQueries;
@@ -70,6 +75,9 @@ public final class Session {
         this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure));
         hadRoomNs = core.awakeNs();
         pendingAttempts = new int[core.shards.length];
+        rivals = new Rivals.News[core.shards.length];
+        massCancelTurns = new long[core.shards.length];
+        input = new Input(core.context.clock(), core.context.loop().nanoTime());
         lines = new Backlog.Lines[core.shards.length];
         shares = new AttemptTable.Share[core.shards.length];
         reports = new Reader[core.shards.length];
@@ -100,9 +108,24 @@ public final class Session {
     }
 
     /**
+     * Call it for the logon, and then for each message of the connection, before acting on it. A session that
+     * never does is taken to be shared by many callers: it is not fenced, and leaves cancel-on-disconnect as it is.
+     *
+     * @param sinceNs on the loop's clock; the message reached this host no earlier
+     */
+    public void onInput(long sinceNs) {
+        input.onRead(sinceNs);
+    }
+
+    /** For an adapter whose connection has ended, but which has actions to pass on before it closes the session. */
+    public void onInputEnded() {
+        input.end();
+    }
+
+    /**
      * Makes one attempt at an action, whose session is set here.
      *
-     * @param expiresNs on the loop's clock; a new order or a replace that is not sequenced by then is rejected
+     * @param expiresNs on the loop's clock; anything but a cancel that is not sequenced by then is rejected
      */
     public void submit(long request, Action action, boolean resubmission, long expiresNs) {
         String problem = isNamed() ? action.problem() : "session 0 can't send actions";
@@ -126,6 +149,11 @@ public final class Session {
      * unknown. Sending it again is always safe. Session 0 may send it too.
      */
     public void massCancel(long request, MassCancel cancel) {
+        massCancel(request, cancel, 0);
+    }
+
+    /** The same for one that has waited in the adapter, which counts towards its time limit. */
+    public void massCancel(long request, MassCancel cancel, long waitedNs) {
         String problem = cancel.problem();
         if (problem != null) {
             client.onInvalid(request, problem);
@@ -137,7 +165,7 @@ public final class Session {
                     cancel.target(),
                     cancel.instrument(),
                     cancel.id().copy());
-            claim.hold(request, () -> massCancel(request, copy));
+            claim.hold(request, () -> massCancel(request, copy, waitedNs));
             return;
         }
         if ((cancel.scope() == MassCancel.Scope.ACCOUNT && !admitAccount(request, cancel.target()))
@@ -147,8 +175,7 @@ public final class Session {
         List<Shard> shards = shardsOf(cancel.instrument());
         if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
             var call = new MassCancelCall(
-                    this, request, cancel, shards.size(), core.context.clock().busyNs());
-            shards.forEach(shard -> shard.router.clearWayFor(this));
+                    this, request, cancel, shards.size(), core.context.clock().busyNs() - waitedNs);
             shards.forEach(shard -> shard.massCancels.submit(call));
         } else {
             reject(request, RejectCause.OVERLOAD, null);
@@ -310,6 +337,7 @@ public final class Session {
     public void close() {
         if (open) {
             open = false;
+            input.end();
             unsubscribe();
             List.copyOf(watches).forEach(StatusWatch::end);
             for (int shard = 0; shard < reports.length; shard++) {

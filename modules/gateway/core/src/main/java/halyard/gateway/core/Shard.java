@@ -14,6 +14,8 @@ final class Shard implements Scan.Observer {
     final Interests interests;
     final Replicas replicas;
     final Queries queries;
+    final Holds holds;
+    final Rivals rivals;
     final Router router;
     final Lookups lookups;
     final MassCancels massCancels;
@@ -39,8 +41,10 @@ final class Shard implements Scan.Observer {
         replicas = new Replicas(context, this);
         queries = new Queries(context, index, replicas);
         rules = new ShardRules(context, index);
-        router = new Router(context, index, replicas, rules, sessions);
-        massCancels = new MassCancels(context, index, replicas);
+        holds = new Holds(interests);
+        rivals = new Rivals(context, this, sessions);
+        router = new Router(context, this, sessions);
+        massCancels = new MassCancels(context, this);
         lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
         streams = new Streams(context, queries, interests, update, rules, this, router::onLateAck);

@@ -34,15 +34,18 @@ final class SubmitBatch {
         return isEmpty() || attempt.epoch == epoch;
     }
 
-    void add(Attempt attempt, long nowNs) {
+    void add(Attempt attempt, long nowNs, long fencesSeen) {
         if (isEmpty()) {
             epoch = attempt.epoch;
             sentNs = nowNs;
-            message.epoch(epoch).sentNs(sentNs);
+            message.epoch(epoch).sentNs(sentNs).fencesSeen(fencesSeen);
         }
         entry.attempt = attempt.number;
         entry.resubmission = attempt.resubmission;
         entry.graceMs = attempt.graceMs;
+        entry.connection = attempt.connection;
+        entry.isShared = attempt.isShared;
+        entry.followsMassCancel = attempt.followsMassCancel;
         entry.lifeNs = attempt.expiresNs - sentNs;
         entry.write(out);
         attempt.action.write(out);

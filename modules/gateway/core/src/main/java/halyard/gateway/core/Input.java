@@ -1,0 +1,75 @@
+package halyard.gateway.core;
+
+/**
+ * When a connection's input reached this gateway, and how much of it is known to be from a client that is still there. Bytes
+ * that the network held up look like fresh ones, but a client that has left has its close right behind them.
+ */
+final class Input {
+    /** Longer than a round trip between any two sites, by which a close may trail retransmitted bytes. */
+    private static final long PROOF_NS = 100_000_000;
+
+    /** When its session began. Like the other times that it gives, this is on the loop's clock. */
+    final long openedNs;
+
+    private final AwakeClock clock;
+    private boolean begun;
+    private boolean ended;
+    private long latestNs;
+    private long latestReadNs;
+    private long provenNs;
+    // The oldest input that is not proven, if it is later than provenNs.
+    private long pendingNs;
+    private long pendingReadNs;
+
+    Input(AwakeClock clock, long nowNs) {
+        this.clock = clock;
+        openedNs = nowNs;
+        startAt(nowNs);
+    }
+
+    /** The first is the logon. */
+    void onRead(long sinceNs) {
+        if (!begun) {
+            begun = true;
+            startAt(sinceNs);
+        } else if (sinceNs > latestNs) {
+            if (provenNs() == latestNs) {
+                pendingNs = sinceNs;
+                pendingReadNs = clock.nowNs();
+            }
+            latestNs = sinceNs;
+            latestReadNs = clock.nowNs();
+        }
+    }
+
+    /** A session that many callers share has no connection of its own, and so no input. */
+    boolean hasBegun() {
+        return begun;
+    }
+
+    void end() {
+        provenNs = provenNs();
+        ended = true;
+    }
+
+    /** The latest input that may yet be proven came no earlier than this. */
+    long latestNs() {
+        return ended ? provenNs : latestNs;
+    }
+
+    /** The connection brought input after this, and was still open a while later. */
+    long provenNs() {
+        while (!ended && pendingNs > provenNs && clock.since(pendingReadNs) >= PROOF_NS) {
+            provenNs = pendingNs;
+            pendingNs = latestNs;
+            pendingReadNs = latestReadNs;
+        }
+        return provenNs;
+    }
+
+    private void startAt(long sinceNs) {
+        latestNs = sinceNs;
+        provenNs = sinceNs;
+        pendingNs = sinceNs;
+    }
+}

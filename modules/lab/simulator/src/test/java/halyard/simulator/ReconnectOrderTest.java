@@ -1,0 +1,98 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Site;
+import org.junit.jupiter.api.Test;
+
+/** Nothing that a session sent on a connection that it has left is sequenced behind the next connection's actions. */
+final class ReconnectOrderTest extends PlainScenario {
+    @Test
+    void anAttemptOnItsWayToThePrimary() {
+        PlainClient old = logOnWithOrder(Site.WEST);
+        PlainClient next = logOn(Site.SOUTH);
+        run(200);
+
+        old.replace("first", "order");
+        old.close();
+        next.replace("second", "order");
+
+        assertOnlyTheSecondIsSequenced(next);
+    }
+
+    @Test
+    void anAttemptInThePausedGatewaysSocket() {
+        PlainClient old = logOnWithOrder(Site.SOUTH);
+        venue.gateway(Site.SOUTH).loop().pause();
+        old.replace("first", "order");
+        run(300);
+
+        PlainClient next = logOn(Site.NORTH);
+        next.replace("second", "order");
+        next.awaitAnswer("second");
+        venue.gateway(Site.SOUTH).loop().resume();
+
+        assertOnlyTheSecondIsSequenced(next);
+    }
+
+    @Test
+    void anAttemptThatWaitedOutATakeoverInThePausedGatewaysSocket() {
+        PlainClient old = logOnWithOrder(Site.WEST);
+        venue.gateway(Site.WEST).loop().pause();
+        network.block(NORTH, WEST);
+        old.cancelAll("first");
+        PlainClient next = logOn(Site.SOUTH);
+        next.replace("second", "order");
+        next.awaitAnswer("second");
+
+        venue.replica(Site.NORTH, 0).kill();
+        run(600);
+        venue.gateway(Site.WEST).loop().resume();
+
+        assertOnlyTheSecondIsSequenced(next);
+    }
+
+    @Test
+    void attemptsThatTheNetworkHeldOnAClosedConnection() {
+        PlainClient old = logOnWithOrder(Site.NORTH);
+        network.block(old.zone, NORTH);
+        old.replace("first", "order");
+        old.reduce("reduce", "order", 0);
+        old.cancelAll("all");
+        run(300);
+        old.close();
+
+        PlainClient next = logOn(Site.SOUTH);
+        next.replace("second", "order");
+        next.awaitAnswer("second");
+        network.heal();
+
+        assertOnlyTheSecondIsSequenced(next);
+    }
+
+    @Test
+    void twoLiveConnectionsBothTrade() {
+        PlainClient one = logOn(Site.NORTH);
+        PlainClient other = logOn(Site.SOUTH);
+
+        for (int i = 0; i < 40; i++) {
+            PlainClient sender = i % 2 == 0 ? one : other;
+            sender.buy("o" + i);
+            assertThat(sender.awaitAnswer("o" + i)).endsWith("RESTED");
+        }
+    }
+
+    @Test
+    void aReduceKeepsItsDeadline() {
+        PlainClient client = logOnWithOrder(Site.NORTH);
+
+        client.reduce("late", "order", 1);
+
+        assertThat(client.awaitAnswer("late")).isEqualTo("late OVERLOAD");
+    }
+
+    private void assertOnlyTheSecondIsSequenced(PlainClient next) {
+        run(3000);
+        assertThat(next.heard).containsExactly("second RESTED");
+    }
+}

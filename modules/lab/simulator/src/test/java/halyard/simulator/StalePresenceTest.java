@@ -1,0 +1,60 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Site;
+import org.junit.jupiter.api.Test;
+
+/** A connection that its session has left has no say in cancel-on-disconnect. */
+final class StalePresenceTest extends PlainScenario {
+    @Test
+    void aSilentConnectionDoesNotSwitchItBackOn() {
+        PlainClient old = guarded(Site.NORTH);
+
+        network.cut(old.zone, NORTH);
+
+        assertTheNextConnectionKeepsItsOrders(() -> {});
+    }
+
+    @Test
+    void norDoesAGatewayThatWasPaused() {
+        PlainClient old = guarded(Site.NORTH);
+
+        network.cut(old.zone, NORTH);
+        venue.gateway(Site.NORTH).loop().pause();
+
+        assertTheNextConnectionKeepsItsOrders(venue.gateway(Site.NORTH).loop()::resume);
+    }
+
+    @Test
+    void theNextConnectionCanSwitchItOn() {
+        logOnWithOrder(Site.NORTH).close();
+        PlainClient watcher = logOn(Site.WEST);
+        PlainClient next = logOn(Site.SOUTH);
+        next.cancelOnDisconnect(500);
+        run(200);
+
+        next.close();
+        run(1000);
+
+        assertThat(watcher.heard).contains("order DISCONNECT");
+    }
+
+    private PlainClient guarded(Site site) {
+        PlainClient client = logOn(site);
+        client.cancelOnDisconnect(1000);
+        client.buy("order");
+        client.awaitAnswer("order");
+        return client;
+    }
+
+    private void assertTheNextConnectionKeepsItsOrders(Runnable afterItsOrder) {
+        run(300);
+        PlainClient next = logOn(Site.SOUTH);
+        next.buy("new");
+        next.awaitAnswer("new");
+        afterItsOrder.run();
+        run(5000);
+        assertThat(next.heard).containsExactly("new RESTED");
+    }
+}
