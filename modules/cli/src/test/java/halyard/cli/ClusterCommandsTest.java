@@ -91,7 +91,7 @@ class ClusterCommandsTest {
         assertThat(refused.out()).contains("lost for good");
         assertThat(status().at("/shards/0/primary").isNull()).isTrue();
         // An earlier override, which these disks know nothing of.
-        Files.createFile(Files.createDirectory(folder.resolve("eras")).resolve("shard-0-era-2"));
+        Files.createFile(folder.resolve("eras/shard-0-era-2"));
         Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--accept-loss")
                 .succeeds();
         awaitPrimary("north", "south");

@@ -15,6 +15,9 @@ public interface Disk {
 
     int MACHINE_MEMORY_SIZE = 128;
 
+    /** What {@link #setAside} puts before a name. */
+    String SET_ASIDE = "foreign-";
+
     /** Opens a file, creating it if need be. Writes survive a power cut only after {@link DiskFile#sync}. */
     DiskFile open(String name);
 
@@ -45,6 +48,17 @@ public interface Disk {
     Disk folder(String name);
 
     long freeBytes();
+
+    /** Of a file that is there. */
+    default FileIdentity identityOf(String name) {
+        return FileIdentity.UNKNOWN;
+    }
+
+    /** Takes a file that belongs elsewhere out of use, durably. It is kept, since it may be the only copy. */
+    default void setAside(String name) {
+        rename(name, SET_ASIDE + name);
+        syncFolder();
+    }
 
     /**
      * This folder's {@link #MACHINE_MEMORY_SIZE} bytes, at first zeros. They may outlive the process, but never the

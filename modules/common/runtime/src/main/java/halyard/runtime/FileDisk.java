@@ -51,6 +51,11 @@ public final class FileDisk implements Disk {
         return new FileDisk(folder, false, false);
     }
 
+    /** Like {@link Files#createDirectories}, which before Java 17.0.14 throws for a link to a folder. */
+    public static Path createFolders(Path folder, FileAttribute<?>... attributes) throws IOException {
+        return Files.isDirectory(folder) ? folder : Files.createDirectories(folder, attributes);
+    }
+
     /** Claims a folder until the result is closed or the process ends. Throws if it is claimed already. */
     public static AutoCloseable lock(Path folder) {
         createDurably(folder.toAbsolutePath());
@@ -159,6 +164,16 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public FileIdentity identityOf(String name) {
+        Path path = resolve(name);
+        try {
+            return FileIdentity.of(path);
+        } catch (IOException e) {
+            throw failure("look at", path, e);
+        }
+    }
+
+    @Override
     public ByteBuffer machineMemory() {
         try {
             return durable ? MachineMemory.OF_THIS_MACHINE.map(folder) : Disk.super.machineMemory();
@@ -188,7 +203,7 @@ public final class FileDisk implements Disk {
             createDurably(parent);
         }
         try {
-            Files.createDirectories(folder, OWNER_ONLY);
+            createFolders(folder, OWNER_ONLY);
         } catch (IOException e) {
             throw failure("create the folder", folder, e);
         }

@@ -3,7 +3,7 @@ package halyard.runtime;
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 
-/** The calls of Linux's C library that the JDK lacks. They are only for speed, so elsewhere they just fail. */
+/** The calls of Linux's C library that the JDK lacks. Their callers can do without, so elsewhere they just fail. */
 final class Linux {
     static final int FAILED = -1;
 

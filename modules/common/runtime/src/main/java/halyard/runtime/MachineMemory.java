@@ -46,10 +46,9 @@ public final class MachineMemory {
         }
     }
 
-    /** Also deletes the files of folders that are gone. */
+    /** It leaves all other files alone: a folder that seems gone may be in use in another container. */
     ByteBuffer map(Path folder) throws IOException {
         Path home = ownFolder();
-        deleteIf(home, owner -> false);
         Path file = home.resolve(nameOf(folder));
         byte[] label =
                 (Files.readString(BOOT_ID).strip() + "\n" + folder.toRealPath()).getBytes(StandardCharsets.UTF_8);
@@ -93,17 +92,13 @@ public final class MachineMemory {
             try {
                 String[] label = new String(labelOf(file), StandardCharsets.UTF_8).split("\n", 2);
                 // One without a label is being written by another process.
-                if (label.length == 2 && (isUnwanted.test(Path.of(label[1])) || isOrphan(file, Path.of(label[1])))) {
+                if (label.length == 2 && isUnwanted.test(Path.of(label[1]))) {
                     Files.delete(file);
                 }
             } catch (NoSuchFileException e) {
                 // Another process has just deleted it, or its folder.
             }
         }
-    }
-
-    private static boolean isOrphan(Path file, Path owner) throws IOException {
-        return Files.notExists(owner) || (Files.exists(owner) && !file.endsWith(nameOf(owner)));
     }
 
     private static byte[] labelOf(Path file) throws IOException {

@@ -56,7 +56,6 @@ final class MachineMemoryTest {
         Files.delete(folder);
 
         assertThat(read(Files.move(copy, folder))).isZero();
-        assertThat(files()).hasSize(1);
     }
 
     @Test
@@ -82,13 +81,14 @@ final class MachineMemoryTest {
     }
 
     @Test
-    void thatOfADeletedFolderGoesAtTheNextStart() throws IOException {
+    void thatOfAFolderWhichAnotherContainerCannotSeeIsLeftAlone() throws IOException {
         Path other = Files.createDirectory(data.resolve("other"));
-        Files.delete(folder);
+        Path hidden = Files.move(folder, data.resolve("hidden"));
 
         memory.map(other);
+        memory.forget(other);
 
-        assertThat(files()).hasSize(1);
+        assertThat(read(Files.move(hidden, folder))).isEqualTo(42);
     }
 
     @Test

@@ -72,6 +72,9 @@ public final class NewVenue {
             throw new IllegalArgumentException(
                     file + " is there without its venue file; restore that, or use another --dir");
         });
+        for (int shard = 0; shard < venue.shardCount(); shard++) {
+            VenueFolder.writeSecret(folder.usedEra(shard, 0), "");
+        }
         VenueFolder.writeSecret(folder.firmKeys(), firmKeys.toString());
         VenueFolder.writeSecret(folder.operatorKey(), operatorKey + "\n");
         Map<String, String> digests = Authority.create(folder, venue.id()).issue(venue, members);

@@ -44,6 +44,11 @@ public record VenueFolder(Path root) {
         return root.resolve("credentials").resolve(member + ".pem");
     }
 
+    /** The file that says that a shard has been in an era. */
+    public Path usedEra(int shard, int era) {
+        return root.resolve("eras").resolve("shard-" + shard + "-era-" + era);
+    }
+
     public Path firmKeys() {
         return root.resolve("keys.properties");
     }
@@ -81,7 +86,7 @@ public record VenueFolder(Path root) {
     private static void replace(Path file, String text, Set<PosixFilePermission> permissions) {
         try {
             Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
-            Path folder = Files.createDirectories(target.getParent());
+            Path folder = FileDisk.createFolders(Objects.requireNonNull(target.getParent()));
             Path draft = Files.createTempFile(folder, ".halyard-", ".new");
             try {
                 Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);

@@ -101,7 +101,7 @@ final class Backfill {
 
     private void write() {
         if (!recorded) {
-            left.save(storage.disk);
+            left.save(storage);
             return;
         }
         long fileLimit = Math.min(left.end(), left.start() + storage.settings.segmentBytes());
@@ -109,7 +109,7 @@ final class Backfill {
         try (DiskFile file = storage.disk.open(DRAFT)) {
             if (written == left.start()) {
                 file.truncate(0);
-                FileHeader.write(file, written);
+                storage.writeHeader(file, written);
             }
             long position = FileHeader.LENGTH + written - left.start();
             int from = writingFrom;
@@ -126,7 +126,7 @@ final class Backfill {
             storage.disk.rename(DRAFT, Segments.name(left.start()));
             storage.disk.syncFolder();
             left = new Missing(written, digest, left.end(), left.endDigest());
-            left.save(storage.disk);
+            left.save(storage);
         }
     }
 

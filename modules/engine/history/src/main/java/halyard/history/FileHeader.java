@@ -14,6 +14,9 @@ final class FileHeader {
     private static final int VERSION_OFFSET = 4;
     private static final int FIELDS_OFFSET = 8;
 
+    /** The last number is the mark of the file's venue and shard, or 0 for one that has none yet. */
+    static final int OWNER = (LENGTH - FIELDS_OFFSET) / Long.BYTES - 1;
+
     private FileHeader() {}
 
     static void write(DiskFile file, long... fields) {
@@ -37,7 +40,7 @@ final class FileHeader {
             throw new IllegalStateException("the history file " + name + " has format version " + version
                     + ", and this program reads only version " + VERSION);
         }
-        long[] fields = new long[(LENGTH - FIELDS_OFFSET) / Long.BYTES];
+        long[] fields = new long[OWNER + 1];
         Arrays.setAll(fields, i -> header.view.getLong(FIELDS_OFFSET + i * Long.BYTES));
         return fields;
     }

@@ -2,7 +2,9 @@ package halyard.history;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import halyard.runtime.Loop;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.agrona.BitUtil;
@@ -13,10 +15,16 @@ class Folder {
     final Disk disk;
     final HistorySettings settings;
 
+    private final long owner;
     private final List<DiskFile> openFiles = Collections.synchronizedList(new ArrayList<>());
     private volatile @Nullable Disk archive;
 
     Folder(Disk disk, HistorySettings settings) {
+        this(disk, settings, 0);
+    }
+
+    Folder(Disk disk, HistorySettings settings, long owner) {
+        this.owner = owner;
         this.disk = disk;
         this.settings = settings;
     }
@@ -25,6 +33,36 @@ class Folder {
         DiskFile file = disk.open(name);
         openFiles.add(file);
         return file;
+    }
+
+    void writeHeader(DiskFile file, long... fields) {
+        long[] owned = Arrays.copyOf(fields, FileHeader.OWNER + 1);
+        owned[FileHeader.OWNER] = owner;
+        FileHeader.write(file, owned);
+    }
+
+    /**
+     * At start-up. Sets aside each file of another venue or shard, whose place is then filled like a lost file's. Those
+     * that an earlier release wrote get this owner's mark.
+     */
+    void claimFiles(Loop loop) {
+        for (String name : disk.list()) {
+            if (name.startsWith(Disk.SET_ASIDE)) {
+                continue;
+            }
+            try (DiskFile file = disk.open(name)) {
+                long[] header = FileHeader.read(file, name);
+                if (header == null || header[FileHeader.OWNER] == owner) {
+                    continue;
+                }
+                if (header[FileHeader.OWNER] == 0) {
+                    writeHeader(file, header);
+                } else {
+                    loop.log("history: sets " + name + " aside, since it belongs to another venue or shard");
+                    disk.setAside(name);
+                }
+            }
+        }
     }
 
     /** Blocks, perhaps for long. */

@@ -29,14 +29,16 @@ public final class History implements AutoCloseable {
     /**
      * Opens or creates the files. Index files that are missing, damaged or ahead of the log are rebuilt from it.
      *
+     * @param owner marks the files as those of one venue and shard
      * @param publicSeed what the counter marks are hashed with, as were the runs of releases before 0.2.0
      * @param syncedOffset what an earlier {@link #sync} confirmed. Beyond it, only the intact prefix is kept. If the
      *     files end sooner, {@link #end} is lower. What is missing further back counts as damage.
      * @throws IllegalStateException if a file has another format version
      */
-    public History(Loop loop, Disk disk, HistorySettings settings, long publicSeed, long syncedOffset) {
-        storage = new Storage(loop, disk, settings);
+    public History(Loop loop, Disk disk, HistorySettings settings, long owner, long publicSeed, long syncedOffset) {
+        storage = new Storage(loop, disk, settings, owner);
         try {
+            storage.claimFiles(loop);
             log = new EventLog(storage, syncedOffset);
             index = new IdIndex(storage, log, publicSeed);
         } catch (RuntimeException e) {

@@ -126,7 +126,7 @@ final class MarksFile {
                 file.sync();
                 return false;
             }
-            FileHeader.write(file, marks.seed, pageBytes, marks.pages.length(), end, written);
+            storage.writeHeader(file, marks.seed, pageBytes, marks.pages.length(), end, written);
             file.sync();
             storage.close(file);
             storage.disk.rename(UNFINISHED, NAME);

@@ -20,12 +20,12 @@ record Missing(long start, long startDigest, long end, long endDigest) {
      * At start-up. Without the checkpoint that it was made for, or with a damaged file, it is dropped. The stretch is then
      * fetched like any other damage.
      */
-    static Missing load(Disk disk, long syncedOffset) {
-        Missing stored = read(disk);
+    static Missing load(Folder folder, long syncedOffset) {
+        Missing stored = read(folder.disk);
         if (stored != null && stored.end <= syncedOffset) {
             return stored;
         }
-        NOTHING.save(disk);
+        NOTHING.save(folder);
         return NOTHING;
     }
 
@@ -49,12 +49,13 @@ record Missing(long start, long startDigest, long end, long endDigest) {
     }
 
     /** Blocks until it is durable. */
-    void save(Disk disk) {
+    void save(Folder folder) {
+        Disk disk = folder.disk;
         if (length() == 0) {
             disk.delete(NAME);
         } else {
             try (DiskFile file = disk.open(UNFINISHED)) {
-                FileHeader.write(file, start, startDigest, end, endDigest);
+                folder.writeHeader(file, start, startDigest, end, endDigest);
                 file.sync();
             }
             disk.rename(UNFINISHED, NAME);

@@ -91,8 +91,8 @@ final class Run {
         return new IdHasher(header[0], (int) header[1]);
     }
 
-    void writeHeader() {
-        FileHeader.write(
+    void writeHeader(Folder folder) {
+        folder.writeHeader(
                 file,
                 hasher.seed(),
                 hasher.usedBits(),

@@ -79,7 +79,7 @@ final class RunWriter {
         if (run.thin != null) {
             writeTable(run.thin);
         }
-        run.writeHeader();
+        run.writeHeader(storage);
         writeChunk();
         storage.disk.rename(run.name + UNFINISHED, run.name);
         storage.disk.syncFolder();

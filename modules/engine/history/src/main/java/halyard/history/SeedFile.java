@@ -14,7 +14,7 @@ final class SeedFile {
         long[] header = FileHeader.read(file, NAME);
         long seed = header != null ? header[0] : storage.loop.random().nextLong();
         if (header == null) {
-            FileHeader.write(file, seed);
+            storage.writeHeader(file, seed);
             file.sync();
             storage.disk.syncFolder();
         }

@@ -92,7 +92,7 @@ final class Segments {
     /** Adds an empty file at the end. Only the log's writer may. */
     DiskFile create(long start) {
         DiskFile file = folder.open(name(start));
-        FileHeader.write(file, start);
+        folder.writeHeader(file, start);
         folder.disk.syncFolder();
         add(start);
         return file;
@@ -103,7 +103,7 @@ final class Segments {
      * durably cut off. Before it, a stretch that is missing becomes one of the {@link #gaps}.
      */
     long recover(long syncedOffset) {
-        missing = Missing.load(folder.disk, syncedOffset);
+        missing = Missing.load(folder, syncedOffset);
         List<String> names = names();
         List<Found> found = new ArrayList<>();
         long size = 0;
@@ -241,7 +241,7 @@ final class Segments {
 
     private void writeHeader(long start, long state) {
         DiskFile file = folder.open(name(start));
-        FileHeader.write(file, start, state);
+        folder.writeHeader(file, start, state);
         file.sync();
         folder.close(file);
     }

@@ -17,8 +17,8 @@ final class Storage extends Folder {
     private final AtomicLong namesMade = new AtomicLong();
     private volatile boolean closed;
 
-    Storage(Loop loop, Disk disk, HistorySettings settings) {
-        super(disk, settings);
+    Storage(Loop loop, Disk disk, HistorySettings settings, long owner) {
+        super(disk, settings, owner);
         this.loop = loop;
     }
 

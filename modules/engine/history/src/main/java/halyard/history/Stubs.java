@@ -80,7 +80,7 @@ final class Stubs {
     /** Swaps a file for its stub in one step. Its copy must be durable and verified. */
     synchronized void replaceFile(Stub stub) {
         try (DiskFile file = folder.disk.open(UNFINISHED)) {
-            FileHeader.write(file, stub.start(), ARCHIVED, stub.end(), stub.checksum());
+            folder.writeHeader(file, stub.start(), ARCHIVED, stub.end(), stub.checksum());
             file.sync();
         }
         add(stub);

@@ -148,7 +148,7 @@ public final class HistoryBenchmark {
         var finished = new CompletableFuture<History>();
         try (var netty = new NettyLoop("history", 0, finished::completeExceptionally)) {
             netty.start(loop -> {
-                var history = new History(loop, new FileDisk(folder), settings, 1, syncedOffset);
+                var history = new History(loop, new FileDisk(folder), settings, 1, 1, syncedOffset);
                 Duty duty = phase.apply(history, () -> {
                     history.close();
                     finished.complete(history);

@@ -56,7 +56,7 @@ class IdScreenTest {
     }
 
     private Duty fill(Loop loop, Path folder) {
-        var history = new History(loop, new FileDisk(folder), HistorySettings.tiny(), 1, 0);
+        var history = new History(loop, new FileDisk(folder), HistorySettings.tiny(), 1, 1, 0);
         opened.complete(history);
         var writer = new EventWriter((block, length) -> history.append(block, 0, length));
         var action = new Action();

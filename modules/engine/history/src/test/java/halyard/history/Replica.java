@@ -174,7 +174,7 @@ final class Replica {
     }
 
     private History open() {
-        var opened = new History(loop, disk, settings, HASH_SEED, syncedOffset);
+        var opened = new History(loop, disk, settings, 1, HASH_SEED, syncedOffset);
         syncedOffset = Math.min(syncedOffset, opened.end());
         loop.start(unused -> nowNs -> {
             long deadlineNs = opened.work(nowNs);

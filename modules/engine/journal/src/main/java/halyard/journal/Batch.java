@@ -10,7 +10,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * epoch's start record.
  *
  * <p>The checksum covers the batch's offset and the checksum before it, so neither a recycled file's old bytes nor a
- * tail that was cut can be read as part of the journal.
+ * tail that was cut can be read as part of the journal. The first batch has its shard's mark for the checksum before it,
+ * so nor can another shard's.
  */
 public final class Batch {
     public static final int HEADER_LENGTH = 28;
@@ -41,6 +42,12 @@ public final class Batch {
 
     public static int previousChecksum(DirectBuffer buffer, int batch) {
         return buffer.getInt(batch + PREVIOUS);
+    }
+
+    /** Whether it goes on from the batch with this checksum. A journal begun before format 5 has 0 for its mark. */
+    static boolean follows(DirectBuffer buffer, int batch, long offset, int checksum, ReplicaIdentity owner) {
+        int previous = previousChecksum(buffer, batch);
+        return previous == checksum || (offset == 0 && previous == (int) owner.shardMark());
     }
 
     public static int epoch(DirectBuffer buffer, int batch) {

@@ -71,6 +71,18 @@ public final class CommitLog {
         }
     }
 
+    /** Whether a journal has ever written to the log in a node's folder. Every run begins at its first byte. */
+    static boolean wasWrittenOn(Disk disk) {
+        if (sizeOn(disk) == 0) {
+            return false;
+        }
+        try (DiskFile existing = disk.openWriteThrough(NAME)) {
+            ByteBuffer first = disk.allocateAligned(Disk.BLOCK_SIZE);
+            existing.read(0, first);
+            return first.getLong(0) != 0;
+        }
+    }
+
     /** Whether it was missing, or shorter than a journal had left it. */
     boolean isShorterThan(long joinedSize) {
         return foundSize < joinedSize;
@@ -110,7 +122,7 @@ public final class CommitLog {
     }
 
     private boolean hasRoom(int length) {
-        if (unsettledLanes > 0 || filled + length > filling.capacity()) {
+        if (unsettledLanes > 0 || filled + length + lanes.size() * LoggedBatches.NOTE_LENGTH > filling.capacity()) {
             return false;
         }
         for (int i = 0; filled == 0 && fillingAt % halfSize == 0 && i < lanes.size(); i++) {
@@ -163,6 +175,9 @@ public final class CommitLog {
 
     /** Every write starts a fresh block, so a torn one harms no earlier one. Returns where it goes. */
     private synchronized int takeFilled() {
+        for (int i = 0; i < lanes.size(); i++, filled += LoggedBatches.NOTE_LENGTH) {
+            LoggedBatches.putNote(fillingView, filled, lanes.get(i).tag, lanes.get(i).written);
+        }
         int position = fillingAt;
         int padded = BitUtil.align(filled, Disk.BLOCK_SIZE);
         fillingView.setMemory(filled, padded - filled, (byte) 0);

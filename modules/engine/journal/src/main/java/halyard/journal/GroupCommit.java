@@ -24,6 +24,7 @@ final class GroupCommit {
     private final TailRing ring;
     private final SegmentWriter writer;
     private final CommitLog.Lane lane;
+    private final Runnable noteSynced;
     private final int mostForTheLog;
     private final int mostUnfiled;
     private Tag tag = Tag.OUTDATED;
@@ -38,7 +39,9 @@ final class GroupCommit {
             StateFile state,
             TailRing ring,
             SegmentWriter writer,
-            CommitLog.Lane lane) {
+            CommitLog.Lane lane,
+            Runnable noteSynced) {
+        this.noteSynced = noteSynced;
         this.loop = loop;
         this.state = state;
         this.ring = ring;
@@ -53,6 +56,11 @@ final class GroupCommit {
     long synced() {
         long onDisk = Math.max(writer.filed(), logged);
         return tag == Tag.IN_USE ? onDisk : Math.min(onDisk, trustedUpTo);
+    }
+
+    /** Whether the log has a write under the state's tag. */
+    boolean hasLogged() {
+        return tag == Tag.IN_USE && lane.durable() > 0;
     }
 
     /** Says that a start has found the journal up to an offset, in the segments or the log. */
@@ -101,6 +109,9 @@ final class GroupCommit {
         if (isTaken) {
             offered = from < end ? end : offered;
         } else if (!writer.isBusy()) {
+            if (writer.filed() < end) {
+                noteSynced.run(); // The log has no note of what passes it by.
+            }
             writer.start(end);
         }
     }

@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Journal {
     private static final long SYNCED_NOTE_INTERVAL_NS = 1_000_000_000;
+    /** No later write vouches for a journal's last one, so a pause is used to note it. */
+    private static final long PAUSE_BEFORE_NOTE_NS = 60_000_000;
 
     private final Disk disk;
     private final JournalSettings settings;
+    private final ReplicaIdentity identity;
     private final Witness witness;
+    private final Stamp stamp;
     private final StateFile state;
     private final Segments segments;
     private final TailRing ring;
@@ -30,6 +34,8 @@ public final class Journal {
     private boolean holdsActions;
     private long rewrites;
     private long nextSyncedNoteNs;
+    private long pausedAt;
+    private long pausedSinceNs;
     private @Nullable Anchor heldFrom;
     private boolean heldActionsBefore;
 
@@ -43,28 +49,42 @@ public final class Journal {
             Anchor checkpoint) {
         this.disk = disk;
         this.settings = settings;
+        this.identity = identity;
         witness = new Witness(loop, disk);
         state = new StateFile(disk, identity, settings.segment());
         int logSize = settings.commitLogBeside(state.segmentSize());
-        if (log.isShorterThan(logSize) && state.logTag() != 0) {
-            loop.log("the commit log is missing or cut short, so the journal's end will be repaired from a peer");
+        LoggedBatches.Tagged logged = log.left(state.logTag());
+        if ((log.isShorterThan(logSize) && state.logTag() != 0) || logged.isLostTo(state)) {
+            loop.log("the commit log is missing or cut short, or is another's,"
+                    + " so the journal's end will be repaired from a peer");
             state.markIncompleteNow();
         }
         segments = new Segments(loop, disk, state.segmentSize());
+        stamp = new Stamp(loop, disk, state, segments);
         ring = new TailRing(disk, settings);
         writer = new SegmentWriter(loop, disk, settings, state, ring, segments, witness, this::testify);
-        LoggedBatches.Tagged logged = log.left(state.logTag());
-        commit = new GroupCommit(loop, settings, state, ring, writer, log.join(loop, witness, logSize));
+        CommitLog.Lane lane = log.join(loop, witness, logSize);
+        commit = new GroupCommit(loop, settings, state, ring, writer, lane, this::noteSynced);
         checker = new Batch(settings.maxBatch());
         moveTo(checkpoint);
-        boolean holdsWitnessed = scan(logged);
-        if (end < state.syncedAtLeast()) {
+        Found found = scan(logged);
+        if (found.anotherJournal) {
+            loop.log("sets its segments aside, since they are not the ones that it wrote");
+            state.markIncompleteNow();
+            segments.setAside();
+            holdsActions = false;
+            moveTo(checkpoint);
+        }
+        commit.onFound(end);
+        if (end < Math.max(state.syncedAtLeast(), logged.syncedAtLeast())) {
             loop.log("the journal is damaged at byte " + end + ", and will be repaired from a peer");
             state.markIncompleteNow();
-            state.setSyncedAtLeast(end);
+            noteSynced();
         }
-        if (witness.life() != Witness.NO_LIFE
-                && (state.isIncomplete() || !holdsWitnessed || !witness.isCoveredBy(state))) {
+        if (witness.life() != Witness.NO_LIFE && (!found.witnessed || !witness.isCoveredBy(state))) {
+            state.markIncompleteNow();
+        }
+        if (witness.life() != Witness.NO_LIFE && state.isIncomplete()) {
             loop.log("the disk is not the one that it last wrote, so it needs both peers");
             witness.erase();
         }
@@ -152,7 +172,8 @@ public final class Journal {
 
     /** Fills in the header of a batch that starts its buffer, and appends it. */
     public void stampAndAppend(MutableDirectBuffer batch, int length, int epoch, long timeMicros) {
-        checker.stamp(batch, length, end, lastChecksum, epoch, timeMicros, knownFinal);
+        int previous = end == 0 ? (int) identity.shardMark() : lastChecksum;
+        checker.stamp(batch, length, end, previous, epoch, timeMicros, knownFinal);
         append(batch, 0);
     }
 
@@ -192,7 +213,7 @@ public final class Journal {
      * end. The journal is cut there only if it differs. Returns false if the batch doesn't follow from what is here.
      */
     public boolean merge(DirectBuffer buffer, int batch, long offset) {
-        if (Batch.previousChecksum(buffer, batch) != checksumEndingAt(offset)) {
+        if (!Batch.follows(buffer, batch, offset, checksumEndingAt(offset), identity)) {
             return false;
         }
         if (offset < end) {
@@ -223,7 +244,7 @@ public final class Journal {
         } else if (knownFinal < checkpoint.offset()) {
             rewrites++;
             moveTo(checkpoint);
-            state.setSyncedAtLeast(end);
+            state.setSyncedAtLeast(end, lastChecksum);
             witness.setSynced(end, lastChecksum);
         }
     }
@@ -247,9 +268,16 @@ public final class Journal {
 
     /** Looks after the files. Those that end by {@code neededFrom} may be reused. Returns the next deadline. */
     public long work(long nowNs, long neededFrom) {
+        if (end != pausedAt) {
+            pausedAt = end;
+            pausedSinceNs = nowNs;
+        }
         if (nowNs >= nextSyncedNoteNs) {
             nextSyncedNoteNs = nowNs + SYNCED_NOTE_INTERVAL_NS;
-            state.setSyncedAtLeast(Math.min(filed(), synced()));
+            noteSynced();
+            stamp.renew();
+        } else if (nowNs - pausedSinceNs >= PAUSE_BEFORE_NOTE_NS && filed() == end) {
+            noteSynced();
         }
         long reusableBefore = Math.min(neededFrom, writer.filesInUseFrom());
         forgetBefore(reusableBefore - segments.positionOf(reusableBefore));
@@ -261,6 +289,14 @@ public final class Journal {
         return writer.filed();
     }
 
+    private void noteSynced() {
+        long offset = Math.min(filed(), synced());
+        state.setSyncedAtLeast(offset, checksumInRingAt(offset));
+        if (commit.hasLogged()) {
+            state.markTagLogged();
+        }
+    }
+
     private int checksumEndingAt(long offset) {
         if (offset < Math.max(knownFinal, ring.start()) || offset > end) {
             throw new IllegalStateException("byte " + offset + " is outside the journal's open tail");
@@ -269,6 +305,9 @@ public final class Journal {
     }
 
     private int checksumInRingAt(long offset) {
+        if (offset == 0) {
+            return Anchor.ORIGIN.checksum();
+        }
         return offset == end ? lastChecksum : Batch.previousChecksum(ring.buffer(), ring.indexOf(offset));
     }
 
@@ -281,9 +320,11 @@ public final class Journal {
 
     private void cut(long offset) {
         rewrites++;
+        if (offset < state.syncedAtLeast()) {
+            state.setSyncedAtLeast(offset, checksumInRingAt(offset));
+        }
         end = offset;
         commit.invalidateFrom(offset);
-        state.setSyncedAtLeast(Math.min(state.syncedAtLeast(), offset));
     }
 
     private void append(DirectBuffer buffer, int batch) {
@@ -310,14 +351,24 @@ public final class Journal {
         commit.restartAt(start);
     }
 
-    /** Returns whether it found the batch that the witness names, or a checkpoint that covers it. */
-    private boolean scan(LoggedBatches.Tagged logged) {
+    /**
+     * What a scan came upon.
+     *
+     * @param witnessed the batch that the witness names, or a checkpoint that covers it
+     * @param anotherJournal an intact batch in place of the one that the state names
+     */
+    private record Found(boolean witnessed, boolean anotherJournal) {}
+
+    private Found scan(LoggedBatches.Tagged logged) {
         boolean holdsWitnessed = witness.synced() < end || endsAsWitnessed();
-        var scan = new JournalScan(new DiskWindow(disk, segments, settings), logged, checker);
+        var scan = new JournalScan(new DiskWindow(disk, segments, settings), logged, checker, identity);
         scan.seek(tip());
         for (boolean allFiled = true; scan.next(); ) {
             if (scan.end().offset() > appendLimit()) {
                 break; // The log has bridged old damage, and all after it must be filed again. A peer has the rest.
+            }
+            if (contradictsState(scan.end())) {
+                return new Found(false, true);
             }
             append(scan.buffer(), scan.batch());
             holdsWitnessed |= endsAsWitnessed();
@@ -326,8 +377,15 @@ public final class Journal {
                 writer.restartAt(end);
             }
         }
-        commit.onFound(end);
-        return holdsWitnessed;
+        return new Found(holdsWitnessed, false);
+    }
+
+    private boolean contradictsState(Anchor nextEnd) {
+        long noted = state.syncedAtLeast();
+        return state.syncedChecksum() != 0
+                && end < noted
+                && nextEnd.offset() >= noted
+                && (nextEnd.offset() != noted || nextEnd.checksum() != state.syncedChecksum());
     }
 
     private boolean endsAsWitnessed() {

@@ -61,7 +61,7 @@ public final class JournalReader {
         readAtRewrite = journal.rewrites();
         syncedAtRead = journal.filed();
         window.aimAt(offset);
-        segments.read(read, onRead);
+        segments.run(read, onRead);
         return PENDING;
     }
 }

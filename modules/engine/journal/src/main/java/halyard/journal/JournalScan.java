@@ -7,12 +7,14 @@ final class JournalScan {
     private final DiskWindow window;
     private final LoggedBatches.Tagged logged;
     private final Batch checker;
+    private final ReplicaIdentity owner;
     private Anchor end = Anchor.ORIGIN;
     private boolean filed;
     private boolean inTheLog;
     private int batch;
 
-    JournalScan(DiskWindow window, LoggedBatches.Tagged logged, Batch checker) {
+    JournalScan(DiskWindow window, LoggedBatches.Tagged logged, Batch checker, ReplicaIdentity owner) {
+        this.owner = owner;
         this.window = window;
         this.logged = logged;
         this.checker = checker;
@@ -67,6 +69,6 @@ final class JournalScan {
     }
 
     private int chained(DirectBuffer buffer, int found) {
-        return found >= 0 && Batch.previousChecksum(buffer, found) == end.checksum() ? found : -1;
+        return found >= 0 && Batch.follows(buffer, found, end.offset(), end.checksum(), owner) ? found : -1;
     }
 }

@@ -12,11 +12,16 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * The records in a {@link CommitLog}'s file. Each is a journal's tag, an offset, a length and whole batches. A tag is
  * random and no client sees it, so records are found by searching for it, among whatever else the ring holds.
+ *
+ * <p>A record with no batches is a <i>note</i>: the journal was on disk up to its offset before the write that has the
+ * note began. So a write that a later one speaks of can't have been torn.
  */
 final class LoggedBatches {
     private static final int OFFSET_AT = 8;
     private static final int LENGTH_AT = 16;
     private static final int HEADER_LENGTH = 20;
+
+    static final int NOTE_LENGTH = HEADER_LENGTH + Integer.BYTES;
 
     private final UnsafeBuffer bytes;
 
@@ -47,13 +52,25 @@ final class LoggedBatches {
         return at + HEADER_LENGTH;
     }
 
+    static void putNote(MutableDirectBuffer into, int at, long tag, long synced) {
+        into.putInt(putHeader(into, at, tag, synced, 0), checkOf(tag, synced));
+    }
+
+    private static int checkOf(long tag, long synced) {
+        return (int) (((tag ^ synced) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) | 1;
+    }
+
     Tagged under(long tag) {
         var tagged = new Tagged();
         var checker = new Batch(JournalSettings.LONGEST_BATCH);
-        for (int at = 0; tag != 0 && at + HEADER_LENGTH <= bytes.capacity(); at += Long.BYTES) {
+        for (int at = 0; tag != 0 && at + NOTE_LENGTH <= bytes.capacity(); at += Long.BYTES) {
             if (bytes.getLong(at) == tag) {
                 long offset = bytes.getLong(at + OFFSET_AT);
                 int batch = at + HEADER_LENGTH;
+                tagged.found = true;
+                if (bytes.getInt(at + LENGTH_AT) == 0 && bytes.getInt(batch) == checkOf(tag, offset)) {
+                    tagged.syncedAtLeast = Math.max(tagged.syncedAtLeast, offset);
+                }
                 int limit = (int) Math.min(bytes.capacity(), batch + (long) bytes.getInt(at + LENGTH_AT));
                 while (batch < limit && checker.isIntact(bytes, batch, limit, offset)) {
                     tagged.byOffset.put(offset, batch);
@@ -68,6 +85,18 @@ final class LoggedBatches {
     /** One journal's intact batches. No two are for one offset, since a journal that is cut takes a new tag. */
     final class Tagged {
         private final Long2LongHashMap byOffset = new Long2LongHashMap(-1);
+        private boolean found;
+        private long syncedAtLeast;
+
+        /** Whether this can't be the log that a journal with such a state last wrote. */
+        boolean isLostTo(StateFile state) {
+            return state.isTagLogged() && !found;
+        }
+
+        /** The furthest that a note names. */
+        long syncedAtLeast() {
+            return syncedAtLeast;
+        }
 
         DirectBuffer buffer() {
             return bytes;

@@ -60,6 +60,16 @@ final class Segments implements SegmentFiles {
         return size;
     }
 
+    /** Takes every file out of use. Blocks. */
+    void setAside() {
+        files.forEachLong((index, file) -> {
+            file.close();
+            disk.setAside(nameOf(index));
+        });
+        files.clear();
+        lowest = Long.MAX_VALUE;
+    }
+
     /** Makes sure that an offset has a file. Blocks. */
     void prepareNow(long offset) {
         if (fileFor(offset) == null) {
@@ -114,8 +124,8 @@ final class Segments implements SegmentFiles {
                 onDone);
     }
 
-    /** Runs a read on the thread that also closes files, so that it never meets a closed one. */
-    void read(Runnable task, Runnable then) {
+    /** Runs a task on the thread that also closes files, so that it never meets a closed one. */
+    void run(Runnable task, Runnable then) {
         worker.run(task, then);
     }
 

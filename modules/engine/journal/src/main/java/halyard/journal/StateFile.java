@@ -2,6 +2,7 @@ package halyard.journal;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import halyard.runtime.FileIdentity;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
@@ -21,7 +22,14 @@ public final class StateFile {
     private static final long MAGIC = 0x44524159_4C414801L;
     private static final int VERSION_AT = 8;
     private static final int WRITES_AT = 32;
+    private static final int SEGMENT_SIZE_AT = 40;
     private static final int CHECKSUM_AT = 124;
+
+    private static final int INCOMPLETE = 1;
+    private static final int COPIED = 2;
+    private static final int REPLACES_LOST = 4;
+    private static final int TAG_IS_LOGGED = 8;
+    private static final int DIVERGED = 16;
 
     private final ReplicaIdentity identity;
     private final DiskFile file;
@@ -30,9 +38,13 @@ public final class StateFile {
     private int segmentSize;
     private int promised;
     private int incarnation;
-    private boolean incomplete = true;
+    private int flags = INCOMPLETE;
     private long syncedAtLeast;
     private long logTag;
+    private int syncedChecksum;
+    private int promisedInOverride;
+    private FileIdentity stamp = FileIdentity.UNKNOWN;
+    private long disputedPosition;
     private boolean dirty = true;
     private boolean writing;
 
@@ -68,23 +80,89 @@ public final class StateFile {
         dirty = true;
     }
 
-    /** Whether the folder was found empty or damaged, and has not been filled from the peers since. */
+    /** The last epoch that it promised as one of the two that an operator let go on, or 0. */
+    public int promisedInOverride() {
+        return promisedInOverride;
+    }
+
+    public void setPromisedInOverride(int epoch) {
+        promisedInOverride = epoch;
+        dirty = true;
+    }
+
+    /** Whether the folder was found empty, damaged or copied, and has not been filled from the peers since. */
     public boolean isIncomplete() {
-        return incomplete;
+        return has(INCOMPLETE | COPIED);
     }
 
     public void setIncomplete(boolean incomplete) {
-        dirty |= this.incomplete != incomplete;
-        this.incomplete = incomplete;
+        set(incomplete ? INCOMPLETE : INCOMPLETE | COPIED | REPLACES_LOST, incomplete);
+    }
+
+    /** Whether it began empty on a node that was in use, and has not been filled since. Its shard is then not new. */
+    public boolean replacesLostFolder() {
+        return has(REPLACES_LOST);
+    }
+
+    void markAsReplacingLostFolder() {
+        set(REPLACES_LOST, true);
+    }
+
+    /** Whether its books or events were found to be wrong. That lasts as long as the folder. */
+    public boolean hasDiverged() {
+        return has(DIVERGED);
+    }
+
+    public void markDiverged() {
+        set(DIVERGED, true);
+    }
+
+    /** Where its state differed from one peer's with no third to ask, or 0 once a peer has agreed with it again. */
+    public long disputedPosition() {
+        return disputedPosition;
+    }
+
+    public void setDisputedPosition(long position) {
+        disputedPosition = position;
+        dirty = true;
+    }
+
+    /** See {@link Stamp}. */
+    FileIdentity stamp() {
+        return stamp;
+    }
+
+    void setStamp(FileIdentity file) {
+        dirty |= !stamp.equals(file);
+        stamp = file;
+    }
+
+    void setCopied(boolean copied) {
+        set(COPIED, copied);
+    }
+
+    /** How many writes are known to be on disk. */
+    long durableWrites() {
+        return writing ? writes - 1 : writes;
     }
 
     /** Blocks. For a start, which must not mend the signs of a loss before the loss itself is on disk. */
     void markIncompleteNow() {
         setIncomplete(true);
+        writeNow();
+    }
+
+    /** Blocks. */
+    void writeNow() {
         if (stage()) {
             write();
             onWritten();
         }
+    }
+
+    /** Has it written again as it is, which shows how slow the disk is. */
+    public void touch() {
+        dirty = true;
     }
 
     public boolean isDurable() {
@@ -100,9 +178,15 @@ public final class StateFile {
         return syncedAtLeast;
     }
 
-    void setSyncedAtLeast(long offset) {
-        dirty |= syncedAtLeast != offset;
+    /** Of the batch that ends at {@link #syncedAtLeast}, or 0 if it is not known. */
+    int syncedChecksum() {
+        return syncedChecksum;
+    }
+
+    void setSyncedAtLeast(long offset, int checksum) {
+        dirty |= syncedAtLeast != offset || syncedChecksum != checksum;
         syncedAtLeast = offset;
+        syncedChecksum = checksum;
     }
 
     /** What marks this journal's records in the commit log, or 0. */
@@ -112,7 +196,27 @@ public final class StateFile {
 
     void setLogTag(long tag) {
         logTag = tag;
+        set(TAG_IS_LOGGED, false);
         dirty = true;
+    }
+
+    /** Whether the commit log has been written under the tag. One that doesn't show it is then not this node's. */
+    boolean isTagLogged() {
+        return has(TAG_IS_LOGGED);
+    }
+
+    void markTagLogged() {
+        set(TAG_IS_LOGGED, true);
+    }
+
+    private boolean has(int anyOfFlags) {
+        return (flags & anyOfFlags) != 0;
+    }
+
+    private void set(int someFlags, boolean on) {
+        int changed = on ? flags | someFlags : flags & ~someFlags;
+        dirty |= changed != flags;
+        flags = changed;
     }
 
     /** Stages any change for {@link #write}. */
@@ -123,7 +227,12 @@ public final class StateFile {
         slot.clear().putLong(MAGIC).putInt(FORMAT_VERSION).putLong(identity.venueId());
         slot.putInt(identity.shardCount()).putInt(identity.shard()).putInt(identity.site());
         slot.putLong(++writes).putInt(segmentSize).putInt(promised).putInt(incarnation);
-        slot.putInt(incomplete ? 1 : 0).putLong(syncedAtLeast).putLong(logTag);
+        slot.putInt(flags)
+                .putLong(syncedAtLeast)
+                .putLong(logTag)
+                .putInt(syncedChecksum)
+                .putInt(promisedInOverride);
+        slot.putLong(stamp.inode()).putLong(stamp.birthNs()).putLong(disputedPosition);
         slot.putInt(CHECKSUM_AT, checksum(slot));
         dirty = false;
         writing = true;
@@ -137,6 +246,16 @@ public final class StateFile {
 
     void onWritten() {
         writing = false;
+    }
+
+    void close() {
+        file.close();
+    }
+
+    /** The size that a folder was made with, or the given one if no slot is intact. */
+    static int segmentSizeOf(Disk disk, int otherwise) {
+        ByteBuffer slot = disk.allocateAligned(Disk.BLOCK_SIZE).order(ByteOrder.LITTLE_ENDIAN);
+        return readNewest(disk, slot) ? slot.getInt(SEGMENT_SIZE_AT) : otherwise;
     }
 
     /** Whose folder this is, or null if no slot is intact. */
@@ -190,9 +309,13 @@ public final class StateFile {
         segmentSize = slot.getInt();
         promised = slot.getInt();
         incarnation = slot.getInt();
-        incomplete = slot.getInt() != 0;
+        flags = slot.getInt();
         syncedAtLeast = slot.getLong();
         logTag = slot.getLong();
+        syncedChecksum = slot.getInt();
+        promisedInOverride = slot.getInt();
+        stamp = new FileIdentity(slot.getLong(), slot.getLong());
+        disputedPosition = slot.getLong();
         dirty = false;
     }
 

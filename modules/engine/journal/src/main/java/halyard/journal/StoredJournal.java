@@ -18,6 +18,7 @@ public final class StoredJournal implements SegmentFiles {
     private final ReplicaIdentity owner;
     private final StateFile state;
     private final boolean hasLostLog;
+    private final long loggedAtLeast;
     private final List<String> names;
     private final Map<String, DiskFile> files = new HashMap<>();
     private final JournalScan scan;
@@ -29,13 +30,22 @@ public final class StoredJournal implements SegmentFiles {
         state = new StateFile(disk, owner, SETTINGS.segment());
         // Before the segments, which by then have whatever the log has given up.
         long logSize = CommitLog.sizeOn(nodeFolder);
-        LoggedBatches logged = logSize == 0
-                ? LoggedBatches.none()
-                : LoggedBatches.read(nodeFolder, nodeFolder.openWriteThrough(CommitLog.NAME));
-        hasLostLog = logSize < SETTINGS.commitLogBeside(state.segmentSize()) && state.logTag() != 0;
+        // A running replica writes during a read, so only a second read has all that the first one's notes name.
+        loggedAtLeast = readLog(nodeFolder, logSize).syncedAtLeast();
+        LoggedBatches.Tagged logged = readLog(nodeFolder, logSize);
+        hasLostLog = (logSize < SETTINGS.commitLogBeside(state.segmentSize()) && state.logTag() != 0)
+                || logged.isLostTo(state);
         names = disk.list();
-        scan = new JournalScan(
-                new DiskWindow(disk, this, SETTINGS), logged.under(state.logTag()), new Batch(SETTINGS.maxBatch()));
+        scan = new JournalScan(new DiskWindow(disk, this, SETTINGS), logged, new Batch(SETTINGS.maxBatch()), owner);
+    }
+
+    private LoggedBatches.Tagged readLog(Disk nodeFolder, long size) {
+        if (size == 0) {
+            return LoggedBatches.none().under(0);
+        }
+        try (DiskFile file = nodeFolder.openWriteThrough(CommitLog.NAME)) {
+            return LoggedBatches.read(nodeFolder, file).under(state.logTag());
+        }
     }
 
     /** Whose journal a folder holds, or null if its state is missing or damaged. Throws for another format. */
@@ -53,6 +63,11 @@ public final class StoredJournal implements SegmentFiles {
         return state.isIncomplete() && state.logTag() == 0;
     }
 
+    /** See {@link StateFile#hasDiverged}. */
+    public boolean hasDiverged() {
+        return state.hasDiverged();
+    }
+
     /** See {@link StateFile#incarnation}. */
     public int incarnation() {
         return state.incarnation();
@@ -60,7 +75,7 @@ public final class StoredJournal implements SegmentFiles {
 
     /** A journal that is found to end before this was damaged, not torn. */
     public long syncedAtLeast() {
-        return state.syncedAtLeast();
+        return Math.max(state.syncedAtLeast(), loggedAtLeast);
     }
 
     public void seek(Anchor anchor) {
@@ -70,7 +85,7 @@ public final class StoredJournal implements SegmentFiles {
     /** Moves to the next batch, unless none is intact and chained to the last. */
     public boolean next() {
         // The log would hide damage to a segment, but only until it is overwritten.
-        return scan.next() && (scan.isFiled() || end().offset() > syncedAtLeast());
+        return scan.next() && (scan.isFiled() || end().offset() > state.syncedAtLeast());
     }
 
     public DirectBuffer buffer() {
@@ -114,7 +129,8 @@ public final class StoredJournal implements SegmentFiles {
         var copied = new StateFile(copy, owner, size());
         copied.promise(state.promised());
         copied.setIncarnation(state.incarnation());
-        copied.setSyncedAtLeast(syncedAtLeast);
+        copied.setSyncedAtLeast(syncedAtLeast, 0);
+        copied.setDisputedPosition(state.disputedPosition());
         copied.stage();
         copied.write();
     }

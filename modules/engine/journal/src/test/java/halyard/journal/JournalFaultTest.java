@@ -110,15 +110,13 @@ class JournalFaultTest {
     }
 
     @Test
-    void aBadLastBatchThatWasNotYetWitnessedIsATornTail() {
+    void aBadLastWriteThatNothingVouchesForIsATornTail() {
         own.journal.state().setIncomplete(false);
         own.grow(10_000);
         own.settle();
         long torn = own.append(1, 100);
         own.sync();
-        world.runFor(60 * MS);
-        disk.erase(CommitLog.NAME);
-        TestJournal.flipBitAt(disk, torn + 99);
+        own.damageEverywhere(disk, torn);
 
         own.restart();
 

@@ -6,6 +6,9 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
@@ -29,12 +32,18 @@ final class TestJournal {
 
     private final Disk disk;
     private final Supplier<CommitLog> log;
+    private final ReplicaIdentity identity;
 
     TestJournal(FakeWorld world, Disk disk) {
         this(world, disk, () -> new CommitLog(disk, SETTINGS, 1));
     }
 
     TestJournal(FakeWorld world, Disk disk, Supplier<CommitLog> log) {
+        this(world, disk, log, IDENTITY);
+    }
+
+    TestJournal(FakeWorld world, Disk disk, Supplier<CommitLog> log, ReplicaIdentity identity) {
+        this.identity = identity;
         this.world = world;
         this.disk = disk;
         this.log = log;
@@ -133,6 +142,25 @@ final class TestJournal {
         return disk.list().stream().filter(name -> name.startsWith("segment-")).toList();
     }
 
+    /** Flips a bit of a batch in each file that has it whole. */
+    void damageEverywhere(FakeDisk on, long offset) {
+        String batch = new String(Objects.requireNonNull(batches.get(offset)), StandardCharsets.ISO_8859_1);
+        for (String name : on.list()) {
+            int at = new String(read(on, name), StandardCharsets.ISO_8859_1).indexOf(batch);
+            if (at >= 0) {
+                on.flipBit(name, at + batch.length() - 1, 0);
+            }
+        }
+    }
+
+    static byte[] read(Disk disk, String name) {
+        try (DiskFile file = disk.open(name)) {
+            var bytes = ByteBuffer.allocate((int) file.size());
+            file.read(0, bytes);
+            return bytes.array();
+        }
+    }
+
     static void flipBitAt(FakeDisk disk, long offset) {
         String name = String.format(Locale.ROOT, "segment-%012d", offset / SETTINGS.segment());
         disk.flipBit(name, offset % SETTINGS.segment(), 0);
@@ -145,7 +173,7 @@ final class TestJournal {
     }
 
     private Journal open() {
-        var opened = new Journal(loop, disk, log.get(), SETTINGS, IDENTITY, checkpoint);
+        var opened = new Journal(loop, disk, log.get(), SETTINGS, identity, checkpoint);
         loop.start(unused -> nowNs -> {
             opened.sync();
             return Math.min(opened.work(nowNs, checkpoint.offset()), nowNs + 20 * MS);

@@ -26,8 +26,6 @@ final class BackfillCopy extends HistoryCopy {
 
     @Override
     void take(DirectBuffer frame, int block, int length) {
-        if (reached() < goal()) {
-            parts.history().backfill(frame, block, length);
-        }
+        parts.history().backfill(frame, block, length);
     }
 }

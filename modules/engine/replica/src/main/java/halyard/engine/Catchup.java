@@ -13,6 +13,7 @@ final class Catchup {
     private final Need copy = new Need();
     private final Need repair = new Need();
     private final Need backfill = new Need();
+    private final HistoryProof proof = new HistoryProof();
     private long lastDamaged = -1;
 
     Catchup(MatcherParts parts, Checkpoints checkpoints) {
@@ -24,7 +25,7 @@ final class Catchup {
     long work(long nowNs) {
         Site source = parts.sequencer().standing().checkpointSource();
         if (source != null && copy.isFree(nowNs)) {
-            copy.call = new CheckpointCopy(parts, source, checkpoints);
+            copy.call = new CheckpointCopy(parts, source, checkpoints, proof);
         } else if (!parts.matcher().hasWholeHistory() && copy.isFree(nowNs)) {
             copy.call = new HistoryCopy(parts, copy.nextPeer());
         }
@@ -36,7 +37,9 @@ final class Catchup {
         if (damaged >= 0 && repair.isFree(nowNs)) {
             repair.call = new HistoryRepair(parts, repair.nextPeer(), damaged);
         }
-        return Math.min(fetchOlderEvents(nowNs), Math.min(copy.work(nowNs), repair.work(nowNs)));
+        long deadline =
+                Math.min(fetchOlderEvents(nowNs), parts.matcher().historyCheck().work(nowNs));
+        return Math.min(deadline, Math.min(copy.work(nowNs), repair.work(nowNs)));
     }
 
     private long fetchOlderEvents(long nowNs) {

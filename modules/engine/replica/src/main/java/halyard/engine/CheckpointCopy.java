@@ -5,7 +5,6 @@ import halyard.orders.Site;
 import halyard.runtime.DiskFile;
 import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
-import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import java.nio.ByteBuffer;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * For a replica that no peer's journal reaches back to: copies a checkpoint and the history up to it, and jumps there.
+ * It jumps only to a checkpoint of its own shard and era, to which its own events and the copied ones lead.
  *
  * <p>An empty one jumps first, and leaves the history to a {@link BackfillCopy}, if both peers hold all of that. So what
  * it lacks has two copies without it, and it may count as a copy of all that follows.
@@ -29,21 +29,23 @@ final class CheckpointCopy extends HistoryCopy {
     private final HistoryProof proof;
     private final List<HistoryHolder> holders = new ArrayList<>();
     private long fileLength = Long.MAX_VALUE;
-    private long historyOffset = Long.MAX_VALUE;
-
+    private final int incarnation;
     private long requested;
     private long received;
     private long written;
     private int tasks;
-    private boolean checked;
+    /** The checkpoint, once it is known that this replica needs it. */
+    private @Nullable MatchedState target;
+
     // The worker's own, and read by the loop only between tasks.
     private @Nullable DiskFile file;
     private @Nullable MatchedState loaded;
 
-    CheckpointCopy(MatcherParts parts, Site peer, Checkpoints checkpoints) {
+    CheckpointCopy(MatcherParts parts, Site peer, Checkpoints checkpoints, HistoryProof proof) {
         super(parts, peer);
         this.checkpoints = checkpoints;
-        proof = new HistoryProof(parts, this);
+        this.proof = proof;
+        incarnation = parts.sequencer().standing().incarnation();
         hashSeed = parts.loop().random().nextLong();
         for (Site site : Site.values()) {
             if (site != parts.site() && parts.history().end() == 0) {
@@ -66,7 +68,25 @@ final class CheckpointCopy extends HistoryCopy {
 
     @Override
     long goal() {
-        return historyOffset;
+        return target == null ? 0 : target.historyOffset;
+    }
+
+    @Override
+    long reached() {
+        return Math.min(proof.offset(), parts.history().end());
+    }
+
+    @Override
+    void take(DirectBuffer frame, int block, int length) {
+        long offset = reached();
+        if (offset == proof.offset()) {
+            proof.take(frame, block);
+        }
+        if (offset == parts.history().end()) {
+            super.take(frame, block, length);
+        } else {
+            parts.matcher().historyCheck().expect(offset, frame, block);
+        }
     }
 
     @Override
@@ -76,6 +96,15 @@ final class CheckpointCopy extends HistoryCopy {
 
     @Override
     void proceed(long nowNs) {
+        SequencerView.Standing standing = parts.sequencer().standing();
+        Site source = standing.checkpointSource();
+        if (standing.incarnation() != incarnation || (source != null && source != peer && isStalled(nowNs))) {
+            end();
+            return;
+        }
+        if (tasks > 0) {
+            excuseWait(nowNs);
+        }
         if (requested < fileLength && requested <= written + window / 2) {
             requested = written + window;
             send(new CopyCheckpointEncoder()
@@ -84,13 +113,14 @@ final class CheckpointCopy extends HistoryCopy {
                     .limit());
         }
         holders.forEach(holder -> holder.work(nowNs));
-        if (mayJumpFirst()) {
-            if (parts.history().canBeginLater()
-                    && holders.stream().allMatch(holder -> holder.holdsAllBefore(historyOffset))) {
-                onGoalReached();
-            }
-        } else if (proof.isDone()) {
+        if (target == null || tasks > 0) {
+            return;
+        }
+        if (!mayJumpFirst()) {
             super.proceed(nowNs);
+        } else if (parts.history().canBeginLater()
+                && holders.stream().allMatch(holder -> holder.holdsAllBefore(goal()))) {
+            jumpTo(target);
         }
     }
 
@@ -100,19 +130,23 @@ final class CheckpointCopy extends HistoryCopy {
 
     @Override
     void onMessage(int templateId, DirectBuffer frame) {
-        if (templateId == HistoryPageDecoder.TEMPLATE_ID) {
-            proof.onPeersPage(frame);
-            return;
-        }
         if (templateId != CheckpointPartDecoder.TEMPLATE_ID) {
             super.onMessage(templateId, frame);
             return;
         }
         var part = new CheckpointPartDecoder().wrapAndApplyHeader(frame, 0, headerIn);
-        fileLength = part.fileLength();
-        historyOffset = part.historyOffset();
+        long claimedLength = part.fileLength();
         byte[] bytes = new byte[part.bytesLength()];
         part.getBytes(bytes, 0, bytes.length);
+        if (claimedLength == 0 && bytes.length == 0) {
+            return; // The peer is still writing it.
+        }
+        if ((received > 0 && claimedLength != fileLength)
+                || bytes.length != Math.min(parts.settings().chunkBytes(), claimedLength - received)) {
+            refuse("a part has the wrong length");
+            return;
+        }
+        fileLength = claimedLength;
         long position = received;
         received += bytes.length;
         onWorker(() -> write(position, bytes), () -> written += bytes.length);
@@ -123,12 +157,21 @@ final class CheckpointCopy extends HistoryCopy {
 
     @Override
     void onGoalReached() {
-        if (!checked || tasks > 0 || !checkpoints.isIdle()) {
+        MatchedState state = Objects.requireNonNull(target);
+        if (state.journalOffset > parts.matcher().offset() && !proof.hasArrivedAt(state)) {
+            proof.forget();
+            refuse("this replica's events and the copied ones don't lead to it");
+        } else if (parts.matcher().historyCheck().isDone()) {
+            jumpTo(state);
+        }
+    }
+
+    private void jumpTo(MatchedState state) {
+        if (state.journalOffset <= parts.matcher().offset() || parts.sequencer().isDiverged()) {
+            end();
             return;
         }
-        MatchedState state = loaded;
-        if (state == null || state.journalOffset <= parts.matcher().offset()) {
-            end();
+        if (!checkpoints.isIdle()) {
             return;
         }
         tasks++;
@@ -139,7 +182,7 @@ final class CheckpointCopy extends HistoryCopy {
                     parts.history().beginAt(state.historyOffset, state.eventDigest);
                     parts.loop().log("leaves " + state.historyOffset + " bytes of older events for later");
                 }
-                parts.sequencer().adopt(state.anchor());
+                parts.sequencer().adopt(state.anchor(), peer, incarnation);
                 parts.matcher().jumpTo(state);
                 parts.loop().log("jumps to position " + state.position);
             }
@@ -153,20 +196,33 @@ final class CheckpointCopy extends HistoryCopy {
      */
     private void onLoaded() {
         MatchedState state = loaded;
+        MatchedState own = parts.matcher().state();
         if (state == null) {
+            refuse("it is damaged");
+        } else if (state.shardMark != own.shardMark) {
+            refuse("it belongs to another venue or shard");
+        } else if (state.journalOffset <= own.journalOffset) {
             end();
-            return;
+        } else if (state.position <= own.position || state.historyOffset <= own.historyOffset) {
+            refuse("it is of another history");
+        } else {
+            tasks++;
+            parts.sequencer().adoptIfReached(state.anchor(), incarnation, reached -> {
+                tasks--;
+                if (reached) {
+                    end();
+                } else {
+                    proof.aim(parts.matcher().state(), state);
+                    target = state;
+                }
+            });
         }
-        tasks++;
-        parts.sequencer().adoptIfReached(state.anchor(), reached -> {
-            tasks--;
-            checked = true;
-            if (reached) {
-                end();
-            } else {
-                proof.begin(state);
-            }
-        });
+    }
+
+    private void refuse(String why) {
+        parts.loop().log("refuses the checkpoint from " + peer + ": " + why);
+        parts.sequencer().passOver(peer);
+        end();
     }
 
     private void onWorker(Runnable task, Runnable then) {

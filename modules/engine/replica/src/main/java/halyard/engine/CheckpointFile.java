@@ -36,6 +36,7 @@ final class CheckpointFile {
     private static final int END = 5;
     private static final int SETTING = 6;
     private static final int SWEEP = 7;
+    private static final int OWNER = 20;
 
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
@@ -43,6 +44,7 @@ final class CheckpointFile {
     private final List<Sweep> sweeps = new ArrayList<>();
     private final OpenOrder order = new OpenOrder();
     private final long[] header = new long[6];
+    private long shardMark;
 
     private CheckpointFile(long hashSeed) {
         books = new BooksLoader(hashSeed);
@@ -61,6 +63,8 @@ final class CheckpointFile {
         }) {
             out.writeWord(field, Long.BYTES);
         }
+        out.writeByte(OWNER);
+        out.writeWord(state.shardMark, Long.BYTES);
         state.books.forEachSequence((instrument, sequence) -> writePair(out, SEQUENCE, instrument, sequence));
         state.reportNumbers.forEachLong((session, number) -> writePair(out, REPORTS, session, number));
         Rules rules = state.books.rules();
@@ -135,6 +139,7 @@ final class CheckpointFile {
         while (in.hasMore()) {
             switch (in.readByte()) {
                 case HEADER -> Arrays.setAll(header, field -> in.readWord(Long.BYTES));
+                case OWNER -> shardMark = in.readWord(Long.BYTES);
                 case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
                 case REPORTS -> setReportNumber(in.readVarInt(), in.readVarLong());
                 case ORDER -> {
@@ -166,6 +171,7 @@ final class CheckpointFile {
         if (state.books.stateHash() + state.controlsHash() != booksHash) {
             throw new MalformedDataException("the checkpoint's books are not the ones that it was made from");
         }
+        state.shardMark = shardMark;
         state.journalOffset = header[0];
         state.journalChecksum = (int) header[1];
         state.journalEpoch = (int) header[2];

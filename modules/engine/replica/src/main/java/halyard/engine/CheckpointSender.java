@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Has a fresh checkpoint written for a peer that is far behind, and sends it as far as the peer has room. */
 final class CheckpointSender {
+    private static final long NEWS_INTERVAL_NS = 1_000_000_000;
+
     private final MatcherParts parts;
     private final Checkpoints checkpoints;
     private final Replies replies;
@@ -16,6 +18,8 @@ final class CheckpointSender {
     private long historyOffset;
     private long sent;
     private boolean busy;
+    private long lengthAtNews;
+    private long nextNewsNs;
     // The worker's own, and read by the loop only between tasks.
     private @Nullable DiskFile file;
     private long fileLength = Long.MAX_VALUE;
@@ -46,6 +50,7 @@ final class CheckpointSender {
         }
         if (journalOffset == Long.MAX_VALUE) {
             if (checkpoints.installs() == installsWhenAsked || checkpoints.isInstalling()) {
+                tellOfProgress();
                 return;
             }
             journalOffset = checkpoints.journalOffset();
@@ -63,6 +68,16 @@ final class CheckpointSender {
     void close() {
         if (journalOffset != Long.MAX_VALUE) {
             checkpoints.worker().run(() -> Objects.requireNonNull(file).close(), () -> {});
+        }
+    }
+
+    /** An empty part keeps the peer waiting, for as long as the checkpoint grows. */
+    private void tellOfProgress() {
+        long nowNs = parts.loop().nanoTime();
+        if (nowNs >= nextNewsNs && checkpoints.unfinishedLength() != lengthAtNews) {
+            nextNewsNs = nowNs + NEWS_INTERVAL_NS;
+            lengthAtNews = checkpoints.unfinishedLength();
+            replies.checkpointPart(0, 0, part, 0);
         }
     }
 

@@ -40,6 +40,11 @@ final class Checkpoints {
         return installs;
     }
 
+    /** How much there is of the checkpoint that is being written. */
+    long unfinishedLength() {
+        return writer == null ? 0 : writer.length();
+    }
+
     boolean isIdle() {
         return writer == null && !installing;
     }
@@ -60,7 +65,10 @@ final class Checkpoints {
         if (writer == null) {
             ShardMatcher matcher = parts.matcher();
             boolean due = requested || matcher.offset() >= dueAtOffset;
-            if (!due || !matcher.hasWholeHistory() || parts.sequencer().isDiverged()) {
+            if (!due
+                    || !matcher.hasWholeHistory()
+                    || !matcher.historyCheck().isDone()
+                    || parts.sequencer().isDiverged()) {
                 return Long.MAX_VALUE;
             }
             requested = false;

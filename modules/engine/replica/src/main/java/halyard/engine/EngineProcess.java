@@ -2,6 +2,9 @@ package halyard.engine;
 
 import halyard.book.PageReserve;
 import halyard.journal.CommitLog;
+import halyard.journal.NodeFolder;
+import halyard.journal.ReplicaIdentity;
+import halyard.runtime.Disk;
 import halyard.runtime.Duty;
 import halyard.runtime.FileDisk;
 import halyard.runtime.Loop;
@@ -12,11 +15,14 @@ import halyard.venue.InvalidVenueException;
 import halyard.venue.Venue;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** An engine node: one {@link ShardReplica} for each of its shards, in {@link Crew}s. */
@@ -42,9 +48,11 @@ public final class EngineProcess {
         var disk = new FileDisk(dataDir);
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
             ArchiveFolders.place(venue, node, dataDir);
+            IntFunction<Disk> shardFolders = shard -> disk.folder("shard-" + shard);
+            prepareJournals(venue, node, disk, shardFolders, settings);
             var log = new CommitLog(disk, settings.journal(), node.shards().size());
             Opener opener = (shard, loop) -> new ShardReplica(
-                    venue, node.site(), shard, loop, disk.folder("shard-" + shard), log, ordersOnDisk, settings);
+                    venue, node.site(), shard, loop, shardFolders.apply(shard), log, ordersOnDisk, settings);
             List<Running> running = venue.crewsOf(node).parallelStream()
                     .flatMap(shards -> start(venue, node, shards, opener))
                     .toList();
@@ -58,6 +66,19 @@ public final class EngineProcess {
         } catch (Exception e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** See {@link NodeFolder#prepare}. */
+    public static void prepareJournals(
+            Venue venue, EngineNode node, Disk disk, IntFunction<Disk> shardFolders, ReplicaSettings settings) {
+        Map<ReplicaIdentity, Disk> journals = new LinkedHashMap<>();
+        for (int shard : node.shards()) {
+            journals.put(
+                    new ReplicaIdentity(
+                            venue.id(), venue.shardCount(), shard, node.site().ordinal()),
+                    shardFolders.apply(shard).folder("journal"));
+        }
+        NodeFolder.prepare(disk, journals, settings.journal());
     }
 
     private static Stream<Running> start(Venue venue, EngineNode node, List<Integer> shards, Opener opener) {

@@ -35,7 +35,7 @@ class HistoryCopy extends PeerCall {
     }
 
     boolean isBackedUp() {
-        return parts.history().isBackedUp();
+        return parts.history().isBackedUp() || parts.matcher().historyCheck().isBackedUp();
     }
 
     void take(DirectBuffer frame, int block, int length) {
@@ -48,7 +48,6 @@ class HistoryCopy extends PeerCall {
 
     @Override
     void proceed(long nowNs) {
-
         if (reached() >= goal()) {
             onGoalReached();
             return;
@@ -85,7 +84,7 @@ class HistoryCopy extends PeerCall {
         }
         nextOffset += frame.capacity() - first;
         for (int block = first; block < frame.capacity(); block += EventBlock.length(frame, block)) {
-            if (events.historyOffset() + block - first == reached()) {
+            if (events.historyOffset() + block - first == reached() && reached() < goal()) {
                 take(frame, block, EventBlock.length(frame, block));
             }
         }

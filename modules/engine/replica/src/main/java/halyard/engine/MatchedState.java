@@ -2,6 +2,7 @@ package halyard.engine;
 
 import halyard.book.Books;
 import halyard.journal.Anchor;
+import halyard.journal.ReplicaIdentity;
 import org.agrona.collections.Long2LongHashMap;
 
 /** All that follows from the journal up to one batch. It is the same on every replica, and is what a checkpoint holds. */
@@ -11,6 +12,9 @@ final class MatchedState {
     final Long2LongHashMap reportNumbers;
 
     final Sweeps sweeps = new Sweeps();
+
+    /** See {@link ReplicaIdentity#shardMark}. It is 0 when read from a checkpoint of a format before 5. */
+    long shardMark;
 
     long journalOffset;
     int journalChecksum;

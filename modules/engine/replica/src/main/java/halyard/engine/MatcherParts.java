@@ -29,7 +29,7 @@ record MatcherParts(
         return standing.hasCaughtUp()
                 && !standing.standsAside()
                 && !sequencer.isDiverged()
-                && matcher.hasWholeHistory()
+                && matcher.hasExactHistory()
                 && history.missingBytes() == 0;
     }
 }

@@ -176,7 +176,7 @@ final class MatchingStage implements Duty {
         progress.position = state.position;
         progress.historyOffset = state.historyOffset;
         progress.missingBytes = parts.history().missingBytes();
-        progress.hasWholeHistory = matcher.hasWholeHistory() && progress.missingBytes == 0;
+        progress.hasWholeHistory = matcher.hasExactHistory() && progress.missingBytes == 0;
         progress.hasWholeIndex = parts.history().hasWholeIndex();
         progress.replayFrom = checkpoints.journalOffset();
         progress.neededByCopiesFrom = Long.MAX_VALUE;

@@ -76,6 +76,16 @@ abstract class PeerCall implements LinkHandler {
         }
     }
 
+    /** Says that the wait is not the peer's fault. */
+    final void excuseWait(long nowNs) {
+        usefulNs = nowNs;
+    }
+
+    /** Whether the peer has long sent nothing that was asked for. */
+    final boolean isStalled(long nowNs) {
+        return link != null && nowNs - usefulNs > 2 * maxSilenceNs;
+    }
+
     final MutableDirectBuffer claim() {
         return Objects.requireNonNull(link).claim(ROOM_FOR_REQUEST);
     }

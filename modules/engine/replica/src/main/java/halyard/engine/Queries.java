@@ -131,7 +131,7 @@ final class Queries {
      * the history runs ahead of the rules while a checkpoint is copied or the journal is replayed.
      */
     long explainedEnd() {
-        return watchesRules ? explainedEnd : Long.MAX_VALUE;
+        return watchesRules ? explainedEnd : parts.matcher().provenHistoryEnd();
     }
 
     void nextPage(long request) {

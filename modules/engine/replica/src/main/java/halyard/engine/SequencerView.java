@@ -24,10 +24,11 @@ final class SequencerView {
             boolean isDiverged,
             boolean isDiskLow,
             boolean isDiskFull,
-            @Nullable Site checkpointSource) {
+            @Nullable Site checkpointSource,
+            int incarnation) {
 
         /** Nothing is written until the disk is known to have room. */
-        static final Standing AT_START = new Standing(false, false, false, true, true, null);
+        static final Standing AT_START = new Standing(false, false, false, true, true, null, 0);
 
         static Standing of(Replication replication, DiskSpace space) {
             return new Standing(
@@ -36,7 +37,8 @@ final class SequencerView {
                     replication.isDiverged(),
                     space.isLow(),
                     space.isFull(),
-                    replication.checkpointSource());
+                    replication.checkpointSource(),
+                    replication.incarnation());
         }
 
         /** Like comparing it with {@link #of}, but makes no garbage. */
@@ -46,7 +48,8 @@ final class SequencerView {
                     && isDiverged == replication.isDiverged()
                     && isDiskLow == space.isLow()
                     && isDiskFull == space.isFull()
-                    && checkpointSource == replication.checkpointSource();
+                    && checkpointSource == replication.checkpointSource()
+                    && incarnation == replication.incarnation();
         }
     }
 
@@ -94,15 +97,26 @@ final class SequencerView {
         news.post(() -> replication.mark(position, digest));
     }
 
-    /** See {@link Replication#adopt}. */
-    void adopt(Anchor checkpoint) {
-        news.post(() -> replication.adopt(checkpoint));
+    /** See {@link Replication#passOver}. */
+    void passOver(Site source) {
+        news.post(() -> replication.passOver(source));
+    }
+
+    /** See {@link Replication#adopt}. The copy began in the given incarnation. */
+    void adopt(Anchor checkpoint, Site source, int incarnation) {
+        news.post(() -> {
+            if (incarnation == replication.incarnation() || replication.isOfThisIncarnation(source)) {
+                replication.adopt(checkpoint);
+            } else {
+                replication.diverge("it took a checkpoint from " + source + " just as an operator left that out");
+            }
+        });
     }
 
     /** Adopts a checkpoint only if the journal already reaches it, and then tells this thread whether it did. */
-    void adoptIfReached(Anchor checkpoint, Consumer<Boolean> then) {
+    void adoptIfReached(Anchor checkpoint, int incarnation, Consumer<Boolean> then) {
         news.post(() -> {
-            boolean reached = journal.holdsInTail(checkpoint);
+            boolean reached = incarnation == replication.incarnation() && journal.holdsInTail(checkpoint);
             if (reached) {
                 replication.adopt(checkpoint);
             }

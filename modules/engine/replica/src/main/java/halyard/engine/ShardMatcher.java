@@ -2,7 +2,6 @@ package halyard.engine;
 
 import halyard.events.EventBlock;
 import halyard.history.History;
-import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.Fill;
 import halyard.orders.Result;
@@ -19,7 +18,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     private final History history;
     private final SequencerView sequencer;
     private final int markEvery;
-    private final EraGuard eraGuard;
+    private final HistoryCheck historyCheck;
     private final Census census;
     private final BatchMatcher batches = new BatchMatcher(this);
     private final Dealer dealer = new Dealer();
@@ -34,7 +33,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
         this.sequencer = sequencer;
         this.markEvery = markEvery;
         feed = crossing.batches.receiver;
-        eraGuard = new EraGuard(history, sequencer);
+        historyCheck = new HistoryCheck(history, sequencer);
         census = new Census(state);
     }
 
@@ -70,6 +69,20 @@ final class ShardMatcher implements BatchMatcher.Sink {
         return history.end() >= state.historyOffset;
     }
 
+    HistoryCheck historyCheck() {
+        return historyCheck;
+    }
+
+    /** Whether the history has what was matched, and nothing else. */
+    boolean hasExactHistory() {
+        return history.end() == state.historyOffset && historyCheck.isDone();
+    }
+
+    /** How far the history may be passed on to a peer. */
+    long provenHistoryEnd() {
+        return Math.min(state.historyOffset, historyCheck.firstDoubt());
+    }
+
     void jumpTo(MatchedState later) {
         state = later;
         census.publish(state);
@@ -79,9 +92,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     boolean hasWork() {
         while (feed.peek() != Mailbox.EMPTY) {
             if (feed.message().getLong(0) == offset()) {
-                return hasWholeHistory()
-                        && !history.isBackedUp()
-                        && eraGuard.allows(Batch.epoch(feed.message(), BATCH), state);
+                return hasWholeHistory() && !history.isBackedUp() && !historyCheck.isBackedUp();
             }
             if (feed.message().getLong(0) > offset()) {
                 throw new IllegalStateException("the matcher was not sent the batch at byte " + offset());
@@ -122,6 +133,9 @@ final class ShardMatcher implements BatchMatcher.Sink {
 
     @Override
     public void onBlock(DirectBuffer block, int length, long historyOffset) {
+        if (historyOffset < history.end()) {
+            historyCheck.expect(historyOffset, block, 0);
+        }
         history.appendNoted(block, length, historyOffset);
         dealer.onBlock(block, length, historyOffset);
         blocksInGroup = EventBlock.continuesGroup(block, 0) ? blocksInGroup + 1 : 1;

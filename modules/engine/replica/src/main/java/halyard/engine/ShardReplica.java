@@ -72,8 +72,8 @@ public final class ShardReplica implements Duty {
         this.loop = loop;
         this.shard = shard;
         this.settings = settings;
-        MatchedState state = CheckpointFile.readLatest(disk, loop.random().nextLong(), loop);
         var identity = new ReplicaIdentity(venue.id(), venue.shardCount(), shard, site.ordinal());
+        MatchedState state = OwnCheckpoint.load(disk, identity, settings.journal(), loop);
         journal = new Journal(loop, disk.folder("journal"), log, settings.journal(), identity, state.anchor());
         replication = new Replication(venue, site, shard, loop, journal);
         replication.capacities().setOrders(settings.maxOpenOrders());
@@ -85,8 +85,13 @@ public final class ShardReplica implements Duty {
         var sequencerView = new SequencerView(crossing, matcher, replication, journal);
         var started = new CompletableFuture<MatchingStage>();
         crossing.connect(loop, loop.spawn("matcher-" + shard, second -> {
-            var history =
-                    new History(second, disk.folder("history"), settings.history(), venue.id(), state.historyOffset);
+            var history = new History(
+                    second,
+                    disk.folder("history"),
+                    settings.history(),
+                    identity.shardMark(),
+                    venue.id(),
+                    state.historyOffset);
             var books = new ShardMatcher(state, crossing, history, sequencerView, settings.markEvery());
             started.complete(new MatchingStage(
                     new MatcherParts(venue, site, shard, second, disk, settings, history, books, sequencerView),

@@ -195,6 +195,7 @@ class DealerTest implements BatchMatcher.Sink {
                 world.newDisk(),
                 ReplicaSettings.tiny().history(),
                 1,
+                1,
                 0);
     }
 }

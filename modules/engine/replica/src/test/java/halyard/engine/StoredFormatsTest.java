@@ -69,6 +69,12 @@ class StoredFormatsTest {
     @MethodSource("formats")
     void theBooksAndEveryFirstOutcomeAreStillThere(int format, @TempDir Path folder) throws IOException {
         unzip(archive(format), folder);
+        // From format 5 a replica knows a copy of its folder.
+        for (Site site : Site.values()) {
+            if (format >= 5) {
+                Files.createFile(folder.resolve(site + "/journal/moved"));
+            }
+        }
         var shard = new TestShard(
                 world,
                 Stream.of(Site.values())

@@ -16,7 +16,8 @@ final class Backing {
     private final Timeouts timeouts;
     private final Loop loop;
     private final Recovery recovery;
-    private @Nullable Site checkpointSource;
+    private @Nullable Peer checkpointSource;
+    private @Nullable Site passedOver;
 
     Backing(Standing self, Peer[] peers, Intake intake, Timeouts timeouts, Loop loop) {
         this.self = self;
@@ -30,7 +31,11 @@ final class Backing {
 
     @Nullable
     Site checkpointSource() {
-        return checkpointSource;
+        return checkpointSource == null ? null : checkpointSource.site;
+    }
+
+    void passOver(Site source) {
+        passedOver = source;
     }
 
     @Nullable
@@ -65,6 +70,7 @@ final class Backing {
 
     /** The primary if it can be heard and still has what is needed, and otherwise any peer that is further on. */
     private void chooseSource(@Nullable Peer primary, long nowNs) {
+        Peer lastSource = checkpointSource;
         checkpointSource = null;
         boolean audible = primary != null && self.silenceNs(nowNs) < timeouts.takeoverNs();
         if (primary != null && audible && primary.said.journalStart() <= neededFrom(primary)) {
@@ -73,14 +79,13 @@ final class Backing {
         }
         Peer current = null;
         for (Peer peer : peers) {
-            if (!peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+            if (!peer.heardWithin(nowNs, timeouts.takeoverNs()) || !self.sharesIncarnationWith(peer)) {
                 continue;
             }
             if (peer.said.journalStart() > journal.knownFinal()) {
-                // One that is still fetching its own older events could not pass them on.
-                checkpointSource = checkpointSource == null || (!peer.followsOnly() && peers[0].followsOnly())
-                        ? peer.site
-                        : checkpointSource;
+                if (checkpointSource == null || doubtsAbout(peer) < doubtsAbout(checkpointSource) + (peer == lastSource ? 1 : 0)) {
+                    checkpointSource = peer;
+                }
             } else if (peer.said.knownFinal() > journal.knownFinal()) {
                 checkpointSource = null;
                 intake.want(Stream.FINAL, peer);
@@ -96,6 +101,11 @@ final class Backing {
         } else {
             intake.want(Stream.NONE, null);
         }
+    }
+
+    /** One that is still fetching its own older events could not pass them on. */
+    private int doubtsAbout(Peer source) {
+        return (source.followsOnly() ? 2 : 0) + (source.site == passedOver ? 1 : 0);
     }
 
     private long neededFrom(Peer primary) {

@@ -46,6 +46,9 @@ final class Ballot {
         epoch = peer.said.epoch();
         cast = false;
         self.promise(epoch);
+        if (self.waived != Standing.NO_SITE) {
+            self.journal.state().setPromisedInOverride(epoch);
+        }
         self.leaderHeardNs = nowNs;
         loop.log("promises epoch " + epoch + " to " + peer.site);
         return true;

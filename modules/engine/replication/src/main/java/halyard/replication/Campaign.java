@@ -123,7 +123,7 @@ final class Campaign {
 
     private int nextOwnEpoch() {
         int epoch = Math.max(self.promised(), Math.max(peers[0].said.promised(), peers[1].said.promised())) + 1;
-        if (self.waived != Standing.NO_SITE) {
+        if (self.waived != Standing.NO_SITE && !self.isOverriding()) {
             // Not counted from the promises, or each failed try would use an era up.
             int overridden = Math.max(peers[0].said.incarnation(), peers[1].said.incarnation());
             int reached = Math.max(journal.lastEpoch(), journal.state().incarnation());
@@ -207,7 +207,7 @@ final class Campaign {
         if (asked && isQuorum(voters, sound)) {
             boolean forced = sound + (self.isSound() ? 1 : 0) < 2 && isWaived(voters);
             if (forced) {
-                journal.state().setIncarnation(self.epoch);
+                self.enterIncarnation(self.epoch);
             }
             chooseJournal();
             self.role = Role.FETCHING;

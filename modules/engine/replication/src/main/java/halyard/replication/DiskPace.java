@@ -14,6 +14,7 @@ final class DiskPace {
     private long peakWaitNs;
     private long peakEndsNs;
     private long waitNs;
+    private boolean compared;
 
     DiskPace(Journal journal, Timeouts timeouts) {
         this.journal = journal;
@@ -42,6 +43,19 @@ final class DiskPace {
             waitingSinceNs = Math.min(waitingSinceNs, nowNs);
             waitNs = Math.max(waitNs, nowNs - waitingSinceNs);
         }
+    }
+
+    /** A candidate with a slow disk is outbid only by faster ones, and an idle disk's last wait may be long out of date. */
+    void measureBesideSlowCandidate(Peer[] peers) {
+        boolean wasCompared = compared;
+        compared = isSlowCandidate(peers[0]) || isSlowCandidate(peers[1]);
+        if (compared && !wasCompared && journal.isDurable()) {
+            journal.state().touch();
+        }
+    }
+
+    private boolean isSlowCandidate(Peer peer) {
+        return peer.isPreparing() && peer.said.diskWaitNs() > timeouts.takeoverNs() / 2;
     }
 
     /** Time in which this replica didn't run says nothing about its disk. */

@@ -14,7 +14,7 @@ import org.agrona.DirectBuffer;
 
 /** Acts on what the peers send: their statuses and their batches. */
 final class Inbox implements PeerLinks.Listener {
-    /** The jobs that hear of it. {@code diverge} stops the replica, with the reason. */
+    /** The jobs that hear of it. {@code stop} stops the replica, with the reason. */
     record Readers(
             Intake intake,
             Ballot ballot,
@@ -22,9 +22,10 @@ final class Inbox implements PeerLinks.Listener {
             Leadership leadership,
             StateMarks marks,
             Outbox outbox,
-            Consumer<String> diverge) {}
+            Consumer<String> stop) {}
 
     private final Standing self;
+    private final Peer[] peers;
     private final Journal journal;
     private final Loop loop;
     private final Readers readers;
@@ -32,7 +33,8 @@ final class Inbox implements PeerLinks.Listener {
     private final StatusDecoder incomingStatus = new StatusDecoder();
     private final EntriesDecoder entries = new EntriesDecoder();
 
-    Inbox(Standing self, Loop loop, Readers readers) {
+    Inbox(Standing self, Peer[] peers, Loop loop, Readers readers) {
+        this.peers = peers;
         this.self = self;
         this.loop = loop;
         this.readers = readers;
@@ -54,7 +56,7 @@ final class Inbox implements PeerLinks.Listener {
             }
         } else if (template == EntriesDecoder.TEMPLATE_ID && Intake.isWellFormed(frame)) {
             if (!readers.intake.take(peer, entries.wrapAndApplyHeader(frame, 0, header), frame)) {
-                readers.diverge.accept("its journal doesn't lead up to " + peer.site + "'s");
+                readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s");
             }
         } else {
             throw new MalformedDataException("it sent a frame that no replica sends");
@@ -94,9 +96,12 @@ final class Inbox implements PeerLinks.Listener {
     }
 
     private void onStatus(Peer peer, long nowNs) {
-        if (self.life.onStatus(peer)) {
+        boolean claimed = self.life.isClaimed();
+        if (self.life.onStatus(peer, peers[peers[0] == peer ? 1 : 0])) {
             loop.log("goes on by its witness, which " + peer.site + " confirms");
             self.finishRecovery();
+        } else if (claimed && !self.life.isClaimed()) {
+            loop.log("needs both peers, since they don't confirm its witness");
         }
         readers.marks.onStatus(peer);
         int epoch = peer.said.epoch();
@@ -124,12 +129,14 @@ final class Inbox implements PeerLinks.Listener {
     private boolean isOfThisIncarnation(StatusDecoder status) {
         int own = journal.state().incarnation();
         if (status.incarnation() > own) {
-            boolean tookPart = self.waived != Standing.NO_SITE && self.promised() == status.incarnation();
+            // Its journal shows that too, if the state file was lost since.
+            boolean tookPart = journal.state().promisedInOverride() == status.incarnation()
+                    || journal.lastEpoch() >= status.incarnation();
             if (!tookPart && journal.end() > 0) {
-                readers.diverge.accept("an operator let the shard go on without it");
+                readers.stop.accept("an operator let the shard go on without it");
                 return false;
             }
-            journal.state().setIncarnation(status.incarnation());
+            self.enterIncarnation(status.incarnation());
         }
         return status.incarnation() >= own || status.journalEnd() == 0 || status.waived() != Standing.NO_SITE;
     }

@@ -38,18 +38,42 @@ final class Life {
         return peer.heard && peer.said.nonceHeard() == nonce && peer.said.lifeHeard() == id;
     }
 
-    /** Returns true if the status upholds the claim. One that doesn't begins a new life. */
-    boolean onStatus(Peer peer) {
+    /**
+     * Returns true if the status upholds the claim. A peer that names no life has only lost its own witness, so the other
+     * may still confirm.
+     */
+    boolean onStatus(Peer peer, Peer other) {
         boolean upheld = claimed && isKnownTo(peer);
-        if (claimed && !upheld && peer.said.nonceHeard() == nonce) {
-            witness.erase();
-            id = nonce;
-            claimed = false;
+        if (!upheld && hasAnswered(peer) && (!isForgottenBy(peer) || isForgottenBy(other))) {
+            giveUpClaim();
         }
         if (peer.said.lifeClaimedRaw() == 0) {
             witness.setPeerLife(peer.site.ordinal(), peer.said.life());
         }
         return upheld;
+    }
+
+    /** Begins a new life, unless it has no claim. */
+    void giveUpClaim() {
+        if (claimed) {
+            witness.erase();
+            id = nonce;
+            claimed = false;
+        }
+    }
+
+    /** Whether this replica's claim or the peer's is open, and the other of the two can settle it. */
+    boolean isBeingSettledWith(Peer peer) {
+        return (claimed && !isForgottenBy(peer))
+                || (peer.said.lifeClaimedRaw() != 0 && witness.peerLife(peer.site.ordinal()) != Witness.NO_LIFE);
+    }
+
+    private boolean hasAnswered(Peer peer) {
+        return peer.heard && peer.said.nonceHeard() == nonce;
+    }
+
+    private boolean isForgottenBy(Peer peer) {
+        return hasAnswered(peer) && peer.said.lifeHeard() == Witness.NO_LIFE;
     }
 
     void onRecovered() {

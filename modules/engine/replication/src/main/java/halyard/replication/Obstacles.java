@@ -19,7 +19,7 @@ final class Obstacles {
         if (present == null) {
             return "hears neither peer";
         }
-        if (self.life.isClaimed() || (missing != null && present.said.lifeClaimedRaw() != 0)) {
+        if (missing == null ? self.life.isClaimed() : self.life.isBeingSettledWith(present)) {
             return "catching up";
         }
         if (missing != null && (self.recovering || !present.isSound())) {
@@ -29,7 +29,7 @@ final class Obstacles {
                     + "', which loses any acked action that neither of the other two disks still has";
         }
         if (self.isVouchedForByOne(peers)) {
-            return "halted: two folders are empty or damaged. Bring back the disk that one of them last wrote, or run 'halyard resume --without SITE'"
+            return "halted: two folders are empty or damaged, or are copies that may be old. Bring back the disk that one of them last wrote, or run 'halyard resume --without SITE'"
                     + " naming one of the two, which loses any acked action that only those two had";
         }
         if (self.recovering) {

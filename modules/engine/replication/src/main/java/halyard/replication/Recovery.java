@@ -46,7 +46,7 @@ final class Recovery {
             return;
         }
         // Two empty disks may have deposed that primary, and then forgotten it.
-        if (self.isVouchedForByOne(peers) && self.waived == Standing.NO_SITE) {
+        if (self.isVouchedForByOne(peers) && !self.isOverriding()) {
             return;
         }
         self.promise(highest);

@@ -2,6 +2,7 @@ package halyard.replication;
 
 import halyard.journal.Anchor;
 import halyard.journal.Journal;
+import halyard.journal.StateFile;
 import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * its own. Each turn the engine calls {@link #decide}, appends what it may, and calls {@link #act}.
  */
 public final class Replication {
+    /** Less than 'halyard resume' waits, so that a command which has failed can't take effect later. */
+    private static final long WAIVER_LIFE_NS = 12_000_000_000L;
+
+    private static final String EMPTY_IT = "; empty this replica's folder and start it again";
+
     private final Loop loop;
     private final Journal journal;
     private final Timeouts timeouts;
@@ -37,7 +43,9 @@ public final class Replication {
     private final Chronicle chronicle;
     private final ReadBarrier readBarrier;
     private final StateMarks marks = new StateMarks();
+    private final long startNs;
     private String divergence = "";
+    private long waiverEndsNs;
     private long lastTurnNs;
     private long nextRelaxedSyncNs;
     private long endAtRecovery = Long.MAX_VALUE;
@@ -58,9 +66,11 @@ public final class Replication {
         outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);
-        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, this::diverge);
-        links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, loop, readers));
-        lastTurnNs = loop.nanoTime();
+        var readers =
+                new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, this::stopForAnotherJournal);
+        links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, readers));
+        startNs = loop.nanoTime();
+        lastTurnNs = startNs;
     }
 
     /** Whether a link's first frame comes from another replica. */
@@ -98,7 +108,7 @@ public final class Replication {
 
     /** Such a replica votes and confirms like any other, but stands in no election and is no successor. */
     public void setFollowsOnly(boolean only) {
-        self.followsOnly = only;
+        self.followsOnly = only || self.isDisputed();
     }
 
     /** Such a replica would keep orders waiting, so it leads only while no peer can. */
@@ -149,7 +159,7 @@ public final class Replication {
 
     /** Whether it has recovered, and matched all that was acked before it started. Until then its answers would be stale. */
     public boolean hasCaughtUp() {
-        return caughtUp;
+        return caughtUp && !self.isDisputed();
     }
 
     public ReadBarrier readBarrier() {
@@ -182,6 +192,21 @@ public final class Replication {
     /** The peer to copy a checkpoint from, when none still has the batches that this journal lacks. */
     public @Nullable Site checkpointSource() {
         return backing.checkpointSource();
+    }
+
+    /** Prefers the other peer's checkpoints from now on. */
+    public void passOver(Site source) {
+        backing.passOver(source);
+    }
+
+    /** See {@link StateFile#incarnation}. */
+    public int incarnation() {
+        return journal.state().incarnation();
+    }
+
+    /** Whether a peer is known not to have been left out by an operator. */
+    public boolean isOfThisIncarnation(Site peer) {
+        return self.sharesIncarnationWith(peers[peers[0].site == peer ? 0 : 1]);
     }
 
     /** Goes on from a peer's checkpoint, which is now on this disk or which the journal already reaches. */
@@ -221,7 +246,11 @@ public final class Replication {
         return null;
     }
 
-    /** The operator's override: lets a takeover go on without a site, in a new era. Returns why it can't, or null. */
+    /**
+     * The operator's override: lets a takeover go on without a site, in a new era. Returns why it can't, or null.
+     *
+     * @param leastEra 0 if the operator has no record of the eras that were used
+     */
     public @Nullable String waive(Site missing, int leastEra, long nowNs) {
         if (leastEra > Era.of(Integer.MAX_VALUE)) {
             return "the shard has used up its eras";
@@ -232,6 +261,14 @@ public final class Replication {
         if (isConfirmedPrimary(nowNs) || (self.isSound() && hearsPrimary(nowNs))) {
             return "the shard has a primary";
         }
+        if (leastEra == 0 && journal.state().isIncomplete()) {
+            return "its folder was emptied, restored or damaged, so it can't know which eras have been used, and eras/"
+                    + " beside the venue file has no record of them. Bring that folder, or add --era N, with N above every"
+                    + " era that the shard has had: 1 if it has never been resumed or restored";
+        }
+        self.life.giveUpClaim();
+        waiverEndsNs = nowNs + WAIVER_LIFE_NS;
+        self.waiverUsed = false;
         self.waived = missing.ordinal();
         self.leastEra = leastEra;
         if (isPrimary()) {
@@ -241,10 +278,20 @@ public final class Replication {
         return null;
     }
 
-    /** Stops taking part for good, because its answers can't be trusted. */
+    /** Stops taking part for as long as its folder lasts, because its answers can't be trusted. */
     public void diverge(String why) {
+        journal.state().markDiverged();
+        stop(why + EMPTY_IT);
+    }
+
+    /** This is not stored: the fault may be the peer's, and otherwise each start finds it again before it serves. */
+    private void stopForAnotherJournal(String why) {
+        stop(why + EMPTY_IT);
+    }
+
+    private void stop(String why) {
         if (!self.diverged) {
-            divergence = "stopped serving: " + why + "; empty this replica's folder and start it again";
+            divergence = "stopped serving: " + why;
             loop.log("ALARM: " + divergence);
             self.diverged = true;
             journal.witness().erase();
@@ -258,6 +305,9 @@ public final class Replication {
         if (self.diverged) {
             return divergence;
         }
+        if (self.isDisputed()) {
+            return "its state differed from its only peer's, so it answers nobody until a peer's agrees with it";
+        }
         boolean served = isPrimary() ? leadership.isConfirmed(nowNs) : self.isSound() && hearsPrimary(nowNs);
         return served ? "" : Obstacles.describe(self, peers, nowNs, timeouts);
     }
@@ -265,12 +315,20 @@ public final class Replication {
     /** Moves the protocol on from what has arrived. {@code matchedOffset} is how far the matcher has come. */
     public void decide(long nowNs, long matchedOffset) {
         self.matched = matchedOffset;
+        if (!self.diverged && journal.state().hasDiverged()) {
+            diverge("it raised a divergence alarm before this start");
+        }
         excuseOwnPause(nowNs);
         self.disk.watch(nowNs, self.proposedTo != null);
         if (standsAside()) {
             return;
         }
         links.work(nowNs);
+        if (self.waived != Standing.NO_SITE && !self.waiverUsed && nowNs >= waiverEndsNs) {
+            loop.log("may no longer go on without " + Site.at(self.waived) + ": the override was not used in time");
+            self.waived = Standing.NO_SITE;
+        }
+        self.disk.measureBesideSlowCandidate(peers);
         self.capacities.hear(peers, self.recovering, nowNs - timeouts.unansweredNs());
         chronicle.watchPeers(nowNs, backing.followed());
         if (self.proposedTo != null) {
@@ -293,9 +351,27 @@ public final class Replication {
             endAtRecovery = Math.min(endAtRecovery, self.life.isResumed() ? readBarrier.freshOffset(0) : journal.end());
             caughtUp = Math.min(self.matched, journal.synced()) >= endAtRecovery;
         }
-        Peer witness = marks.witnessAgainstSelf(peers, nowNs - timeouts.deadLinkNs());
-        if (witness != null) {
-            diverge("its state differs from " + witness.site + "'s at the same position");
+        judgeOwnState(nowNs);
+    }
+
+    /** Of two that differ, one is sound, and may be the only one left. So that verdict must not be for good. */
+    private void judgeOwnState(long nowNs) {
+        // Just after a start, a peer that has not been heard may well be there.
+        long goneSinceNs = nowNs - timeouts.deadLinkNs();
+        Peer witness = marks.witnessAgainstSelf(peers, goneSinceNs > startNs ? goneSinceNs : Long.MIN_VALUE);
+        if (witness == null) {
+            if (self.isDisputed() && marks.agreedPosition() >= journal.state().disputedPosition()) {
+                loop.log("a peer's state agrees with its own again");
+                journal.state().setDisputedPosition(0);
+            }
+            return;
+        }
+        String why = "its state differs from " + witness.site + "'s at the same position";
+        if (marks.differsFromBoth(peers)) {
+            diverge(why);
+        } else {
+            journal.state().setDisputedPosition(marks.position());
+            stop(why + ", and the third is away; bring that back, and then restart this replica");
         }
     }
 

@@ -18,6 +18,7 @@ final class Shipper {
     static final int HEADER_LENGTH =
             MessageHeaderEncoder.ENCODED_LENGTH + EntriesEncoder.BLOCK_LENGTH + EntriesEncoder.batchesHeaderLength();
 
+    private final Standing self;
     private final Journal journal;
     private final JournalReader reader;
     private final Peer peer;
@@ -41,6 +42,7 @@ final class Shipper {
 
     Shipper(Standing self, Peer peer, Timeouts timeouts) {
         this.timeouts = timeouts;
+        this.self = self;
         journal = self.journal;
         parcels = self.parcels;
         boolean hasLanes = self.site == Site.WEST || peer.site == Site.WEST;
@@ -159,7 +161,8 @@ final class Shipper {
             return -1;
         }
         int batch = reader.find(cursor);
-        if (batch == JournalReader.UNREADABLE) {
+        // A matcher that has yet to pass the damage must meet it, or it would wait for ever.
+        if (batch == JournalReader.UNREADABLE && cursor < self.matched) {
             journal.forgetBefore(cursor + 1); // The peer then asks for a checkpoint instead.
         }
         if (batch < 0

@@ -55,6 +55,8 @@ final class Standing {
     int waived = NO_SITE;
     /** The operator's word that earlier eras may be taken. */
     int leastEra;
+    /** Whether the operator's word has begun an incarnation. Until then it can lapse. */
+    boolean waiverUsed;
 
     Standing(Site site, long nonce, Journal journal, Timeouts timeouts) {
         this.site = site;
@@ -79,6 +81,30 @@ final class Standing {
             journal.state().promise(higher);
             standDown();
         }
+    }
+
+    void enterIncarnation(int forcedEpoch) {
+        journal.state().setIncarnation(forcedEpoch);
+        waiverUsed = true;
+    }
+
+    /** Whether an operator's override has taken effect, and this replica has yet to recover from it. */
+    boolean isOverriding() {
+        return waived != NO_SITE && waiverUsed;
+    }
+
+    boolean sharesIncarnationWith(Peer peer) {
+        return peer.heard && peer.said.incarnation() >= journal.state().incarnation();
+    }
+
+    /** Whether its state once differed from its only peer's, and no peer has agreed with it since. */
+    boolean isDisputed() {
+        return journal.state().disputedPosition() > 0;
+    }
+
+    /** Whether it knows that the shard is not new. */
+    boolean knowsOfActions() {
+        return journal.holdsActions() || journal.state().replacesLostFolder();
     }
 
     void finishRecovery() {
@@ -113,7 +139,7 @@ final class Standing {
     /** Two empty or damaged folders beside a used one: what only those two held would be lost without a word. */
     boolean isVouchedForByOne(Peer[] peers) {
         int incomplete = journal.state().isIncomplete() ? 1 : 0;
-        boolean used = journal.holdsActions();
+        boolean used = knowsOfActions();
         for (Peer peer : peers) {
             incomplete += peer.isIncomplete() ? 1 : 0;
             used |= peer.said.holdsActions() == Bool.YES;

@@ -13,6 +13,7 @@ final class StateMarks {
     private final long[] awaitedDigest = new long[Site.COUNT];
     private final boolean[] differs = new boolean[Site.COUNT];
     private int newest;
+    private long agreedPosition;
 
     long position() {
         return positions[newest];
@@ -20,6 +21,15 @@ final class StateMarks {
 
     long digest() {
         return digests[newest];
+    }
+
+    /** The last at which a peer had the same digest. */
+    long agreedPosition() {
+        return agreedPosition;
+    }
+
+    boolean differsFromBoth(Peer[] peers) {
+        return differs[peers[0].site.ordinal()] && differs[peers[1].site.ordinal()];
     }
 
     void add(long position, long digest) {
@@ -65,6 +75,7 @@ final class StateMarks {
             int mark = (newest + KEPT - age) % KEPT;
             if (positions[mark] == awaitedPosition[site]) {
                 differs[site] = digests[mark] != awaitedDigest[site];
+                agreedPosition = differs[site] ? agreedPosition : Math.max(agreedPosition, positions[mark]);
             }
             if (positions[mark] <= awaitedPosition[site]) {
                 return;

@@ -51,7 +51,7 @@ final class StatusSender {
         return triggers.role(shownRole)
                 .recovering(flag(self.recovering))
                 .incomplete(flag(journal.state().isIncomplete()))
-                .holdsActions(flag(journal.holdsActions()))
+                .holdsActions(flag(self.knowsOfActions()))
                 .promised(self.promised())
                 .epoch(self.epoch)
                 .incarnation(journal.state().incarnation())

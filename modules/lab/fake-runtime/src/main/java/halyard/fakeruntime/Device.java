@@ -15,6 +15,8 @@ final class Device {
     /** Rises when the power goes or the contents are swapped, which no open file survives. */
     int life;
 
+    long filesMade;
+
     private final FakeWorld world;
     private @Nullable Fuse powerCut;
     private Runnable afterPowerCut = () -> {};

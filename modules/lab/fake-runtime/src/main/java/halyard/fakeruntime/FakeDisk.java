@@ -2,6 +2,7 @@ package halyard.fakeruntime;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import halyard.runtime.FileIdentity;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -47,10 +48,17 @@ public final class FakeDisk implements Disk {
         return copy;
     }
 
-    /** Replaces the contents with those of a {@link #copy}. */
+    /** Replaces the contents with those of a {@link #copy}, as a snapshot of the whole device would. */
     public void restore(FakeDisk copy) {
         wipe();
         device.root.copyFrom(copy.device.root);
+        device.filesMade = Math.max(device.filesMade, copy.device.filesMade);
+    }
+
+    /** The same as cp would do it, with new files. */
+    public void restoreFiles(FakeDisk copy) {
+        restore(copy);
+        filesByPath().values().forEach(file -> file.birth = ++device.filesMade);
     }
 
     /** Gives this disk's machine the {@link #machineMemory} of another's, which copying and wiping leave alone. */
@@ -156,6 +164,11 @@ public final class FakeDisk implements Disk {
     @Override
     public long freeBytes() {
         return device.freeBytes();
+    }
+
+    @Override
+    public FileIdentity identityOf(String name) {
+        return device.root.identityOf(name);
     }
 
     @Override

@@ -2,12 +2,14 @@ package halyard.fakeruntime;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import halyard.runtime.FileIdentity;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -75,6 +77,11 @@ final class FakeFolder implements Disk {
     @Override
     public long freeBytes() {
         return device.freeBytes();
+    }
+
+    @Override
+    public FileIdentity identityOf(String name) {
+        return new FileIdentity(0, Objects.requireNonNull(files.get(name)).birth);
     }
 
     @Override
@@ -155,7 +162,7 @@ final class FakeFolder implements Disk {
         if (found != null) {
             return found;
         }
-        var created = new Inode();
+        var created = new Inode(++device.filesMade);
         change(names -> names.put(name, created));
         return created;
     }

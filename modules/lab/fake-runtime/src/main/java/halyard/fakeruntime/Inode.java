@@ -10,6 +10,9 @@ import org.agrona.collections.LongArrayList;
 final class Inode {
     static final int SECTOR = 512;
 
+    /** Tells it from the other files that its disk has made. A {@link #copy} has it too. */
+    long birth;
+
     // Null is a sector of zeros. A sector that is in both arrays is copied before it is changed.
     private byte[][] sectors = new byte[0][];
     private byte[][] durable = new byte[0][];
@@ -17,7 +20,8 @@ final class Inode {
     /** Every size since the last sync, the durable one first. */
     private final LongArrayList sizes = new LongArrayList();
 
-    Inode() {
+    Inode(long birth) {
+        this.birth = birth;
         sizes.addLong(0);
     }
 
@@ -97,7 +101,7 @@ final class Inode {
 
     /** What readers see, all durable. */
     Inode copy() {
-        var copy = new Inode();
+        var copy = new Inode(birth);
         copy.resize(size());
         for (int i = 0; i < copy.sectors.length; i++) {
             copy.sectors[i] = sectors[i] == null ? null : sectors[i].clone();

@@ -54,7 +54,9 @@ final class Ledger {
         long end = offset + Batch.length(buffer, batch);
         long key = key(end, Batch.checksum(buffer, batch));
         if (!nodes.containsKey(key)) {
-            Node parent = Objects.requireNonNull(nodes.get(key(offset, Batch.previousChecksum(buffer, batch))));
+            // The first batch has its shard's mark in place of a checksum.
+            int previous = offset == 0 ? 0 : Batch.previousChecksum(buffer, batch);
+            Node parent = Objects.requireNonNull(nodes.get(key(offset, previous)));
             var node = new Node(parent, end, Batch.epoch(buffer, batch));
             nodes.put(key, node);
             if (node.epoch != parent.epoch) {

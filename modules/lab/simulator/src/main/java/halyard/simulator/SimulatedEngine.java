@@ -1,6 +1,7 @@
 package halyard.simulator;
 
 import halyard.engine.Crew;
+import halyard.engine.EngineProcess;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.journal.CommitLog;
@@ -64,6 +65,12 @@ final class SimulatedEngine {
 
     private Duty open(Loop self) {
         var crew = new Crew(venue.venue, node.site(), self);
+        EngineProcess.prepareJournals(
+                venue.venue,
+                node,
+                disk,
+                shard -> replicas.get(node.shards().indexOf(shard)).ownFolder(),
+                venue.settings);
         var log = new CommitLog(disk, venue.settings.journal(), replicas.size());
         var ordersOnDisk = new AtomicLong();
         replicas.forEach(replica -> replica.open(crew, log, ordersOnDisk));

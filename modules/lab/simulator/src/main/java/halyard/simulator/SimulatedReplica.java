@@ -179,7 +179,7 @@ final class SimulatedReplica {
         };
     }
 
-    private Disk ownFolder() {
+    Disk ownFolder() {
         return engine.isShared() ? disk.folder(folder()) : disk;
     }
 

@@ -177,6 +177,58 @@ final class RestartTest extends Scenario {
     }
 
     @Test
+    void anOldCopyBesideAnEmptyDiskHalts() {
+        FakeDisk old = north.disk.copy();
+        isolate(west);
+        trade(north, 10);
+        north.losePower();
+        FakeDisk kept = north.disk.copy();
+        restartWith(north, disk -> disk.restoreFiles(old));
+        restartWith(south, FakeDisk::wipe);
+        network.heal();
+
+        assertNoAckFor(send(west, 1), 5 * SECOND);
+        assertThat(timesLogged("note: halted: two folders are empty or damaged"))
+                .isPositive();
+        restartWith(north, disk -> disk.restore(kept));
+    }
+
+    @Test
+    void aShardWhoseFoldersAreAllGoneHalts() {
+        venue.replicas.forEach(SimulatedReplica::losePower);
+        List<FakeDisk> kept =
+                venue.replicas.stream().map(replica -> replica.disk.copy()).toList();
+        for (SimulatedReplica replica : venue.replicas) {
+            restartWith(replica, disk -> {
+                disk.delete("checkpoint");
+                List.of(disk.folder("journal"), disk.folder("history"))
+                        .forEach(each -> each.list().forEach(each::delete));
+            });
+        }
+        world.runFor(5 * SECOND);
+
+        assertThat(timesLogged("leads epoch")).isEqualTo(1);
+        assertThat(timesLogged("note: halted: two folders are empty or damaged"))
+                .isPositive();
+        venue.replicas.forEach(SimulatedReplica::kill);
+        venue.replicas.forEach(replica -> restartWith(replica, disk -> disk.restore(kept.get(replica.site.ordinal()))));
+    }
+
+    @Test
+    void aCheckpointThatTakesLongToWriteIsWaitedFor() {
+        west.kill();
+        trade(north, 600);
+        List.of(north, south).forEach(peer -> peer.loop().setWorkerLatency("checkpoints", 12 * SECOND, 12 * SECOND));
+        west.startIfDown();
+
+        world.runFor(40 * SECOND);
+
+        assertThat(timesLogged("copies a checkpoint")).isEqualTo(1);
+        List.of(north, south).forEach(peer -> peer.loop().setWorkerLatency(50_000, 500_000));
+        runUntilLogged(west, "jumps to position", 20 * SECOND);
+    }
+
+    @Test
     void twoEmptyDisksDoNotRecoverFromAPrimaryThatTheyDeposed() {
         network.setDelay(0, 2, MS, 0);
         network.setDelay(1, 2, MS, 0);

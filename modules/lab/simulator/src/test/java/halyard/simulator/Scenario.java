@@ -160,10 +160,14 @@ abstract class Scenario {
 
     /** Stops at the end of the turn in which a replica next logs something. */
     final void runUntilLogged(SimulatedReplica replica, String text) {
+        runUntilLogged(replica, text, 5 * SECOND);
+    }
+
+    final void runUntilLogged(SimulatedReplica replica, String text, long maxNs) {
         int from = log.size();
         runUntil(
                 "'" + text + "'",
-                5 * SECOND,
+                maxNs,
                 () -> log.subList(from, log.size()).stream()
                         .anyMatch(line -> replica.wrote(line) && line.text().contains(text)));
     }

@@ -15,13 +15,9 @@ import halyard.orders.ActionKind;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
 import halyard.orders.Site;
-import halyard.runtime.DiskFile;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.Venue;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 /** Disks that fail, fill up, lie, or belong to someone else. */
@@ -151,7 +147,7 @@ final class StorageTest extends Scenario {
     void aReplicaWhoseStateDiffersStopsServing() {
         trade(north, 150);
         world.runFor(100 * MS);
-        restartWith(south, StorageTest::doctorCheckpoint);
+        restartWith(south, Doctor::checkpoint);
         south.expectDivergence();
 
         trade(north, 40);
@@ -220,20 +216,5 @@ final class StorageTest extends Scenario {
 
         assertThat(venue.tally.of(Milestone.DISK_FULL_REJECT)).isPositive();
         assertThat(ack(north, cancel).outcome()).isEqualTo(Outcome.CANCELLED);
-    }
-
-    /** Changes the digest of past events, and makes the first chunk's checksum right again. */
-    private static void doctorCheckpoint(FakeDisk disk) {
-        int chunkHeader = 8;
-        int eventDigest = chunkHeader + 1 + 5 * Long.BYTES;
-        try (DiskFile file = disk.open("checkpoint")) {
-            ByteBuffer bytes = ByteBuffer.allocate((int) file.size()).order(ByteOrder.LITTLE_ENDIAN);
-            file.read(0, bytes);
-            bytes.putLong(eventDigest, ~bytes.getLong(eventDigest));
-            var crc = new CRC32C();
-            crc.update(bytes.array(), chunkHeader, bytes.getInt(0) - chunkHeader);
-            file.write(0, bytes.putInt(Integer.BYTES, (int) crc.getValue()).clear());
-            file.sync();
-        }
     }
 }

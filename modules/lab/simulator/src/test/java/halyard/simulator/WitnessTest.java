@@ -152,6 +152,38 @@ final class WitnessTest extends Scenario {
     }
 
     @Test
+    void aPeerThatHasLostItsOwnWitnessDoesNotVoidIt() {
+        south.losePower();
+        north.kill();
+        south.startIfDown();
+        north.startIfDown();
+        runUntil(
+                "South's answer",
+                SECOND,
+                () -> journal(north).witness().peerLife(1)
+                        != journal(west).witness().peerLife(1));
+        world.runFor(10 * MS);
+        south.losePower();
+
+        runUntilLogged(north, "goes on by its witness, which west confirms");
+        trade(north, 1);
+    }
+
+    @Test
+    void aClaimThatTheOnlyPeerKnowsNothingOfHaltsUntilAnOperatorResumes() {
+        west.losePower();
+        restart(south);
+        restartProcess(north);
+        runUntilLogged(north, "note: halted: a replica restarted without its witness");
+
+        assertThat(Operator.resume(venue, north, Site.WEST)).isEmpty();
+        assertThat(Operator.resume(venue, south, Site.WEST)).isEmpty();
+
+        trade(north, 1);
+        restartWith(west, FakeDisk::wipe);
+    }
+
+    @Test
     void aPowerCutLeavesNoWitness() {
         isolate(west);
 

@@ -3,6 +3,7 @@ package halyard.testbed;
 import halyard.admin.ClusterException;
 import halyard.node.Machine;
 import halyard.orders.Site;
+import halyard.runtime.FileDisk;
 import halyard.venue.Authority;
 import halyard.venue.Firm;
 import halyard.venue.NewVenue;
@@ -91,7 +92,7 @@ public final class ClusterFolder {
         // Checked before anything is written, so that the same folder can be tried with other ports.
         Node.all(made.venue(), links).forEach(node -> node.requireFreePorts("choose another --base-port"));
         try {
-            Files.createDirectories(paths.root());
+            FileDisk.createFolders(paths.root());
         } catch (IOException e) {
             throw new UncheckedIOException("can't make the cluster's folder", e);
         }

@@ -1,6 +1,7 @@
 package halyard.testbed;
 
 import halyard.load.LoadSettings;
+import halyard.runtime.FileDisk;
 import halyard.runtime.MachineMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +24,7 @@ public final class ScratchCluster implements AutoCloseable {
 
     public ScratchCluster(Path parent, String prefix, ClusterPlan plan) {
         try {
-            path = Files.createTempDirectory(Files.createDirectories(parent), prefix + "-")
+            path = Files.createTempDirectory(FileDisk.createFolders(parent), prefix + "-")
                     .toAbsolutePath()
                     .normalize();
         } catch (IOException e) {

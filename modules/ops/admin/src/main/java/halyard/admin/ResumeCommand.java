@@ -1,13 +1,16 @@
 package halyard.admin;
 
 import halyard.monitor.ShardState;
+import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.venue.VenueFolder;
 import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(name = "resume", description = "Lets a halted shard go on with two replicas, at the risk of losing acks.")
@@ -24,18 +27,29 @@ public final class ResumeCommand implements Runnable {
     @Option(names = "--accept-loss", description = "Goes ahead. Without it, only the risk is printed.")
     boolean acceptLoss;
 
+    @Option(
+            names = "--era",
+            paramLabel = "N",
+            description = "An era above all that the shard has had. It is needed only when asked for.")
+    @Nullable
+    Integer era;
+
     @Spec
     CommandSpec spec = CommandSpec.create();
 
     @Override
     public void run() {
         PrintWriter out = spec.commandLine().getOut();
+        if (era != null && (era < 1 || era > Era.of(Integer.MAX_VALUE))) {
+            throw new ParameterException(spec.commandLine(), "--era must be from 1 to " + Era.of(Integer.MAX_VALUE));
+        }
         ShardOperator operator = new ShardOperator(source.read(), shard);
         out.println(operator.riskOfResumingWithout(missing));
         if (!acceptLoss) {
             throw new ClusterException("nothing was changed; bring " + missing + " back, or add --accept-loss");
         }
-        ShardState state = operator.resumeWithout(missing, new UsedEras(VenueFolder.beside(source.path())));
+        ShardState state =
+                operator.resumeWithout(missing, new UsedEras(VenueFolder.beside(source.path())), era == null ? 0 : era);
         out.println("Shard " + shard + " is led by " + state.primary() + " in epoch " + state.epoch() + ".");
     }
 }

@@ -8,6 +8,7 @@ import halyard.orders.Site;
 import halyard.venue.Venue;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -56,21 +57,34 @@ public final class ShardOperator {
         if (remaining.stream().anyMatch(replica -> replica.phase() == Standing.UNREACHABLE)) {
             throw new ClusterException("both other replicas must be running; " + state);
         }
+        long position = Math.max(remaining.get(0).position(), remaining.get(1).position());
         return "Shard " + shard + " would go on from the better of the journals in "
                 + remaining.get(0).site() + " and "
                 + remaining.get(1).site()
                 + ". If either has lost or rolled back its disk, acked actions that only it and "
-                + missing + " held are lost for good, and their sequence numbers are given out again.";
+                + missing + " held are lost for good, and their sequence numbers are given out again. "
+                + (position == 0
+                        ? "Neither has matched anything, so the shard may begin again empty."
+                        : "They have matched up to position " + position + ".");
     }
 
-    /** Returns once the two remaining replicas have a primary. The era is noted before it can be used. */
-    public ShardState resumeWithout(Site missing, UsedEras used) {
+    /**
+     * Returns once the two remaining replicas have a primary. The era is noted before it can be used. With no record of
+     * the eras and no word from the operator, the replicas go on only if both remember them.
+     *
+     * @param leastEra the operator's word that it and all later ones are unused, or 0
+     */
+    public ShardState resumeWithout(Site missing, UsedEras used, int leastEra) {
         int reached = state().replicas().stream()
                 .mapToInt(replica -> Era.of(replica.epoch()))
                 .max()
                 .orElse(0);
-        int era = Math.max(reached, used.latest(shard)) + 1;
-        used.note(shard, era);
+        OptionalInt recorded = used.latest(shard);
+        int era = 0;
+        if (recorded.isPresent() || leastEra > 0) {
+            era = Math.max(leastEra, Math.max(reached, recorded.orElse(0)) + 1);
+            used.note(shard, era);
+        }
         for (Site site : Site.values()) {
             if (site != missing) {
                 ReplicaLink.Answer answer = ReplicaLink.resume(venue, shard, site, missing, era);

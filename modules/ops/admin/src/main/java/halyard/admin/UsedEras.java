@@ -1,44 +1,30 @@
 package halyard.admin;
 
+import halyard.orders.Era;
 import halyard.venue.VenueFolder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
- * The eras that overrides have opened, as empty files beside the venue file. Disks that were emptied or restored have
+ * The eras that each shard has been in, as empty files beside the venue file. Disks that were emptied or restored have
  * forgotten them, and a repeated era would make cursors from a lost history look good.
  */
 public final class UsedEras {
-    private final Path folder;
+    private final VenueFolder folder;
 
-    public UsedEras(VenueFolder venue) {
-        folder = venue.root().resolve("eras");
+    public UsedEras(VenueFolder folder) {
+        this.folder = folder;
     }
 
-    int latest(int shard) {
-        if (!Files.exists(folder)) {
-            return 0;
-        }
-        String prefix = prefixOf(shard);
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.matches(prefix + "[0-9]{1,4}"))
-                    .mapToInt(name -> Integer.parseInt(name.substring(prefix.length())))
-                    .max()
-                    .orElse(0);
-        } catch (IOException e) {
-            throw new UncheckedIOException("can't read " + folder, e);
-        }
+    /** Empty if the shard's record is not here. A new venue's has era 0. */
+    OptionalInt latest(int shard) {
+        return IntStream.rangeClosed(0, Era.of(Integer.MAX_VALUE))
+                .filter(era -> Files.exists(folder.usedEra(shard, era)))
+                .max();
     }
 
     void note(int shard, int era) {
-        VenueFolder.writeSecret(folder.resolve(prefixOf(shard) + era), "");
-    }
-
-    private static String prefixOf(int shard) {
-        return "shard-" + shard + "-era-";
+        VenueFolder.writeSecret(folder.usedEra(shard, era), "");
     }
 }

@@ -70,6 +70,9 @@ class FolderEndTest {
     @Test
     void whatAnOrdinaryTakeoverGaveUpIsNoDifference() throws IOException {
         Replica old = crashedAfterATradeThatWestLacks();
+        for (Site site : Site.values()) {
+            Files.createFile(TradingShard.folder(root.resolve("behind"), site).resolve("journal/moved"));
+        }
         var restarted = new TradingShard(root.resolve("behind"), ROOMY).rest();
 
         assertThat(restarted.hasPrimary()).isTrue();

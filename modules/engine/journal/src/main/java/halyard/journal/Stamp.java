@@ -1,0 +1,75 @@
+package halyard.journal;
+
+import halyard.runtime.Disk;
+import halyard.runtime.FileIdentity;
+import halyard.runtime.Loop;
+import java.util.List;
+
+/**
+ * An empty file that tells a journal's folder from a copy, which may be old. The state names its identity, which no
+ * copy of a file keeps. Its name follows the state's write count, so an old state that is written over the present one
+ * is found out too. A snapshot of the whole device shows neither.
+ */
+final class Stamp {
+    /** An operator's word that a copy is the latest. A start uses it up. */
+    static final String MOVED = "moved";
+
+    private static final String PREFIX = "stamp-";
+
+    private final Disk disk;
+    private final StateFile state;
+    private final Segments segments;
+    private long writes;
+
+    /** Blocks. It marks the state if the folder is a copy, and from then on stands for that copy. */
+    Stamp(Loop loop, Disk disk, StateFile state, Segments segments) {
+        this.disk = disk;
+        this.state = state;
+        this.segments = segments;
+        List<String> names = disk.list();
+        List<String> stamps = names.stream()
+                .filter(name -> name.matches(PREFIX + "[0-9]{1,18}"))
+                .toList();
+        boolean moved = names.contains(MOVED);
+        if (moved) {
+            loop.log("takes its folder for the latest, on an operator's word");
+            state.setCopied(false);
+        } else if (!state.stamp().equals(FileIdentity.UNKNOWN) && !areOwn(stamps)) {
+            loop.log("its folder is a copy, which may be old, so it will be filled from the peers");
+            state.setCopied(true);
+            state.writeNow();
+        }
+
+        writes = state.durableWrites();
+        String kept = PREFIX + writes;
+        if (stamps.isEmpty()) {
+            disk.open(kept).close();
+        } else if (!stamps.contains(kept)) {
+            disk.rename(stamps.get(0), kept);
+        }
+        stamps.stream().filter(name -> !name.equals(kept)).forEach(disk::delete);
+        disk.syncFolder();
+        state.setStamp(disk.identityOf(kept));
+        state.writeNow();
+        if (moved) {
+            disk.delete(MOVED);
+            disk.syncFolder();
+        }
+    }
+
+    /** Brings the name up to date, in the background. It needs no sync, since an older name is only less strict. */
+    void renew() {
+        if (writes != state.durableWrites()) {
+            String from = PREFIX + writes;
+            writes = state.durableWrites();
+            String to = PREFIX + writes;
+            segments.run(() -> disk.rename(from, to), () -> {});
+        }
+    }
+
+    private boolean areOwn(List<String> stamps) {
+        return stamps.size() == 1
+                && disk.identityOf(stamps.get(0)).isSameAs(state.stamp())
+                && Long.parseLong(stamps.get(0).substring(PREFIX.length())) <= state.durableWrites();
+    }
+}

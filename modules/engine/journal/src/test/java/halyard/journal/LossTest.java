@@ -1,0 +1,206 @@
+package halyard.journal;
+
+import static halyard.journal.TestJournal.IDENTITY;
+import static halyard.journal.TestJournal.MS;
+import static halyard.journal.TestJournal.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeWorld;
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A folder that may lack what it once synced says so, and takes no other journal for its own. */
+final class LossTest {
+    private static final String FIRST_SEGMENT = Segments.nameOf(0);
+    private static final ReplicaIdentity NEIGHBOUR = new ReplicaIdentity(7, 2, 0, 0);
+
+    private final FakeWorld world = new FakeWorld(5);
+    private final FakeDisk disk = world.newDisk();
+    private final TestJournal own = new TestJournal(world, disk);
+
+    @BeforeEach
+    void recover() {
+        own.journal.state().setIncomplete(false);
+        own.settle();
+        appendAndSync();
+        own.settle();
+    }
+
+    @Test
+    void damageThatALaterWriteOfTheLogFollowsIsNoTornTail() {
+        long damaged = appendAndSync();
+        appendAndSync();
+        own.loop.kill();
+        own.damageEverywhere(disk, damaged);
+
+        assertThat(new StoredJournal(disk, disk, IDENTITY).syncedAtLeast()).isGreaterThan(damaged);
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void norIsDamageInWritesThatPassedTheLogBy() {
+        long damaged = own.journal.end();
+        for (int write = 0; write < 2; write++) {
+            for (int i = 0; i < 4; i++) {
+                own.append(1, 500);
+            }
+            own.sync();
+        }
+        own.loop.kill();
+        own.damageEverywhere(disk, damaged);
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void norIsDamageInALastWriteThatAPauseFollowed() {
+        long damaged = appendAndSync();
+        world.runFor(150 * MS);
+        own.loop.kill();
+        own.damageEverywhere(disk, damaged);
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void norIsDamageInALastWriteThatTheWitnessNames() {
+        own.journal.witness().vouchFor(77);
+        long damaged = appendAndSync();
+        own.loop.kill();
+        own.damageEverywhere(disk, damaged);
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void aCommitLogWithNoTraceOfTheJournalIsLost() {
+        appendAndSync();
+        own.loop.kill();
+        disk.erase(CommitLog.NAME);
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void aCopyOfTheFilesIsIncompleteAtEveryStart() {
+        own.loop.kill();
+        disk.restoreFiles(disk.copy());
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void soIsAnOldCopyThatIsWrittenOverTheFiles() {
+        FakeDisk old = disk.copy();
+        appendAndSync();
+        world.runFor(2100 * MS);
+        own.loop.kill();
+        old.list().forEach(name -> overwrite(name, old));
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void anOperatorCanVouchForACopyOnce() {
+        own.loop.kill();
+        disk.restoreFiles(disk.copy());
+        assertThat(isIncompleteAtAStart()).isTrue();
+
+        disk.open(Stamp.MOVED).close();
+        assertThat(isIncompleteAtAStart()).isFalse();
+        assertThat(isIncompleteAtAStart()).isFalse();
+
+        own.loop.kill();
+        disk.restoreFiles(disk.copy());
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void anotherShardsFirstSegmentIsNotReadEvenWithoutAState() {
+        own.loop.kill();
+        overwrite(FIRST_SEGMENT, journalOf(NEIGHBOUR));
+        disk.delete(StateFile.NAME);
+
+        own.restart();
+
+        assertThat(own.journal.end()).isZero();
+    }
+
+    @Test
+    void segmentsOfAnotherHistoryOfTheShardAreSetAside() {
+        own.loop.kill();
+        overwrite(FIRST_SEGMENT, journalOf(IDENTITY));
+        disk.erase(CommitLog.NAME);
+
+        own.restart();
+        own.restart();
+
+        assertThat(own.journal.end()).isZero();
+        assertThat(disk.list()).contains("foreign-" + FIRST_SEGMENT);
+    }
+
+    @Test
+    void aFolderThatBeginsEmptyBesideAUsedLogIsNotNew() {
+        own.loop.kill();
+
+        assertThat(prepare(disk, Map.of()).replacesLostFolder()).isTrue();
+    }
+
+    @Test
+    void norIsOneBesideAUsedShard() {
+        own.journal.state().promise(3);
+        own.sync();
+
+        assertThat(prepare(world.newDisk(), Map.of(IDENTITY, disk.copy())).replacesLostFolder())
+                .isTrue();
+    }
+
+    @Test
+    void butOneAfterAnInterruptedFirstStartIs() {
+        FakeDisk node = world.newDisk();
+        new TestJournal(world, node).settle();
+        FakeDisk stopped = node.copy();
+
+        assertThat(prepare(stopped, Map.of(IDENTITY, stopped)).replacesLostFolder())
+                .isFalse();
+    }
+
+    private static StateFile prepare(Disk node, Map<ReplicaIdentity, Disk> others) {
+        var journals = new HashMap<>(others);
+        journals.put(NEIGHBOUR, node.folder("neighbour"));
+        NodeFolder.prepare(node, journals, SETTINGS);
+        return new StateFile(node.folder("neighbour"), NEIGHBOUR, SETTINGS.segment());
+    }
+
+    private FakeDisk journalOf(ReplicaIdentity identity) {
+        FakeDisk other = world.newDisk();
+        var journal = new TestJournal(world, other, () -> new CommitLog(other, SETTINGS, 1), identity);
+        journal.grow(2000);
+        journal.settle();
+        return other;
+    }
+
+    private void overwrite(String name, Disk source) {
+        try (DiskFile file = disk.open(name)) {
+            file.write(0, ByteBuffer.wrap(TestJournal.read(source, name)));
+        }
+    }
+
+    private long appendAndSync() {
+        long offset = own.append(1, 100);
+        own.sync();
+        return offset;
+    }
+
+    private boolean isIncompleteAtAStart() {
+        own.restart();
+        return own.journal.state().isIncomplete();
+    }
+}

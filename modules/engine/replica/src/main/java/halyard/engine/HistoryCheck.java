@@ -1,0 +1,81 @@
+package halyard.engine;
+
+import halyard.events.EventBlock;
+import halyard.history.History;
+import java.util.ArrayDeque;
+import org.agrona.DirectBuffer;
+
+/**
+ * A history can be ahead of the matcher, after a restart or a copy. Each block that is then made or copied again must be
+ * the stored one. That fails if bad memory made the stored one, or if the shard has since lost its action.
+ */
+final class HistoryCheck {
+    private static final int MAX_WAITING = 1 << 15;
+    private static final int PAGE_BYTES = 256 << 10;
+    private static final long DAMAGE_RETRY_NS = 100_000_000;
+
+    private record Expected(long offset, int checksum) {}
+
+    private final History history;
+    private final SequencerView sequencer;
+    private final ArrayDeque<Expected> waiting = new ArrayDeque<>();
+    private boolean reading;
+    private long notBeforeNs;
+
+    HistoryCheck(History history, SequencerView sequencer) {
+        this.history = history;
+        this.sequencer = sequencer;
+    }
+
+    /** Says what the history must have at an offset before its end. */
+    void expect(long offset, DirectBuffer buffer, int block) {
+        waiting.add(new Expected(offset, EventBlock.checksum(buffer, block)));
+    }
+
+    /** Whether all that was expected has been found. */
+    boolean isDone() {
+        return waiting.isEmpty();
+    }
+
+    boolean isBackedUp() {
+        return waiting.size() >= MAX_WAITING;
+    }
+
+    /** Where the first block that has yet to be found is. */
+    long firstDoubt() {
+        return waiting.isEmpty() ? Long.MAX_VALUE : waiting.element().offset;
+    }
+
+    /** Returns the next deadline. */
+    long work(long nowNs) {
+        if (reading || waiting.isEmpty() || sequencer.isDiverged()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs < notBeforeNs) {
+            return notBeforeNs;
+        }
+        reading = true;
+        history.read(firstDoubt(), PAGE_BYTES, (offset, blocks, length) -> {
+            reading = false;
+            if (length < 0 && history.damagedOffset() >= 0) {
+                notBeforeNs = nowNs + DAMAGE_RETRY_NS;
+            } else if (length < 0 || !crossOff(offset, blocks, length)) {
+                sequencer.diverge("its history holds events that the shard doesn't have:"
+                        + " wrong ones, or ones that an operator's override gave up");
+            }
+        });
+        return Long.MAX_VALUE;
+    }
+
+    private boolean crossOff(long offset, DirectBuffer blocks, int length) {
+        for (int block = 0;
+                block < length && offset + block == firstDoubt();
+                block += EventBlock.length(blocks, block)) {
+            if (EventBlock.checksum(blocks, block) != waiting.element().checksum) {
+                return false;
+            }
+            waiting.remove();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,90 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Wrong books or events are not forgotten in a restart, and don't spread. */
+final class DivergenceTest extends Scenario {
+    @Test
+    void anAlarmOutlastsARestart() {
+        giveSouthAWrongState();
+        trade(north, 40);
+        world.runFor(200 * MS);
+        assertThat(south.isIn(Phase.DIVERGED)).isTrue();
+
+        restartWith(south, disk -> disk.delete("checkpoint"));
+        south.expectDivergence();
+        world.runFor(3 * SECOND);
+
+        assertThat(south.isIn(Phase.DIVERGED)).isTrue();
+        restartWith(south, FakeDisk::wipe);
+    }
+
+    @Test
+    void aWrongEventIsFoundWhenItIsMadeAgain() {
+        world.runFor(2 * SECOND);
+
+        restartWith(south, Doctor::lastBlock);
+        south.expectAlarm();
+
+        assertThat(world.runUntil(south::isServing, 2 * SECOND)).isFalse();
+        assertThat(south.isIn(Phase.DIVERGED)).isTrue();
+        restartWith(south, FakeDisk::wipe);
+    }
+
+    @Test
+    void oneOfTwoThatDifferIsNotCondemnedButAnswersOnlyOnceAPeerAgrees() {
+        giveSouthAWrongState();
+        north.expectAlarm();
+        west.kill();
+        runUntilLogged(south, "and the third is away");
+        world.runFor(SECOND);
+
+        restartProcess(north);
+        restartWith(south, disk -> disk.delete("checkpoint"));
+        assertThat(journal(south).state().disputedPosition()).isPositive();
+        west.startIfDown();
+        runUntil("North's return", 5 * SECOND, north::isServing);
+        for (int orders = 0; !south.isServing() && orders < 100; orders++) {
+            trade(north, 1);
+        }
+
+        assertThat(south.isServing()).isTrue();
+        assertThat(log).anyMatch(line -> south.wrote(line) && line.text().contains("a peer's state agrees"));
+    }
+
+    @Test
+    void aCheckpointIsRefusedIfThePeersEventsDoNotLeadToIt() {
+        west.kill();
+        trade(north, 600);
+        world.runFor(2 * SECOND);
+        int block = Doctor.lastBlock(north.disk);
+        String file = Doctor.lastEventsFile(north.disk);
+        trade(north, 1500);
+        isolate(south);
+        world.runFor(10 * MS);
+
+        west.startIfDown();
+        west.expectAlarm();
+        runUntilLogged(west, "refuses the checkpoint from north");
+
+        assertThat(timesLogged("jumps to position")).isZero();
+        north.disk.flipBit("history/" + file, block + 16, 0);
+        network.heal();
+        runUntilLogged(north, "history: repaired", 60 * SECOND);
+        restartWith(west, FakeDisk::wipe);
+    }
+
+    private void giveSouthAWrongState() {
+        trade(north, 150);
+        world.runFor(100 * MS);
+        restartWith(south, Doctor::checkpoint);
+        south.expectDivergence();
+    }
+}
