@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target the account, or the session's number within the firm; 0 for the whole firm
  * @param instrument 0 means all
+ * @param firstAccount with {@code lastAccount}, the only accounts that it touches
  */
-public record MassCancel(Scope scope, int target, int instrument, ClientId id) {
+public record MassCancel(Scope scope, int target, int instrument, ClientId id, int firstAccount, int lastAccount) {
     /** The order of the constants is stored and sent. */
     public enum Scope {
         ACCOUNT,
@@ -21,8 +22,24 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id) {
     /** A stand-in's scope lies above the bits of every instrument. */
     private static final int SCOPE_SHIFT = 20;
 
+    /** In the stored scope: a range of accounts follows the ID. */
+    private static final int HAS_ACCOUNTS = 0x40;
+
     public MassCancel {
         id = id.copy();
+    }
+
+    public MassCancel(Scope scope, int target, int instrument, ClientId id) {
+        this(scope, target, instrument, id, 1, Integer.MAX_VALUE);
+    }
+
+    /** For a firm that has lost some of its accounts, whose orders must rest. */
+    public MassCancel within(int first, int last) {
+        return new MassCancel(scope, target, instrument, id, first, last);
+    }
+
+    public boolean touches(int account) {
+        return account >= firstAccount && account <= lastAccount;
     }
 
     public static MassCancel ofAccount(int account, int instrument, ClientId id) {
@@ -45,6 +62,9 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id) {
         }
         if (instrument < 0 || instrument > Action.MAX_INSTRUMENT) {
             return "there is no such instrument";
+        }
+        if (firstAccount < 1 || lastAccount < firstAccount) {
+            return "its range of accounts is empty";
         }
         return switch (scope) {
             case ACCOUNT -> target >= 1 ? null : "the account must be at least 1";
@@ -74,6 +94,7 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id) {
         action.clientId.set(id);
         action.refId.set(id);
         action.quantity = 1;
+        action.price = sparesAccounts() ? (long) firstAccount << Integer.SIZE | lastAccount : 0;
         action.reservation = false;
     }
 
@@ -88,20 +109,33 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id) {
             case SESSION -> SessionKey.number(action.account);
             case FIRM -> 0;
         };
-        return new MassCancel(scope, target, action.instrument & ((1 << SCOPE_SHIFT) - 1), action.clientId);
+        var request = new MassCancel(scope, target, action.instrument & ((1 << SCOPE_SHIFT) - 1), action.clientId);
+        return action.price == 0 ? request : request.within((int) (action.price >>> Integer.SIZE), (int) action.price);
     }
 
     public void write(ByteWriter out) {
-        out.writeByte(scope.ordinal());
+        out.writeByte(scope.ordinal() | (sparesAccounts() ? HAS_ACCOUNTS : 0));
         out.writeVarLong(target);
         out.writeVarLong(instrument);
         id.write(out);
+        if (sparesAccounts()) {
+            out.writeVarLong(firstAccount);
+            out.writeVarLong(lastAccount);
+        }
+    }
+
+    private boolean sparesAccounts() {
+        return firstAccount != 1 || lastAccount != Integer.MAX_VALUE;
     }
 
     /** Throws {@link MalformedDataException} unless it is well formed. */
     public static MassCancel read(ByteReader in) {
-        var request = new MassCancel(
-                ByteReader.constant(SCOPES, in.readByte()), in.readVarInt(), in.readVarInt(), ControlCodec.readId(in));
+        int head = in.readByte();
+        Scope scope = ByteReader.constant(SCOPES, head & ~HAS_ACCOUNTS);
+        var request = new MassCancel(scope, in.readVarInt(), in.readVarInt(), ControlCodec.readId(in));
+        if ((head & HAS_ACCOUNTS) != 0) {
+            request = request.within(in.readVarInt(), in.readVarInt());
+        }
         String problem = request.problem();
         if (problem != null) {
             throw new MalformedDataException(problem);

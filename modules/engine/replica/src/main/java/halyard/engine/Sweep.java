@@ -58,7 +58,7 @@ final class Sweep {
     /** Whether one of its owner's orders is on an instrument that it covers, and was there at its start. */
     boolean covers(OpenOrder order) {
         int index = Arrays.binarySearch(instruments, order.instrument);
-        return index >= 0 && order.orderId <= sequences[index];
+        return index >= 0 && order.orderId <= sequences[index] && request.touches(order.account);
     }
 
     long hash() {

@@ -7,6 +7,7 @@ import halyard.gateway.core.Client;
 import halyard.gateway.core.Cursor;
 import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.lang.reflect.InvocationHandler;
@@ -98,6 +99,18 @@ class FailuresTest {
     }
 
     @Test
+    void aSessionThatKeysShareOutlivesTheKeyThatOpenedIt() {
+        GatewayCore core = venue.startCore();
+        Login first = Objects.requireNonNull(core.authenticate(TestVenue.KEY));
+        List<String> heard = open(core, first.forAnyKey(), 1, "nothing");
+
+        core.update(venue.withFirms(new Firm(1, "first", 1, 100, List.of(Firm.digestOf("a new key")))));
+        assertThat(heard).isEmpty();
+        core.update(venue.withFirms(new Firm(2, "second", TestVenue.OTHER_ACCOUNT, 200, List.of(Firm.digestOf("b")))));
+        assertThat(heard).containsExactly("REVOKED");
+    }
+
+    @Test
     void oneFirmCannotTakeEverySession() {
         for (int session = 1; session <= GatewaySettings.TINY.sessions(); session++) {
             venue.logOn(session);
@@ -120,6 +133,10 @@ class FailuresTest {
 
     /** Returns the acks that it hears, and the cause of its end. */
     private static List<String> open(GatewayCore core, String key, int number, String throwsIn) {
+        return open(core, Objects.requireNonNull(core.authenticate(key)), number, throwsIn);
+    }
+
+    private static List<String> open(GatewayCore core, Login login, int number, String throwsIn) {
         List<String> heard = new ArrayList<>();
         InvocationHandler handler = (proxy, method, arguments) -> {
             if (method.getName().equals("onAck") || method.getName().equals("onEnded")) {
@@ -132,7 +149,7 @@ class FailuresTest {
         };
         var client =
                 (Client) Proxy.newProxyInstance(Client.class.getClassLoader(), new Class<?>[] {Client.class}, handler);
-        core.open(Objects.requireNonNull(core.authenticate(key)), number, List.of(), client);
+        core.open(login, number, List.of(), client);
         return heard;
     }
 }

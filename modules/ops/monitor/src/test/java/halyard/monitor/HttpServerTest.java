@@ -53,6 +53,11 @@ class HttpServerTest {
     }
 
     @Test
+    void aRequestMayHaveOnlySoManyHeaders() throws IOException {
+        assertThat(ask("GET /open", "a:\r\n".repeat(200) + "b:")).contains("400 Bad Request");
+    }
+
+    @Test
     void onlyTheKeyInItsHeaderOpensAPrivatePage() throws IOException {
         assertThat(ask("GET /private", "Authorization: bearer the-key")).contains("200 OK", "secret");
 

@@ -65,6 +65,7 @@ public class NodeCommand implements Runnable {
                             " ", NodeJvm.flags(runner.kind, Machine.here(), enginesOnHost(watch.current()))));
             return;
         }
+        QueuedOutput.install();
         runner.process.run();
     }
 
@@ -131,6 +132,7 @@ public class NodeCommand implements Runnable {
             // No peer will hear it again. A restart picks up its new credentials, if it was given any.
             if (!venue.credentials().agreesWith(atStart, name)) {
                 log("stops, because the venue file no longer lists its credentials");
+                System.out.flush();
                 Runtime.getRuntime().halt(1);
             }
         });

@@ -84,8 +84,10 @@ public final class NodeJvm {
                 "-XX:PerBytecodeTrapLimit=0",
                 // Less inlining of large methods, which shortens the warm-up.
                 "-XX:InlineSmallCode=1000",
-                // The warm-up's compiler directives would print a line for each method that they cover.
-                "-XX:-DisplayVMOutput",
+                // Or the warm-up's compiler directives would print a line for each method that they cover. The JVM's
+                // other
+                // output must stay, since that alone says when it has run out of memory.
+                "-XX:CompileCommand=quiet",
                 "-XX:+AlwaysPreTouch",
                 "-Xms" + Math.min(heapMb / firstHeapDivisor, MAX_FIRST_HEAP_MB) + "m",
                 "-Xmx" + heapMb + "m",

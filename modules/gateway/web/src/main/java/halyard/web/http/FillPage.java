@@ -13,6 +13,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
+import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
@@ -44,7 +45,7 @@ final class FillPage extends QuietClient {
     private final Shared shared;
     private final Exchange exchange;
     private final GatewayCore core;
-    private final int firm;
+    private final Firm firm;
     private final Requests.Scope scope;
     private final int limit;
     private final FillCursor[] cursors;
@@ -63,7 +64,7 @@ final class FillPage extends QuietClient {
         this.shared = shared;
         this.exchange = exchange;
         this.core = core;
-        firm = login.firm().id();
+        firm = login.firm();
         scope = Requests.scope(fields, core);
         limit = (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT);
         cursors = FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount);
@@ -76,7 +77,7 @@ final class FillPage extends QuietClient {
         Arrays.fill(freshPositions, Long.MAX_VALUE);
         sinceNs = core.awakeNs();
         session = core.open(login, 0, List.of(), this);
-        shared.pagesByFirm.incrementAndGet(firm);
+        shared.pagesByFirm.incrementAndGet(firm.id());
     }
 
     /** Throws {@link BadRequest}. */
@@ -105,7 +106,8 @@ final class FillPage extends QuietClient {
         }
         toSkip[shard] = 0;
         cursors[shard] = new FillCursor(Era.of(event.epoch), event.position - 1, samePosition ? before.fills() + 1 : 1);
-        if ((scope.account() == 0 || scope.account() == own.account)
+        if (firm.owns(own.account)
+                && (scope.account() == 0 || scope.account() == own.account)
                 && (scope.instrument() == 0 || scope.instrument() == event.action.instrument)) {
             add(event, own, shard);
         }
@@ -190,7 +192,7 @@ final class FillPage extends QuietClient {
     private void end() {
         if (!ended) {
             ended = true;
-            shared.pagesByFirm.decrementAndGet(firm);
+            shared.pagesByFirm.decrementAndGet(firm.id());
             shared.later.execute(session::close);
         }
     }

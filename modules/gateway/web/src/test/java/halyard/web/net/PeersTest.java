@@ -1,0 +1,135 @@
+package halyard.web.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.gateway.core.Login;
+import halyard.runtime.Address;
+import halyard.runtime.NettyLoop;
+import halyard.venue.Firm;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PeersTest {
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final NettyLoop loop = new NettyLoop("test", 0, failures::add);
+    private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    private final List<Socket> sockets = new ArrayList<>();
+    private int port;
+
+    /** A message is one byte: first the number of a firm, and then megabytes to hold. A zero makes it throw. */
+    private final class Script implements Peer.Protocol {
+        private final Peer peer;
+
+        Script(Peer peer) {
+            this.peer = peer;
+        }
+
+        @Override
+        public void onMessage(Object message) {
+            int number = ((ByteBuf) message).readByte();
+            if (number == 0) {
+                throw new IllegalStateException("a protocol's bug");
+            } else if (peer.isStranger()) {
+                peer.admit(new Login(new Firm(number, "firm", 1, 1, List.of()), "key"));
+            } else {
+                peer.hold(number << 20);
+            }
+            events.add("done");
+        }
+
+        @Override
+        public void onSweep() {}
+
+        @Override
+        public void onMalformed(DecoderException problem) {
+            peer.close();
+        }
+
+        @Override
+        public void onClosed() {
+            events.add("closed one of firm " + peer.firm());
+        }
+
+        @Override
+        public int keptBytes() {
+            return 0;
+        }
+    }
+
+    @BeforeEach
+    void start() throws IOException {
+        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = free.getLocalPort();
+        }
+        loop.start(started -> {
+            var peers = new Peers(loop, Peers.Limits.DEFAULT, failure -> events.add(failure.toString()));
+            loop.sockets().listenForText(new Address("127.0.0.1", port), channel -> {
+                Peer peer = peers.accept(channel);
+                peer.speak(new Script(peer));
+                channel.pipeline().addLast(peer);
+            });
+            return peers::work;
+        });
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        loop.close();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void theFirmThatHoldsTheMostLosesAConnectionThoughAnothersIsLarger() throws Exception {
+        send(connect(1), 30);
+
+        for (int i = 0; i < 10; i++) {
+            send(connect(2), 10);
+        }
+
+        assertThat(next()).isEqualTo("closed one of firm 2");
+    }
+
+    @Test
+    void aFailureClosesOnlyItsConnection() throws Exception {
+        Socket sound = connect(1);
+
+        connect(2).getOutputStream().write(0);
+
+        assertThat(next()).contains("a protocol's bug");
+        assertThat(next()).isEqualTo("closed one of firm 2");
+        send(sound, 1);
+    }
+
+    private Socket connect(int firm) throws Exception {
+        var socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        sockets.add(socket);
+        send(socket, firm);
+        return socket;
+    }
+
+    private void send(Socket socket, int number) throws Exception {
+        socket.getOutputStream().write(number);
+        assertThat(next()).isEqualTo("done");
+    }
+
+    private String next() throws InterruptedException {
+        return Objects.requireNonNull(events.poll(20, TimeUnit.SECONDS), "nothing happened");
+    }
+}

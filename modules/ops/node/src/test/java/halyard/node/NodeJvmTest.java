@@ -1,0 +1,35 @@
+package halyard.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class NodeJvmTest {
+    /** Asks for more than any heap of a gateway. */
+    static final class Glutton {
+        private Glutton() {}
+
+        public static void main(String[] arguments) {
+            System.out.println(new long[1 << 30].length);
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aNodeThatRunsOutOfMemorySaysSo() throws IOException {
+        var command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(NodeJvm.flags(NodeKind.GATEWAY, Machine.here()));
+        command.addAll(List.of("-Xms32m", "-cp", System.getProperty("java.class.path"), Glutton.class.getName()));
+
+        Process node = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+        assertThat(new String(node.getInputStream().readAllBytes(), UTF_8)).contains("OutOfMemoryError");
+    }
+}
