@@ -25,7 +25,7 @@ class NodeJvmTest {
     void aNodeThatRunsOutOfMemorySaysSo() throws IOException {
         var command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-        command.addAll(NodeJvm.flags(NodeKind.GATEWAY, Machine.here()));
+        command.addAll(NodeJvm.flags(NodeKind.GATEWAY, Machine.here(), 1));
         command.addAll(List.of("-Xms32m", "-cp", System.getProperty("java.class.path"), Glutton.class.getName()));
 
         Process node = new ProcessBuilder(command).redirectErrorStream(true).start();
