@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What one session or replica does ends no other session, or at worst makes them log on again. */
@@ -118,6 +119,25 @@ class FailuresTest {
 
         assertThat(venue.logOn(100).answers).containsExactly("close UNAVAILABLE");
         assertThat(venue.logOn(TestVenue.OTHER_KEY, 1).closed).isFalse();
+    }
+
+    @Test
+    void aFirmWhoseManyClientsAreEachALittleBehindLosesThemWhenMemoryIsShort() {
+        var small = new GatewaySettings(256, 8, 32 << 10, 16 << 10, 64 << 10, 1 << 20, 64 << 10, 64, 16, 128);
+        var tight = new TestVenue(Site.NORTH, small, 1);
+        tight.world.network().setWindow(1 << 10);
+        List<RawClient> deaf =
+                IntStream.rangeClosed(1, 10).mapToObj(tight::logOn).toList();
+        RawClient bystander = tight.logOn(TestVenue.OTHER_KEY, 1);
+
+        deaf.forEach(client -> client.loop.pause());
+        IntStream.rangeClosed(1, 10).forEach(session -> tight.restElsewhere(session, session + "-", 200));
+        tight.run(300);
+        deaf.forEach(client -> client.loop.resume());
+        tight.run(100);
+
+        assertThat(deaf).anyMatch(client -> client.closed);
+        assertThat(bystander.closed).isFalse();
     }
 
     /** A default method that the guard lacked would swallow its calls. */

@@ -267,6 +267,15 @@ public final class GatewayCore implements Duty {
         return seeding.confirms(firm);
     }
 
+    /** Whether the venue file is known to give the firm every account that the journals ever have. */
+    boolean hasAllItsAccounts(Firm firm) {
+        return confirms(firm)
+                && Arrays.stream(shards)
+                        .flatMap(shard -> shard.rules.definitions.accounts().stream())
+                        .allMatch(range ->
+                                range.firm() != firm.id() || (firm.owns(range.first()) && firm.owns(range.last())));
+    }
+
     Shard shardOf(int instrument) {
         return shards[Sharding.shardOf(instrument, shards.length)];
     }

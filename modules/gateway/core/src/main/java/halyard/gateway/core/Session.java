@@ -175,7 +175,11 @@ public final class Session {
         List<Shard> shards = shardsOf(cancel.instrument());
         if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
             var call = new MassCancelCall(
-                    this, request, cancel, shards.size(), core.context.clock().busyNs() - waitedNs);
+                    this,
+                    request,
+                    narrowed(cancel),
+                    shards.size(),
+                    core.context.clock().busyNs() - waitedNs);
             shards.forEach(shard -> shard.massCancels.submit(call));
         } else {
             reject(request, RejectCause.OVERLOAD, null);
@@ -463,6 +467,11 @@ public final class Session {
     void end(EndCause cause, String reason) {
         close();
         client.onEnded(cause, reason);
+    }
+
+    /** The orders of accounts that the firm has lost must rest. */
+    private MassCancel narrowed(MassCancel cancel) {
+        return core.hasAllItsAccounts(firm) ? cancel : cancel.within(firm.firstAccount(), firm.lastAccount());
     }
 
     private Action unreported(Action action) {
