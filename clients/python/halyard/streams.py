@@ -50,7 +50,8 @@ class Reports:
             known.seen = max(known.seen, int(message["position"]))
         slot = (message["shard"], message["repeat"])
         if message["type"] == "ack":
-            self._unfinished[slot] = {**message, "fills": []}
+            original = message.get("original")
+            self._unfinished[slot] = {**message, "fills": [], "repeat": message["repeat"] and not original}
         else:
             if not message["maker"] and slot in self._unfinished:
                 self._unfinished[slot]["fills"].append(message)

@@ -378,4 +378,6 @@
     <field name="minPrice" id="6" type="int64"/>
     <field name="maxPrice" id="7" type="int64"/>
   </sbe:message>
+  <sbe:message name="Original" id="40" sinceVersion="3" description="The Ack that comes next is a repeat only because the session's reports are behind. Its ID was new.">
+  </sbe:message>
 </sbe:messageSchema>

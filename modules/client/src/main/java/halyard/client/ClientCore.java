@@ -10,6 +10,7 @@ import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
+import halyard.clientprotocol.sbe.OriginalDecoder;
 import halyard.clientprotocol.sbe.RejectDecoder;
 import halyard.clientprotocol.sbe.UnknownDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeEncoder;
@@ -306,6 +307,7 @@ public final class ClientCore implements Duty {
         public void onMessage(Connection from, int templateId, DirectBuffer frame) {
             switch (templateId) {
                 case AckDecoder.TEMPLATE_ID -> reports.onAck(frame);
+                case OriginalDecoder.TEMPLATE_ID -> reports.onOriginal();
                 case FillReportDecoder.TEMPLATE_ID -> reports.onFill(frame);
                 case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
                 case RejectDecoder.TEMPLATE_ID -> onReject(frame);

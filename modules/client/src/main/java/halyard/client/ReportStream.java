@@ -26,6 +26,8 @@ final class ReportStream {
     private Shard[] shards = {};
     private long venueId;
 
+    private boolean nextIsOriginal;
+
     ReportStream(Cursors start, ClientListener listener, AttemptObserver observer, Consumer<Ack> onWholeAck) {
         this.start = start;
         this.listener = listener;
@@ -47,6 +49,7 @@ final class ReportStream {
 
     /** An ack in the stream goes on waiting, because the stream resumes at its next fill. */
     void onDisconnected() {
+        nextIsOriginal = false;
         for (Shard shard : shards) {
             shard.repeated.clear();
         }
@@ -61,6 +64,10 @@ final class ReportStream {
         shard.era = Math.max(shard.era, era);
     }
 
+    void onOriginal() {
+        nextIsOriginal = true;
+    }
+
     void onAck(DirectBuffer frame) {
         ackDecoder.wrapAndApplyHeader(frame, 0, header);
         Shard shard = shardOf(ackDecoder.instrument());
@@ -73,6 +80,8 @@ final class ReportStream {
             requireNext(shard, ackDecoder.reportNumber());
         }
         ack.read(ackDecoder);
+        ack.repeat &= !nextIsOriginal;
+        nextIsOriginal = false;
         observer.onAnyAck(ack);
         if (inStream) {
             shard.pass(ack.position, ack.reportNumber, ack.epoch);

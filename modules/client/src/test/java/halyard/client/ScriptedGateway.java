@@ -21,6 +21,7 @@ import halyard.clientprotocol.sbe.OpenOrdersEncoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyEncoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
+import halyard.clientprotocol.sbe.OriginalEncoder;
 import halyard.clientprotocol.sbe.OutcomeCode;
 import halyard.clientprotocol.sbe.RejectEncoder;
 import halyard.clientprotocol.sbe.SideCode;
@@ -142,6 +143,11 @@ final class ScriptedGateway implements Duty {
                 .clientId(attempt.clientId)
                 .refId("")
                 .limit());
+    }
+
+    void original() {
+        session.commit(
+                new OriginalEncoder().wrapAndApplyHeader(claim(), 0, header).limit());
     }
 
     void ack(Attempt attempt) {

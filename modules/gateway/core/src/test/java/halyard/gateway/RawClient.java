@@ -24,6 +24,7 @@ import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestEncoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestEncoder;
+import halyard.clientprotocol.sbe.OriginalDecoder;
 import halyard.clientprotocol.sbe.PingEncoder;
 import halyard.clientprotocol.sbe.RejectDecoder;
 import halyard.clientprotocol.sbe.ScopeCode;
@@ -75,6 +76,9 @@ final class RawClient implements LinkHandler {
     long clockNs;
     /** For the actions that follow. */
     long deadlineNs;
+
+    /** How many repeats were said to be of a new ID. */
+    int originals;
 
     long feedPosition = -1;
     boolean reachable;
@@ -238,6 +242,7 @@ final class RawClient implements LinkHandler {
                 cancelCause = ack.cancelCause();
                 report(ack.repeat(), ack.reportNumber(), ack.clientId() + " " + ack.outcome() + " #" + ack.sequence());
             }
+            case OriginalDecoder.TEMPLATE_ID -> originals++;
             case FillReportDecoder.TEMPLATE_ID -> {
                 var fill = new FillReportDecoder().wrapAndApplyHeader(frame, 0, in);
                 String role = fill.maker() == Bool.YES ? "made" : "took";

@@ -120,6 +120,11 @@ class ReportsTest {
         client.submit(sell("now", 1, 100));
         venue.run(5);
         assertThat(client.answers).containsExactly("repeat now RESTED #1001");
+        assertThat(client.originals).isOne();
+        client.submit(sell("now", 1, 100));
+        venue.run(5);
+        assertThat(client.answers).hasSize(2);
+        assertThat(client.originals).isOne();
 
         local.failures = 0;
         venue.run(200);

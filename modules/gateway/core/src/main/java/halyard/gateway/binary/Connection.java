@@ -183,6 +183,14 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
+    public void onOriginalAck(EventReader event) {
+        if (!isOfVersion2) {
+            server.reports.original(link);
+        }
+        onAck(event, true);
+    }
+
+    @Override
     public void onMassCancelled(long request, MassCancelResult result) {
         server.reports.massCancelled(link, request, result);
     }

@@ -10,6 +10,7 @@ import halyard.clientprotocol.sbe.MassCancelledEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OpenOrdersEncoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyEncoder;
+import halyard.clientprotocol.sbe.OriginalEncoder;
 import halyard.clientprotocol.sbe.OutcomeCode;
 import halyard.clientprotocol.sbe.RejectEncoder;
 import halyard.clientprotocol.sbe.StatusCode;
@@ -38,6 +39,7 @@ final class ReportWriter {
 
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final AckEncoder ack = new AckEncoder();
+    private final OriginalEncoder original = new OriginalEncoder();
     private final FillReportEncoder fill = new FillReportEncoder();
     private final RejectEncoder reject = new RejectEncoder();
     private final InvalidEncoder invalid = new InvalidEncoder();
@@ -67,6 +69,11 @@ final class ReportWriter {
                 .cancelCause(CancelCauseCode.get((short) cause.ordinal()));
         int refId = Frames.putId(frame, ack.limit(), action.clientId);
         link.commit(Frames.putId(frame, refId, action.refId));
+    }
+
+    void original(Link link) {
+        link.commit(
+                original.wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header).limit());
     }
 
     void fill(Link link, EventReader event, OwnFill own, boolean repeat) {

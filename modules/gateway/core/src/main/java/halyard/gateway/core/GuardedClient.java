@@ -85,6 +85,17 @@ final class GuardedClient implements Client {
     }
 
     @Override
+    public void onOriginalAck(EventReader event) {
+        try {
+            if (!failed) {
+                client.onOriginalAck(event);
+            }
+        } catch (RuntimeException failure) {
+            fail(failure);
+        }
+    }
+
+    @Override
     public void onMassCancelled(long request, MassCancelResult result) {
         tell(() -> client.onMassCancelled(request, result));
     }

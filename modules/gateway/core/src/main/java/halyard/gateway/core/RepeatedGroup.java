@@ -8,6 +8,9 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** Gathers the events of one action, so that no client gets a part of a malformed repeat. */
 final class RepeatedGroup {
+    /** It answers the attempt that was sequenced, and not a later one with its ID. */
+    boolean isOriginal;
+
     private final ExpandableArrayBuffer bytes;
     private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
@@ -68,6 +71,7 @@ final class RepeatedGroup {
         copy.begin(position, event.epoch, event.timeMicros);
         copy.bytes.putBytes(0, bytes, 0, length);
         copy.length = length;
+        copy.isOriginal = isOriginal;
         return copy;
     }
 
@@ -79,7 +83,9 @@ final class RepeatedGroup {
     /** Returns whether more events follow. */
     boolean sendNextTo(Session session) {
         group.next();
-        if (event.kind == EventKind.ACTION) {
+        if (event.kind == EventKind.ACTION && isOriginal) {
+            session.client.onOriginalAck(event);
+        } else if (event.kind == EventKind.ACTION) {
             session.client.onAck(event, true);
         } else if (event.kind == EventKind.FILL) {
             session.client.onFill(event, group.taker(), true);

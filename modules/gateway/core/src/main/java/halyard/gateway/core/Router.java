@@ -20,6 +20,7 @@ final class Router {
     /** As long as the primary lets an order wait aside. */
     private static final long LINE_LIMIT_NS = 400_000_000;
 
+    private static final long NO_ATTEMPT = -1;
     private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
 
     /** In place of an epoch: sequenced, so no takeover ends it, but its session has yet to be sent the ack. */
@@ -42,6 +43,9 @@ final class Router {
     private final LongArrayList awaitingCopy = new LongArrayList();
 
     private final RepeatedGroup copy = new RepeatedGroup();
+    /** The one of them that was sequenced, if any. */
+    private long original;
+
     private int newestEpoch;
     private boolean hadPrimary;
 
@@ -153,6 +157,7 @@ final class Router {
         }
         if (!awaitingCopy.isEmpty() && copy.append(buffer, start, event.offset() - start)) {
             for (int i = 0; i < awaitingCopy.size(); i++) {
+                copy.isOriginal = awaitingCopy.getLong(i) == original;
                 onRepeat(awaitingCopy.getLong(i), copy);
             }
             awaitingCopy.clear();
@@ -325,7 +330,9 @@ final class Router {
     /** The session's own report answers one attempt, if it is coming soon. Any others get a copy. Returns whether there were any. */
     private boolean settle(Session session, EventReader event, Streams streams) {
         boolean awaited = false;
+        original = NO_ATTEMPT;
         boolean reportIsAnswer = streams.sentLiveAck() || streams.reportsSoon(session.reports(shard), event);
+        boolean copyIsOriginal = !reportIsAnswer;
         for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
             next = table.candidateAfter(attempt);
             if (!attempt.isFor(event.action)) {
@@ -338,6 +345,9 @@ final class Router {
                 reportIsAnswer = false;
                 leaveToReport(attempt, streams.sentLiveAck());
             } else {
+                if (copyIsOriginal && (attempt.epoch == event.epoch || attempt.doubtfulEpoch == event.epoch)) {
+                    original = attempt.number; // The oldest comes last.
+                }
                 awaitingCopy.addLong(attempt.number);
                 copy.begin(event.position, event.epoch, event.timeMicros);
             }
