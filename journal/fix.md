@@ -46,7 +46,7 @@ A fill has the order's first ID but not its latest, and no running value for Avg
 path too. The gateway follows them from the reports instead, and a mark says from where to read again to rebuild them. Without a limit, one
 old order would make each logon read days of history, hence 2 million positions.
 
-A cancel's OrigClOrdID may name a replace. Looking that ID up returns the stored ack, which has the order's first ID.
+A cancel's OrigClOrdID may name a replace. Looking that ID up returns the stored ack, which has the order's first ID. FIX and the web share [that search](http.md#any-id-of-a-chain).
 
 ## The engine
 
@@ -87,7 +87,7 @@ session: another session's order "7" made a lost "7" look live. So only the sess
 
 Two gaps were found later. The wrong symbol's shard could answer before the order's own, so the amendment now waits for that answer, or after 0.4 s gets a
 retryable reject. Pending New would need no wait, but 0.1.0's dictionary refuses it. And an order manager
-may name the ID before the latest, so an order keeps its last four. An order that the gateway has forgotten, or not yet replayed, still gets OrdStatus 8.
+may name the ID before the latest, so an order keeps them all, or its last four when memory is short. An order that the gateway has forgotten, or not yet replayed, still gets OrdStatus 8.
 
 ## What went wrong
 

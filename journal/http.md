@@ -76,8 +76,14 @@ ended the public view, which has none.
 ## Any ID of a chain
 
 The venue names an order by its first ID. Following the chain in the primary would cost no round trip, but would add work to each cancel on every
-interface. The gateway looks the ID up instead, as it does for FIX, unless it has just sent a new with that ID. It remembers its other actions only for
-IDs that the primary doesn't have yet: a rejected replace's ID may since have been used for another order.
+interface, and the primary never sees a replace that a gateway rejected. So the gateway looks the ID up, with one `OrderSearch` for the web and FIX. It believes, in order:
+
+1. Acks, and what a lookup finds.
+2. A new in flight with that ID. Waiting for its ack would add a round trip to every amendment that is sent close behind its order.
+3. Only after the primary has missed the ID, an amendment that has had no ack. A rejected replace's ID may since have been used for another order.
+
+The second is a guess, since the new may be a repeat, and so is a miss, which may be stale or a deposed primary's. Such an attempt is flagged, and the primary rejects it if the ID has been
+sequenced and isn't a recent new's. The gateway then looks a cancel up again, and passes any other's reject on. A check of the epoch or a read barrier would still miss a replace that comes through another gateway.
 
 The books are asked first, since a lookup reads the ID's first action, and an old open order's is in the archive. The cancel can't just be sent
 ahead of the answer: if it named a replace, its own ID would be spent on a refusal.

@@ -29,6 +29,12 @@
     </dependency>
     <dependency>
       <groupId>halyard</groupId>
+      <artifactId>halyard-fake-runtime</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
       <artifactId>halyard-admin</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

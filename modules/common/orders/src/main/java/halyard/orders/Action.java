@@ -17,6 +17,8 @@ public final class Action {
     private static final Side[] SIDES = Side.values();
     private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
     private static final int RESERVATION_BIT = 0x20;
+    /** Where a new order has its side. */
+    private static final int GUESS_BIT = 0x04;
     /** Stands for the third bit of the time in force. */
     private static final int DAY_BIT = 0x80;
 
@@ -39,6 +41,12 @@ public final class Action {
      */
     public boolean reservation;
 
+    /**
+     * Only on the way to the primary, and never journaled: the gateway could not prove that {@link #refId} is no
+     * amendment's ID. Unless the primary can, it rejects the attempt.
+     */
+    public boolean guessesRef;
+
     /** Whether an entry or event with this first byte is an action. */
     public static boolean isTag(int firstByte) {
         return (firstByte & FIRST_OTHER_TAG) == 0;
@@ -51,6 +59,11 @@ public final class Action {
 
     public boolean hasRef() {
         return kind != ActionKind.NEW;
+    }
+
+    /** Whether the primary must know what became of {@link #refId} before it sequences this. */
+    public boolean dependsOnRef() {
+        return kind == ActionKind.CANCEL || guessesRef;
     }
 
     public boolean hasPrice() {
@@ -96,6 +109,7 @@ public final class Action {
         price = other.price;
         quantity = other.quantity;
         reservation = other.reservation;
+        guessesRef = other.guessesRef;
     }
 
     public void write(ByteWriter out) {
@@ -125,7 +139,8 @@ public final class Action {
             throw new MalformedDataException("unknown record " + flags);
         }
         kind = KINDS[flags & 3];
-        side = SIDES[flags >> 2 & 1];
+        guessesRef = hasRef() && (flags & GUESS_BIT) != 0;
+        side = hasRef() ? Side.BUY : SIDES[flags >> 2 & 1];
         timeInForce = TIMES_IN_FORCE[time];
         reservation = (flags & RESERVATION_BIT) != 0;
         session = in.readVarInt();

@@ -4,21 +4,31 @@ import com.paritytrading.philadelphia.FIXMessage;
 import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
 import halyard.fix.ReportWriter.Delivery;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.EndCause;
+import halyard.gateway.core.Name;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Session;
+import halyard.orders.ClientId;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
 import halyard.orders.Site;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's business. It turns requests into calls on the core, and the core's answers into messages. */
 final class Desk extends QuietClient {
     static final String RESUMED = "an operator has resumed a shard; log on again";
+
+    private static final int PAUSES_STREAMS = GatewaySettings.DEFAULT.streamBacklogBytes() + 1;
 
     final Refusals refusals;
     final Marks marks;
@@ -30,11 +40,18 @@ final class Desk extends QuietClient {
     private final BooleanSupplier responsive;
     private final Session session;
     private final Orders orders;
+    private final OrderQueries queries;
+    private final LateAmendments lateAmendments;
+    private final ReportedIds reportedIds;
     private final RequestReader reader;
     private final InvalidRequests invalidRequests;
     private final ReportWriter writer;
     private final Reports reports;
     private final SecurityStatuses statuses;
+    /** The repeat that is being read is not sent. */
+    private boolean withholdsRepeat;
+
+    private boolean pausesStreams;
 
     Desk(Seat seat, Runnable onTick, BooleanSupplier responsive) {
         this.responsive = responsive;
@@ -48,9 +65,12 @@ final class Desk extends QuietClient {
         refusals = new Refusals(seat);
         orders = new Orders(seat);
         marks = new Marks(seat, session, orders);
-        requests = new Requests(seat, session, orders, marks, refusals);
-        invalidRequests = new InvalidRequests(seat, session, orders, requests, refusals);
-        reader = new RequestReader(seat, orders);
+        queries = new OrderQueries(seat, session);
+        lateAmendments = new LateAmendments(seat, orders, marks, queries);
+        reportedIds = new ReportedIds(seat);
+        requests = new Requests(seat, session, orders, marks, refusals, queries, this::addInvalid);
+        invalidRequests = new InvalidRequests(seat, session, requests, refusals);
+        reader = new RequestReader(seat);
         writer = new ReportWriter(seat);
         reports = new Reports(seat, orders, writer);
         lists = new SecurityLists(seat, refusals);
@@ -70,8 +90,12 @@ final class Desk extends QuietClient {
             refusals.unsupported(message, number, "a drop copy takes no requests about orders");
             return;
         }
+        if (number > seat.logon().number()) {
+            reportedIds.onResendsOver();
+        }
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (seat.server().loop.nanoTime() >= expiresNs && mayBeShed(message)) {
+            noteIfReplace(message, number);
             refusals.retry(message, number, RejectCause.OVERLOAD, "it may have waited too long to be read");
             return;
         }
@@ -82,7 +106,7 @@ final class Desk extends QuietClient {
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
         } catch (Refusals.Invalid e) {
-            refusals.invalid(message, number, e);
+            refusals.invalid(message, number, e, isInUse(message));
         }
     }
 
@@ -90,7 +114,8 @@ final class Desk extends QuietClient {
     boolean release() {
         boolean invalidWait = invalidRequests.advance();
         lists.advance();
-        return requests.release() || invalidWait || lists.hasWork();
+        boolean requestsWait = requests.release();
+        return queries.advance() || requestsWait || invalidWait || lists.hasWork();
     }
 
     void close() {
@@ -100,7 +125,7 @@ final class Desk extends QuietClient {
 
     @Override
     public int backlog() {
-        return seat.connection().outbox.backlog();
+        return Math.max(seat.connection().outbox.backlog(), pausesStreams ? PAUSES_STREAMS : 0);
     }
 
     @Override
@@ -123,10 +148,28 @@ final class Desk extends QuietClient {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
+        if (repeat) {
+            withholdsRepeat = wouldPassItsOrder(event);
+            if (withholdsRepeat) {
+                requests.leaveToReplay(event.action, event.position);
+            }
+        }
         if (prepare(event, repeat)) {
-            Request request = writer.delivery == Delivery.NONE ? null : requests.take(event.action);
-            boolean sameOrder = request != null && request.action.refId.equals(event.action.refId);
-            reports.onAck(event, repeat, request != null && sameOrder ? request.namedId : null);
+            boolean isSent = writer.delivery != Delivery.NONE;
+            if (isSent && !seat.logon().dropCopy() && lateAmendments.lacksItsOrder(event)) {
+                Delivery delivery = writer.delivery;
+                lateAmendments.add(event, (late, order) -> {
+                    pausesStreams = lateAmendments.isFull();
+                    writer.delivery = delivery;
+                    reports.onRefused(late, Objects.requireNonNullElse(answer(late), late.action.refId), order);
+                });
+                pausesStreams = lateAmendments.isFull();
+                return;
+            }
+            if (isSent && !event.action.hasRef()) {
+                reportedIds.add(event.action.clientId);
+            }
+            reports.onAck(event, repeat, isSent ? answer(event) : null);
         }
     }
 
@@ -139,6 +182,7 @@ final class Desk extends QuietClient {
 
     @Override
     public void onReject(long number, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        queries.onFailed(number);
         Request request = requests.take(number);
         if (request != null) {
             refusals.retry(request, cause, retryAfterMs, trySite);
@@ -147,6 +191,7 @@ final class Desk extends QuietClient {
 
     @Override
     public void onInvalid(long number, String reason) {
+        queries.onAnswer(number, OrderStatus.UNKNOWN, new OpenOrder());
         Request request = requests.take(number);
         if (request != null) {
             refusals.invalid(request, reason);
@@ -163,24 +208,21 @@ final class Desk extends QuietClient {
 
     @Override
     public void onOrderStatus(long number, long position, OrderStatus status, OpenOrder state) {
+        if (OrderQueries.owns(number)) {
+            queries.onAnswer(number, status, state);
+            return;
+        }
+        if (state.orderId == 0 && requests.askAgain(number)) {
+            return;
+        }
         Request request = requests.take(number);
         if (request == null) {
             return;
         }
         Name name = seat.server().memory.name(request.action.account, request.action.instrument, request.firstId());
         Order seen = orders.anyNamed(name);
-        var side = status == OrderStatus.OPEN ? state.side : (seen == null ? request.action.side : seen.side);
-        var order = new Order(name, state.orderId, side, position);
+        Order order = Order.asQueried(name, seen == null ? request.action.side : seen.side, status, state, position);
         order.latestId = request.action.clientId;
-        switch (status) {
-            case OPEN -> {
-                order.price = state.price;
-                order.setQuantities(state.filledQuantity, state.openQuantity);
-            }
-            case FILLED -> order.setQuantities(state.filledQuantity, 0);
-            case CANCELLED -> order.end(Order.CANCELLED, state.filledQuantity);
-            default -> order.end(Order.REJECTED, 0);
-        }
         Order meant = order.id == 0 ? orders.elsewhere(request.action, request.firstId()) : null;
         if (request.flaw != null) {
             refusals.invalid(request, (meant == null ? order : meant).status, order.id);
@@ -210,8 +252,50 @@ final class Desk extends QuietClient {
         if (request.flaw == null) {
             requests.add(request, seat.core().awakeNs());
         } else {
-            invalidRequests.add(request);
+            addInvalid(request);
         }
+    }
+
+    private void addInvalid(Request request) {
+        invalidRequests.add(request);
+    }
+
+    /** Forgets the request that an ack answers. Returns its OrigClOrdID, if it named the same order. */
+    private @Nullable ClientId answer(EventReader event) {
+        Request request = requests.take(event.action);
+        if (request == null) {
+            return null;
+        }
+        seat.server().memory.chains.onAck(seat.core(), event);
+        return request.action.guessesRef || request.action.refId.equals(event.action.refId) ? request.namedId : null;
+    }
+
+    /** Whether the client may take a report with the message's ClOrdID for one about another of the session's orders. */
+    private boolean isInUse(FIXMessage message) {
+        var id = new ClientId();
+        return Fields.readId(message, Tag.CL_ORD_ID, id)
+                && (orders.hasOpenOrderWithId(id) || requests.hasOrderWithId(id) || reportedIds.mayHave(id));
+    }
+
+    private void noteIfReplace(FIXMessage message, long number) {
+        if (MsgType.of(message) == MsgType.REPLACE) {
+            try {
+                requests.note(reader.read(message, number));
+            } catch (Refusals.Invalid | Malformed e) {
+                // It names no order, and is told why when it comes again.
+            }
+        }
+    }
+
+    /**
+     * A client drops the second report with an ExecID. So an amendment's that came ahead of its place would be followed
+     * only by older ones, and the client would end with their state.
+     */
+    private boolean wouldPassItsOrder(EventReader event) {
+        return event.action.hasRef()
+                && event.action.session
+                        == SessionKey.of(seat.login().firm().id(), seat.logon().session())
+                && !marks.of(event.action.instrument).hasPassed(event.position);
     }
 
     /** Cancels are served first, and what is marked as sent again is always looked up. */
@@ -220,10 +304,10 @@ final class Desk extends QuietClient {
         return (type == MsgType.NEW_ORDER || type == MsgType.REPLACE) && !RequestReader.isResubmission(message);
     }
 
-    /** Says how the event's reports go out. Returns false for one that comes before the replay has begun. */
+    /** Says how the event's reports go out. Returns false for one that is left to the replay. */
     private boolean prepare(EventReader event, boolean repeat) {
         Progress shard = marks.of(event.action.instrument);
-        if (!shard.isStarted()) {
+        if (!shard.isStarted() || (repeat && withholdsRepeat)) {
             return false;
         }
         if (repeat) {

@@ -10,8 +10,9 @@ import halyard.fix.wire.Tag;
  *
  * @param origClOrdId only of a cancel or replace
  * @param side only of any other request
+ * @param sentAt to the second, when it was first sent
  */
-record Echo(char type, String clOrdId, String origClOrdId, String account, String symbol, String side) {
+record Echo(char type, String clOrdId, String origClOrdId, String account, String symbol, String side, String sentAt) {
     static Echo of(FIXMessage message) {
         char type = MsgType.of(message);
         return new Echo(
@@ -20,11 +21,18 @@ record Echo(char type, String clOrdId, String origClOrdId, String account, Strin
                 amends(type) ? text(message, Tag.ORIG_CL_ORD_ID) : "",
                 text(message, Tag.ACCOUNT),
                 text(message, Tag.SYMBOL),
-                amends(type) ? "" : text(message, Tag.SIDE));
+                amends(type) ? "" : text(message, Tag.SIDE),
+                sentAt(message));
     }
 
     static boolean amends(char type) {
         return type == MsgType.CANCEL || type == MsgType.REPLACE;
+    }
+
+    private static String sentAt(FIXMessage message) {
+        int tag = Fields.flag(message, Tag.POSS_DUP_FLAG) ? Tag.ORIG_SENDING_TIME : Tag.SENDING_TIME;
+        String time = String.valueOf(message.valueOf(tag));
+        return time.substring(0, Math.min(time.length(), "20270105-06:00:00".length()));
     }
 
     private static String text(FIXMessage message, int tag) {

@@ -4,7 +4,6 @@ import halyard.events.EventReader;
 import halyard.gateway.core.Lookup;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
-import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;
@@ -17,15 +16,13 @@ import java.util.function.Consumer;
 final class InvalidRequests {
     private final Seat seat;
     private final Session session;
-    private final Orders orders;
     private final Requests requests;
     private final Refusals refusals;
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     /** A lookup's listener may not call the core itself. */
     private final ArrayDeque<Runnable> nextSteps = new ArrayDeque<>();
 
-    InvalidRequests(Seat seat, Session session, Orders orders, Requests requests, Refusals refusals) {
-        this.orders = orders;
+    InvalidRequests(Seat seat, Session session, Requests requests, Refusals refusals) {
         this.seat = seat;
         this.session = session;
         this.requests = requests;
@@ -66,23 +63,12 @@ final class InvalidRequests {
     }
 
     private void seekOrder(Request request) {
-        if (request.namedId == null) {
-            refuse(request);
+        if (request.namedId == null || request.namedId.isEmpty()) {
+            requests.take(request.number);
+            refusals.invalid(request, Order.REJECTED, 0);
         } else {
-            lookUp(request, request.namedId, named -> askStatus(request, named), () -> refuse(request));
+            requests.askAboutOrder(request);
         }
-    }
-
-    /** {@link Desk#onOrderStatus} sends the refusal. */
-    private void askStatus(Request request, Action named) {
-        ClientId firstId = named.hasRef() ? named.refId : named.clientId;
-        session.queryOrder(request.number, named.account, named.instrument, firstId);
-    }
-
-    private void refuse(Request request) {
-        requests.take(request.number);
-        Order meant = request.namedId == null ? null : orders.elsewhere(request.action, request.namedId);
-        refusals.invalid(request, meant == null ? Order.REJECTED : meant.status, 0);
     }
 
     private void lookUp(Request request, ClientId id, Consumer<Action> ifUsed, Runnable ifFree) {
@@ -90,13 +76,7 @@ final class InvalidRequests {
             later(request, ifFree);
             return;
         }
-        var probe = new Action();
-        probe.kind = ActionKind.CANCEL;
-        probe.account = request.action.account;
-        probe.instrument = request.action.instrument;
-        probe.clientId.set(id);
-        probe.refId.set(id);
-        session.lookUp(probe, new Lookup() {
+        session.lookUp(Lookup.probe(request.action, id), new Lookup() {
             @Override
             public void onFound(EventReader event) {
                 var found = new Action();

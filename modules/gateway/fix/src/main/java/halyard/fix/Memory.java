@@ -1,5 +1,7 @@
 package halyard.fix;
 
+import halyard.gateway.core.ChainResolver;
+import halyard.gateway.core.Name;
 import halyard.orders.ClientId;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -11,6 +13,8 @@ final class Memory {
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
 
+    final ChainResolver chains;
+
     private final long seed;
     /** The IDs of amendments and of finished orders. It only spares lookups: the history has them all. */
     private final Map<Name, Order> recent = new LinkedHashMap<>() {
@@ -21,9 +25,11 @@ final class Memory {
     };
 
     private int openOrders;
+    private int laterIds;
 
     Memory(long seed) {
         this.seed = seed;
+        chains = new ChainResolver(seed);
     }
 
     <T> OpenIds<T> newOpenIds() {
@@ -49,6 +55,15 @@ final class Memory {
 
     void addOpenOrders(int change) {
         openOrders += change;
+    }
+
+    void addLaterIds(int change) {
+        laterIds += change;
+    }
+
+    /** Of open orders. Each takes about a fifth of an order's memory. */
+    boolean hasTooManyLaterIds() {
+        return laterIds > MAX_OPEN_ORDERS;
     }
 
     boolean isOverfull() {

@@ -1,5 +1,6 @@
 package halyard.fix;
 
+import halyard.gateway.core.Name;
 import halyard.orders.ClientId;
 import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;

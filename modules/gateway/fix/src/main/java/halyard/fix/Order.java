@@ -1,12 +1,16 @@
 package halyard.fix;
 
+import halyard.gateway.core.Name;
 import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.venue.Step;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What FIX reports of an order. The venue's events give all but its latest ID and its average price. */
@@ -21,6 +25,7 @@ final class Order {
     static final long UNKNOWN = -1;
 
     private static final int EXTRA_PLACES = 6;
+    private static final int MAX_KEPT_VALUES = 8;
 
     /** Of its NewOrderSingle. */
     final Name name;
@@ -49,6 +54,8 @@ final class Order {
 
     private long seenQuantity;
     private BigDecimal seenValue = BigDecimal.ZERO;
+    /** By the quantity filled. */
+    private @Nullable TreeMap<Long, BigDecimal> valuesAtAmendments;
 
     Order(Name name, long id, Side side, long since) {
         this.name = name;
@@ -56,6 +63,21 @@ final class Order {
         this.side = side;
         this.since = since;
         latestId = name.id;
+    }
+
+    /** The venue says no side, unless the order is open. */
+    static Order asQueried(Name name, Side side, OrderStatus status, OpenOrder state, long position) {
+        var order = new Order(name, state.orderId, status == OrderStatus.OPEN ? state.side : side, position);
+        switch (status) {
+            case OPEN -> {
+                order.price = state.price;
+                order.setQuantities(state.filledQuantity, state.openQuantity);
+            }
+            case FILLED -> order.setQuantities(state.filledQuantity, 0);
+            case CANCELLED -> order.end(CANCELLED, state.filledQuantity);
+            default -> order.end(REJECTED, 0);
+        }
+        return order;
     }
 
     void setQuantities(long newFilled, long newOpen) {
@@ -74,6 +96,27 @@ final class Order {
     void addFill(long fillPrice, long fillQuantity) {
         seenQuantity += fillQuantity;
         seenValue = seenValue.add(BigDecimal.valueOf(fillPrice).multiply(BigDecimal.valueOf(fillQuantity)));
+    }
+
+    /** Keeps what its fills have come to, for a repeat of the amendment that it has just had. */
+    void onAmended() {
+        if (seenQuantity > 0 && seenQuantity == filled) {
+            valuesAtAmendments = valuesAtAmendments == null ? new TreeMap<>() : valuesAtAmendments;
+            valuesAtAmendments.put(seenQuantity, seenValue);
+            if (valuesAtAmendments.size() > MAX_KEPT_VALUES) {
+                valuesAtAmendments.pollFirstEntry();
+            }
+        }
+    }
+
+    /** Takes the value of its first {@code total} lots from another view of the same order, if that one has it. */
+    void takeFillsFrom(Order other, long total) {
+        BigDecimal kept = other.valuesAtAmendments == null ? null : other.valuesAtAmendments.get(total);
+        BigDecimal value = other.seenQuantity == total && other.filled == total ? other.seenValue : kept;
+        if (value != null) {
+            seenQuantity = total;
+            seenValue = value;
+        }
     }
 
     /** Of the first {@code total} lots. 0 unless they are exactly the fills that were seen. */

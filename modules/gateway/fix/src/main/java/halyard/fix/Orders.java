@@ -1,5 +1,6 @@
 package halyard.fix;
 
+import halyard.gateway.core.Name;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import java.util.ArrayDeque;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The open orders that one session has seen in its reports, oldest first for each shard. */
 final class Orders {
-    /** Beside the first. One that is replaced all day must not fill the memory. */
-    private static final int MAX_LATER_IDS = 4;
+    /** Beside the first, however short of memory the gateway is. */
+    private static final int MIN_LATER_IDS = 4;
 
     private final Seat seat;
     private final Memory memory;
@@ -56,10 +57,12 @@ final class Orders {
     void rename(Order order) {
         memory.remember(memory.name(order.name.account, order.name.instrument, order.latestId), order);
         if (order.byLaterIds == null) {
-            order.byLaterIds = new ArrayDeque<>(MAX_LATER_IDS);
-        } else if (order.byLaterIds.size() == MAX_LATER_IDS) {
+            order.byLaterIds = new ArrayDeque<>(MIN_LATER_IDS);
+        } else if (order.byLaterIds.size() >= MIN_LATER_IDS && memory.hasTooManyLaterIds()) {
             openIds.remove(order.byLaterIds.remove());
+            memory.addLaterIds(-1);
         }
+        memory.addLaterIds(1);
         order.byLaterIds.add(openIds.add(order.latestId, order.name, order));
     }
 
@@ -72,6 +75,10 @@ final class Orders {
     @Nullable
     Order elsewhere(Action request, ClientId id) {
         return openIds.elsewhere(request.account, request.instrument, id);
+    }
+
+    boolean hasOpenOrderWithId(ClientId id) {
+        return openIds.elsewhere(0, 0, id) != null;
     }
 
     long oldestPosition(int shard) {
@@ -92,6 +99,7 @@ final class Orders {
             openIds.remove(order.byFirstId);
             if (order.byLaterIds != null) {
                 order.byLaterIds.forEach(openIds::remove);
+                memory.addLaterIds(-order.byLaterIds.size());
             }
             order.byFirstId = null;
             order.byLaterIds = null;

@@ -7,6 +7,7 @@ import halyard.orders.Definitions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ final class Progress {
     private long startedNs;
     private long maybeSentUpTo;
     private long lastReport;
+    /** Of reports that have yet to be sent, though the stream has gone on. No mark may cover them. */
+    private final PriorityQueue<Long> owed = new PriorityQueue<>();
+
     private boolean answered;
     private long askedUpTo;
     private @Nullable Mark asked;
@@ -91,7 +95,7 @@ final class Progress {
         return started;
     }
 
-    /** An ack that passed the replay would tell an order's story out of order, but a long replay must not stop trading. */
+    /** Answers are best given behind the replay, but a long one must not stop trading. */
     boolean takesRequests() {
         return started
                 && (seat.core().awakeNs() - startedNs > REPLAY_WAIT_NS || session.reportPosition(shard) >= caughtUpAt);
@@ -145,6 +149,11 @@ final class Progress {
         return position > confirmedAtLogon;
     }
 
+    /** Whether the client has been sent the stream's report at this position, if there is one. */
+    boolean hasPassed(long position) {
+        return position <= Math.max(Math.max(confirmedAtLogon, lastReport), session.reportPosition(shard));
+    }
+
     /** Whether a report at this position may have been sent before. */
     boolean mayRepeat(long position) {
         return position <= maybeSentUpTo;
@@ -155,13 +164,21 @@ final class Progress {
         maybeSentUpTo = Math.max(maybeSentUpTo, position);
     }
 
+    void onOwed(long position) {
+        owed.add(position);
+    }
+
+    void onPaid(long position) {
+        owed.remove(position);
+    }
+
     void onAnswer() {
         answered = true;
     }
 
     /** Notes the mark that a receipt for all that has been sent would earn. Returns whether there is one. */
     boolean prepareMark(long oldestOpenOrder, long firstUnanswered) {
-        long position = session.reportPosition(shard);
+        long position = Math.min(session.reportPosition(shard), owed.isEmpty() ? Long.MAX_VALUE : owed.element() - 1);
         if (!needsMark() || position < askedUpTo) {
             return false;
         }

@@ -10,6 +10,7 @@ import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,6 @@ final class Refusals {
 
     private final Seat seat;
     private final Sender sender;
-    private final String execIdStem = "R-" + UUID.randomUUID() + "-";
 
     Refusals(Seat seat) {
         this.seat = seat;
@@ -81,14 +81,15 @@ final class Refusals {
         sender.send();
     }
 
-    /** The message has the fields that its type requires. */
-    void invalid(FIXMessage message, long number, Invalid problem) {
+    /** The message has the fields that its type requires. {@code idIsInUse} says that an order may have its ClOrdID. */
+    void invalid(FIXMessage message, long number, Invalid problem, boolean idIsInUse) {
         if (problem.reason == MAYBE_LISTED) {
             retry(message, number, RejectCause.UNREACHABLE, problem.text);
             return;
         }
         char type = MsgType.of(message);
-        boolean namesAnOrder = Echo.amends(type) || type == MsgType.STATUS_REQUEST;
+        boolean namesAnOrder =
+                Echo.amends(type) || type == MsgType.STATUS_REQUEST || (type == MsgType.NEW_ORDER && idIsInUse);
         if (namesAnOrder && (problem.reason == UNKNOWN_SYMBOL || problem.reason == UNKNOWN_ACCOUNT)) {
             // The order that was meant can't be found and may be live, and only this answer needs no OrdStatus.
             invalidWithNoStatus(number, type, Fields.required(message, Tag.CL_ORD_ID), problem.text);
@@ -180,7 +181,7 @@ final class Refusals {
         } else {
             boolean query = type == MsgType.STATUS_REQUEST;
             out = begin(MsgType.EXECUTION_REPORT, number)
-                    .put(Tag.EXEC_ID, query ? "0" : execIdStem + number)
+                    .put(Tag.EXEC_ID, query ? ReportWriter.newStatusExecId() : execIdOf(echo, number))
                     .putChar(Tag.EXEC_TYPE, query ? ReportWriter.STATUS : ReportWriter.REJECTED)
                     .put(Tag.ORD_REJ_REASON, problem.reason)
                     .put(Tag.SYMBOL, echo.symbol())
@@ -192,6 +193,12 @@ final class Refusals {
         return out.putChar(Tag.ORD_STATUS, status)
                 .put(Tag.CL_ORD_ID, echo.clOrdId())
                 .put(Tag.ACCOUNT, echo.account());
+    }
+
+    /** Alike at every gateway, since the client may be asked for the request again. */
+    private String execIdOf(Echo echo, long number) {
+        String request = seat.login().firm().id() + " " + seat.logon().session() + " " + number + " " + echo;
+        return "R-" + UUID.nameUUIDFromBytes(request.getBytes(StandardCharsets.UTF_8));
     }
 
     /** What was sent before this logon may have been sequenced, or may still be on its way over the old connection. */

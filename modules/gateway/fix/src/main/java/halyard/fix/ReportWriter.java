@@ -14,6 +14,7 @@ import halyard.orders.Outcome;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the messages that tell of something sequenced. */
@@ -60,6 +61,11 @@ final class ReportWriter {
 
     static char sideCode(Side side) {
         return side == Side.BUY ? '1' : '2';
+    }
+
+    /** FIX would have 0, but a client drops every report with an ExecID that it has had. */
+    static String newStatusExecId() {
+        return "S-" + UUID.randomUUID();
     }
 
     void ack(EventReader event, Order order, char type, @Nullable ClientId previousId) {
@@ -115,8 +121,8 @@ final class ReportWriter {
         Action action = event.action;
         boolean stays = event.result.openQuantity > 0;
         Order finished = known != null && known.open == 0 ? known : null;
-        long id = finished != null ? finished.id : event.result.orderId;
-        char status = finished != null ? finished.status : Order.REJECTED;
+        long id = known != null && !stays ? known.id : event.result.orderId;
+        char status = known != null ? known.status : Order.REJECTED;
         if (stays) {
             status = event.result.filledQuantity == 0 ? Order.NEW : Order.PARTLY_FILLED;
         } else if (meant != null) {
@@ -147,7 +153,8 @@ final class ReportWriter {
     /** {@code seen} is the order as the reports have shown it, which alone give its average price. */
     void status(Request request, Order order, @Nullable Order seen, long position) {
         delivery = Delivery.FIRST;
-        Draft out = execution(order, seen == null ? order : seen, STATUS, "0").put(Tag.POSITION, position);
+        Draft out = execution(order, seen == null ? order : seen, STATUS, newStatusExecId())
+                .put(Tag.POSITION, position);
         if (order.id == 0) {
             out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER)
                     .put(Tag.TEXT, "this account and symbol have no order with this ID");
@@ -264,7 +271,7 @@ final class ReportWriter {
             case CANCELLED_SELF_TRADE -> "it reached an order of its own account";
             case CANCELLED_ON_ARRIVAL -> "a cancel had named its ClOrdID";
             case RESERVED ->
-                "this account and symbol have no order with this ID, and one that comes with it will never trade";
+                "this account and symbol have no order with this ID, and a new order that comes with it will never trade";
             case REFUSED_WOULD_CROSS -> "a post-only order would have crossed";
             case REFUSED_NO_OPEN_ORDER -> "the order is finished, or was never made";
             case REFUSED_HALTED -> "the instrument is halted";

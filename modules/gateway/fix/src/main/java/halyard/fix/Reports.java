@@ -1,6 +1,7 @@
 package halyard.fix;
 
 import halyard.events.EventReader;
+import halyard.gateway.core.Name;
 import halyard.gateway.core.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -42,15 +43,15 @@ final class Reports {
                 ? known.latestId
                 : Objects.requireNonNullElse(namedId, name.id);
         if (result.outcome.isRefusal() || result.outcome == Outcome.RESERVED) {
-            Order named = orders.anyNamed(name);
-            // A cancel's outcome tells an order that has finished from one that was never made. A replace's doesn't.
-            boolean mayBeAstray = named == null
-                    && (result.outcome == Outcome.RESERVED
-                            || (result.outcome == Outcome.REFUSED_NO_OPEN_ORDER && action.kind != ActionKind.CANCEL));
-            writer.refusedAmendment(event, previousId, named, mayBeAstray ? orders.elsewhere(action, name.id) : null);
+            onRefused(event, previousId, orders.anyNamed(name));
             return;
         }
+        long filled = result.fillCount == 0 ? result.filledQuantity : result.filledBefore;
+        Order otherView = known == null ? orders.anyNamed(name) : null;
         Order order = known != null ? known : adopt(name, result.orderId, result.side, event, repeat);
+        if (otherView != null) {
+            order.takeFillsFrom(otherView, filled);
+        }
         if (!action.isByVenue()) {
             order.latestId = action.clientId.copy();
         }
@@ -58,16 +59,23 @@ final class Reports {
             order.end(Order.CANCELLED, result.filledQuantity);
             writer.ack(event, order, ReportWriter.CANCELLED, action.isByVenue() ? null : previousId);
         } else {
-            long filled = result.fillCount == 0 ? result.filledQuantity : result.filledBefore;
             boolean replace = action.kind == ActionKind.REPLACE;
             order.price = replace ? action.price : order.price;
             order.setQuantities(filled, replace ? action.quantity - filled : result.openQuantity);
             writer.ack(event, order, ReportWriter.REPLACED, previousId);
             if (!repeat) {
+                order.onAmended();
                 orders.rename(order);
             }
         }
         afterStep(event, order, result.fillCount == 0, repeat);
+    }
+
+    /** {@code named} is the order that the amendment names, as far as it is known. */
+    void onRefused(EventReader event, ClientId previousId, @Nullable Order named) {
+        Action action = event.action;
+        boolean mayBeAstray = named == null && event.result.orderId == 0;
+        writer.refusedAmendment(event, previousId, named, mayBeAstray ? orders.elsewhere(action, action.refId) : null);
     }
 
     void onFill(EventReader event, OwnFill own, boolean repeat) {

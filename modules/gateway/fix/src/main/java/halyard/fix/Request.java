@@ -1,6 +1,7 @@
 package halyard.fix;
 
 import halyard.fix.wire.MsgType;
+import halyard.gateway.core.OrderSearch;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -30,11 +31,19 @@ final class Request {
     @Nullable
     MassCancel massCancel;
 
+    /** Of a replace, until they have been compared with its order's. */
+    @Nullable
+    Terms terms;
+
+    /** Becomes its flaw when its turn comes. */
+    @Nullable
+    Flaw misfit;
+
     /** Set if it is invalid, though its account and instrument are known. Either of its IDs may then be empty. */
     @Nullable
     Flaw flaw;
 
-    /** Earlier requests with one of its IDs, where either is invalid. Each one's answer decides the other's. */
+    /** Earlier requests with one of its IDs, where either is invalid or this asks for a status. Their answers decide its own. */
     List<Request> after = List.of();
 
     boolean resubmission;
@@ -42,7 +51,10 @@ final class Request {
     /** On the loop's own clock. */
     long expiresNs;
 
-    /** The unanswered request whose ID it names, and whose order is therefore its own. */
+    @Nullable
+    OrderSearch search;
+
+    /** For a cancel that has stepped aside: the unanswered request whose ID it names, which must go first. */
     @Nullable
     Request follows;
 
@@ -56,8 +68,21 @@ final class Request {
 
     OpenIds.@Nullable Entry<Request> byId;
 
+    // Of the lookup of its own ID, if it is from before the logon.
     boolean awaitsLookup;
     boolean missing;
+
+    /** The venue has been asked for its order's terms. */
+    boolean awaitsTerms;
+
+    /** It has left its line. */
+    boolean released;
+
+    /** It is a question, and the ID as it gave it is no order's. */
+    boolean askedOnce;
+
+    /** Where its report lies in the stream, if it has been left to the replay. */
+    long reportAt;
 
     @Nullable
     RejectCause failure;
@@ -67,13 +92,31 @@ final class Request {
         this.type = type;
     }
 
+    Request asInvalid(Flaw found) {
+        var invalid = new Request(number, type);
+        invalid.action.set(action);
+        invalid.namedId = namedId;
+        invalid.expiresNs = expiresNs;
+        invalid.flaw = found;
+        return invalid;
+    }
+
     /** Whether an ack answers it. */
     boolean isAction() {
         return type != MsgType.STATUS_REQUEST && type != MsgType.MASS_CANCEL;
     }
 
     boolean isCancel() {
-        return isAction() && action.kind == ActionKind.CANCEL;
+        return isAction() && flaw == null && action.kind == ActionKind.CANCEL;
+    }
+
+    /** Whether it only needs its order's state: it asks for that, or is invalid and is refused with it. */
+    boolean isQuestion() {
+        return type == MsgType.STATUS_REQUEST || flaw != null;
+    }
+
+    boolean isUnresolved() {
+        return awaitsLookup || terms != null || (search != null && !search.isOver());
     }
 
     /** The ID of its order's NewOrderSingle. */

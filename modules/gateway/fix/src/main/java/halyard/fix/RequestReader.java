@@ -16,7 +16,6 @@ import halyard.orders.TimeInForce;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a client's request. It throws {@link Malformed} or {@link Invalid} for one that must not be sent on, unless its
@@ -39,11 +38,9 @@ final class RequestReader {
     private static final String ID_RULE = " must be 1 to 36 printable ASCII characters";
 
     private final Seat seat;
-    private final Orders orders;
 
-    RequestReader(Seat seat, Orders orders) {
+    RequestReader(Seat seat) {
         this.seat = seat;
-        this.orders = orders;
     }
 
     static boolean isResubmission(FIXMessage message) {
@@ -165,39 +162,35 @@ final class RequestReader {
         var namedId = new ClientId();
         request.namedId = namedId;
         boolean namesAnId = Fields.readId(message, Tag.ORIG_CL_ORD_ID, namedId);
+        action.kind = ActionKind.CANCEL;
+        action.refId.set(namedId);
         readClOrdId(message, action.clientId);
         if (!namesAnId) {
             throw new Invalid(Refusals.OTHER, "OrigClOrdID" + ID_RULE);
         }
         if (request.type == MsgType.REPLACE) {
-            Name name = seat.server().memory.name(action.account, action.instrument, namedId);
-            readReplace(message, action, instrument, orders.anyNamed(name));
+            request.terms = readReplace(message, action, instrument);
         } else if (Fields.has(message, Tag.REDUCE_QTY)) {
             action.kind = ActionKind.REDUCE;
             action.quantity = steps(message, Tag.REDUCE_QTY, "ReduceQty", instrument.lot());
-        } else {
-            action.kind = ActionKind.CANCEL;
         }
-        action.refId.set(namedId);
         requireWellFormed(action);
     }
 
-    private static void readReplace(FIXMessage message, Action action, Instrument instrument, @Nullable Order known) {
+    private static Terms readReplace(FIXMessage message, Action action, Instrument instrument) {
         action.kind = ActionKind.REPLACE;
         choice(message, Tag.ORD_TYPE, "2", "a replace's OrdType must be 2 (limit)");
         TimeInForce asked = timeInForce(message);
-        TimeInForce had = known == null ? null : known.timeInForce;
-        // Day is let through for a GTC order, since that is what a Day order from 0.1.0 is.
-        boolean changesTerms = had != null
-                && ((asked.isPostOnly() && !had.isPostOnly())
-                        || (had.isForTheDay() && !asked.isForTheDay() && Fields.has(message, Tag.TIME_IN_FORCE)));
-        if (!asked.mayRest()
-                || changesTerms
-                || (known != null && Fields.has(message, Tag.SIDE) && known.side != action.side)) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a replace can change only Price and OrderQty");
+        if (!asked.mayRest()) {
+            throw Terms.problem();
         }
         action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
         action.price = steps(message, Tag.PRICE, "Price", instrument.tick());
+        return new Terms(
+                Fields.has(message, Tag.SIDE) ? action.side : null,
+                asked.isPostOnly(),
+                !asked.isForTheDay() && Fields.has(message, Tag.TIME_IN_FORCE),
+                Echo.of(message));
     }
 
     private static boolean isZero(CharSequence decimal) {

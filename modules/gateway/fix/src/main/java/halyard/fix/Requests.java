@@ -1,11 +1,11 @@
 package halyard.fix;
 
 import halyard.events.EventReader;
-import halyard.fix.wire.MsgType;
+import halyard.gateway.core.ChainResolver;
 import halyard.gateway.core.Lookup;
+import halyard.gateway.core.Name;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
-import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;
@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +42,22 @@ final class Requests {
     private final Orders orders;
     private final Marks marks;
     private final Refusals refusals;
-    private final Action probe = new Action();
+    private final ChainResolver chains;
+    private final TermsCheck termsCheck;
+    /** Takes over a request that has turned out to have a flaw. */
+    private final Consumer<Request> onInvalid;
+
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     /** Each shard's cancels that can't go yet. The venue lets a cancel move either way, so they hold nothing else up. */
     private final List<ArrayDeque<Request>> aside = new ArrayList<>();
 
-    /** Cancels whose lookup has failed. */
-    private final ArrayDeque<Request> toLookUpAgain = new ArrayDeque<>();
+    /** Those that ask for an order's state, which need no place among the actions. */
+    private final ArrayDeque<Request> questions = new ArrayDeque<>();
+
+    /** Cancels that wait for a lookup, which is made again if it fails. */
+    private final ArrayDeque<Request> unresolvedCancels = new ArrayDeque<>();
+
+    private final ArrayDeque<Request> leftToReplay = new ArrayDeque<>();
 
     /** Sent on after a wait. */
     private final List<Request> delayed = new ArrayList<>();
@@ -65,14 +75,23 @@ final class Requests {
     private int invalidCount;
     private long lookAgainNs;
 
-    Requests(Seat seat, Session session, Orders orders, Marks marks, Refusals refusals) {
+    Requests(
+            Seat seat,
+            Session session,
+            Orders orders,
+            Marks marks,
+            Refusals refusals,
+            OrderQueries queries,
+            Consumer<Request> onInvalid) {
+        this.onInvalid = onInvalid;
+        termsCheck = new TermsCheck(seat, session, orders, queries, byName::get);
         this.seat = seat;
         this.session = session;
         this.orders = orders;
         this.marks = marks;
         this.refusals = refusals;
         byId = seat.server().memory.newOpenIds();
-        probe.kind = ActionKind.CANCEL;
+        chains = seat.server().memory.chains;
         for (int shard = 0; shard < seat.shardCount(); shard++) {
             aside.add(new ArrayDeque<>());
         }
@@ -94,51 +113,84 @@ final class Requests {
         // Orders leave half of the room to cancels.
         int share = request.action.kind.isUrgent() || request.massCancel != null ? 1 : 2;
         if (waitingCount >= MAX_WAITING / share || byNumber.size() >= MAX_UNANSWERED / share) {
+            note(request);
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return;
         }
         request.arrivedNs = arrivedNs;
         byNumber.put(request.number, request);
-        Request invalid = invalidCount == 0 ? null : invalidByName.get(nameOf(request.action, request.action.clientId));
-        if (invalid != null && invalid.number < request.number && request.isAction()) {
-            request.after = List.of(invalid);
-        }
-        if (isFromBeforeLogon(request) && request.isAction()) {
-            lookUp(request);
-        } else if (request.namedId != null) {
-            resolve(request, request.namedId);
-        }
-        boolean stepsAside = request.isCancel()
-                && request.follows == null
-                && (request.awaitsLookup || !marks.of(request.action.instrument).isStarted());
-        (stepsAside ? aside.get(seat.shardOf(request.action.instrument)) : waiting).add(request);
-        waitingCount++;
-        if (request.isAction()) {
-            Name name = nameOf(request.action, request.action.clientId);
-            request.byId = request.isCancel() ? null : byId.add(name.id, name, request);
-            byName.merge(name, request, (older, newer) -> {
-                newer.twin = older;
-                return newer;
-            });
+        if (request.isQuestion()) {
+            request.after = sharingAnId(request);
+            askAboutOrder(request);
+        } else if (request.isAction()) {
+            addAction(request);
+        } else {
+            enqueue(waiting, request);
         }
         if (release()) {
             seat.stir().run();
         }
     }
 
+    /** Whatever becomes of a request, a later one may name its order by its ID. */
+    void note(Request request) {
+        if (request.isAction()) {
+            chains.note(seat.core(), session, request.action);
+        }
+    }
+
+    /** Has the state of the order that an unanswered request names come to {@link Desk#onOrderStatus}. */
+    void askAboutOrder(Request request) {
+        request.action.refId.set(Objects.requireNonNull(request.namedId));
+        enqueue(questions, request);
+        seat.stir().run();
+    }
+
+    /**
+     * The venue has no order with the ID that a question gave, which may be a later one of a chain. Returns false if
+     * that has been looked into. A search that begins only now finds all that was acked before the question.
+     */
+    boolean askAgain(long number) {
+        Request request = byNumber.get(number);
+        if (request == null || request.askedOnce) {
+            return false;
+        }
+        request.askedOnce = true;
+        seat.server().stir(() -> {
+            if (isUnanswered(request)) {
+                request.search = chains.seek(seat.core(), session, request.action, seat.stir());
+                enqueue(questions, request);
+                seat.stir().run();
+            }
+        });
+        return true;
+    }
+
+    boolean hasOrderWithId(ClientId id) {
+        return byId.elsewhere(0, 0, id) != null;
+    }
+
+    /** Leaves the requests with an action's ID to its report in the stream, which has yet to reach this position. */
+    void leaveToReplay(Action acked, long position) {
+        for (Request request = byName.get(nameOf(acked, acked.clientId)); request != null; request = request.twin) {
+            if (request.released && request.reportAt == 0) {
+                request.reportAt = position;
+                leftToReplay.add(request);
+                delayed.add(request);
+            }
+        }
+        seat.stir().run();
+    }
+
     /** Counts an invalid request as unanswered, without sending it on. Returns false if it was rejected instead. */
     boolean setAside(Request request) {
+        note(request);
         if (invalidCount >= MAX_WAITING) {
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return false;
         }
         request.arrivedNs = seat.core().awakeNs();
-        Stream<Request> sharingAnId = Stream.of(request.action.clientId, request.namedId)
-                .filter(Objects::nonNull)
-                .map(id -> byName.get(nameOf(request.action, id)));
-        request.after = Stream.concat(sharingAnId, Stream.ofNullable(namedElsewhere(request)))
-                .filter(Objects::nonNull)
-                .toList();
+        request.after = sharingAnId(request);
         byNumber.put(request.number, request);
         invalidByName.put(nameOf(request.action, request.action.clientId), request);
         invalidCount++;
@@ -156,20 +208,18 @@ final class Requests {
 
     /** Sends on what need not wait any longer. Returns whether any still do. */
     boolean release() {
-        if (!toLookUpAgain.isEmpty() && seat.core().awakeNs() >= lookAgainNs) {
+        if (!unresolvedCancels.isEmpty() && seat.core().awakeNs() >= lookAgainNs) {
             lookAgainNs = seat.core().awakeNs() + LOOK_AGAIN_NS;
-            for (int count = toLookUpAgain.size(); count > 0; count--) {
-                Request request = toLookUpAgain.remove();
-                if (seat.core().awakeNs() - request.arrivedNs < CANCEL_WAIT_LIMIT_NS) {
-                    lookUp(request);
-                }
-            }
+            unresolvedCancels.removeIf(cancel -> cancel.released || !cancel.isUnresolved());
+            unresolvedCancels.forEach(this::lookAgainIfFailed);
         }
         for (int shard = 0; shard < aside.size(); shard++) {
             release(aside.get(shard));
         }
         release(waiting);
-        return waitingCount > 0;
+        release(questions);
+        repeatWhatTheReplayPassed();
+        return waitingCount > 0 || !leftToReplay.isEmpty();
     }
 
     /** Keeps the promise of an answer within 2 s for requests that spent part of that here. */
@@ -190,6 +240,7 @@ final class Requests {
             }
             queue.remove();
             waitingCount--;
+            request.released = true;
             if (byNumber.containsKey(request.number)) {
                 send(request);
             }
@@ -217,47 +268,103 @@ final class Requests {
         return request;
     }
 
-    /** The same, for the oldest request with an acked action's ID. */
+    /** The same, for the oldest request with an acked action's ID. One that has gone to the core comes first. */
     @Nullable
     Request take(Action acked) {
-        Request request = byName.get(nameOf(acked, acked.clientId));
-        while (request != null && request.twin != null) {
-            request = request.twin;
+        Request newest = byName.get(nameOf(acked, acked.clientId));
+        Request answered = newest;
+        for (Request twin = newest; twin != null && answered != null; twin = twin.twin) {
+            answered = twin.released || !answered.released ? twin : answered;
         }
-        return request == null ? null : take(request.number);
+        // The ack may be that of another's attempt, and the core then has no second answer for that one.
+        for (Request twin = newest; twin != null && !twin.equals(answered); twin = twin.twin) {
+            delayed.add(twin);
+        }
+        return answered == null ? null : take(answered.number);
+    }
+
+    private void addAction(Request request) {
+        Action action = request.action;
+        Name name = nameOf(action, action.clientId);
+        Request invalid = invalidCount == 0 ? null : invalidByName.get(name);
+        if (invalid != null && invalid.number < request.number) {
+            request.after = List.of(invalid);
+        }
+        if (isFromBeforeLogon(request)) {
+            request.terms = null;
+            note(request);
+            lookUpOwnId(request);
+        } else if (request.namedId == null || takesFirstIdFromReports(request)) {
+            note(request);
+        } else {
+            request.perhapsMeant = namedElsewhere(request);
+            request.search = chains.follow(seat.core(), session, action, () -> {
+                termsCheck.begin(request);
+                seat.stir().run();
+            });
+        }
+        if (request.search == null || request.search.isOver()) {
+            termsCheck.begin(request);
+        }
+        if (request.isCancel()
+                && (request.isUnresolved() || !marks.of(action.instrument).isStarted())) {
+            request.follows = request.namedId == null ? null : byName.get(nameOf(action, request.namedId));
+            unresolvedCancels.add(request);
+            enqueue(aside.get(seat.shardOf(action.instrument)), request);
+        } else {
+            enqueue(waiting, request);
+        }
+        request.byId = request.isCancel() ? null : byId.add(name.id, name, request);
+        request.twin = byName.put(name, request);
+    }
+
+    private void enqueue(ArrayDeque<Request> queue, Request request) {
+        queue.add(request);
+        waitingCount++;
+    }
+
+    private List<Request> sharingAnId(Request request) {
+        Stream<Request> inItsScope = Stream.of(request.action.clientId, request.namedId)
+                .filter(Objects::nonNull)
+                .map(id -> byName.get(nameOf(request.action, id)));
+        return Stream.concat(inItsScope, Stream.ofNullable(namedElsewhere(request)))
+                .filter(other -> other != null && other.number < request.number)
+                .toList();
     }
 
     /** When it need not, its order's first ID or its failure is known. */
     private boolean mustWait(Request request) {
         Progress shard = marks.of(request.action.instrument);
         int index = seat.shardOf(request.action.instrument);
-        boolean hopeless = !shard.isStarted() && !seat.core().canReach(index);
-        boolean unresolved = request.awaitsLookup || (request.follows != null && request.follows.awaitsLookup);
+        boolean unresolved = request.isUnresolved();
+        RejectCause failure = request.search == null ? request.failure : request.search.failure();
+        boolean hopeless = (unresolved && failure != null)
+                || (!shard.isStarted() && !seat.core().canReach(index));
         // "No such order" would be taken for the end of one whose own shard is just slower to answer.
-        Request meant = request.missing ? request.perhapsMeant : null;
+        Request meant = request.action.guessesRef && !namesOwnRequest(request) ? request.perhapsMeant : null;
         boolean premature = meant != null && isUnanswered(meant);
-        boolean ready = !unresolved && !premature && !awaitsEarlier(request) && shard.takesRequests();
+        boolean early = awaitsEarlier(request);
+        boolean ready = !unresolved && !premature && !early && shard.takesRequests();
         long waitedNs = seat.core().awakeNs() - request.arrivedNs;
+        Request follows = request.follows;
         boolean held = request.isCancel()
-                && request.follows == null
-                && (unresolved || !shard.isStarted())
+                && (unresolved || !shard.isStarted() || (follows != null && !follows.released))
                 && waitedNs < CANCEL_WAIT_LIMIT_NS;
         if (held || (!ready && !hopeless && waitedNs < WAIT_LIMIT_NS)) {
             return true;
         }
-        if (request.follows != null) {
-            request.action.refId.set(request.follows.firstId());
-            request.failure = request.follows.failure;
-            request.follows = null;
-        }
-        if (unresolved || !shard.isStarted()) {
-            // Only the primary can end either wait, and it answers lookups under overload too.
-            request.failure =
-                    Objects.requireNonNullElse(request.failure, seat.core().absenceCause(index));
+        request.follows = null;
+        if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
+            // Only the primary can end these waits, and it answers lookups under overload too.
+            request.failure = Objects.requireNonNullElse(failure, seat.core().absenceCause(index));
         } else if (meant != null && premature) {
             request.failure = seat.core().absenceCause(seat.shardOf(meant.action.instrument));
         }
         return false;
+    }
+
+    private boolean namesOwnRequest(Request request) {
+        return request.perhapsMeant != null && byName.containsKey(nameOf(request.action, request.action.refId));
     }
 
     /** It may have had a reject that the client has acted on, so it is never sequenced now. */
@@ -265,19 +372,12 @@ final class Requests {
         return seat.logon().follows(request.number, request.type);
     }
 
-    private void resolve(Request request, ClientId namedId) {
-        request.action.refId.set(namedId);
-        Name name = nameOf(request.action, namedId);
-        Order order = orders.anyNamed(name);
+    private boolean takesFirstIdFromReports(Request request) {
+        Order order = orders.anyNamed(nameOf(request.action, request.action.refId));
         if (order != null) {
             request.action.refId.set(order.name.id);
-            return;
         }
-        request.follows = byName.get(name);
-        if (request.follows == null) {
-            request.perhapsMeant = namedElsewhere(request);
-            lookUp(request);
-        }
+        return order != null;
     }
 
     private @Nullable Request namedElsewhere(Request request) {
@@ -285,49 +385,55 @@ final class Requests {
         return request.namedId == null ? null : byId.elsewhere(action.account, action.instrument, request.namedId);
     }
 
-    private void lookUp(Request request) {
-        boolean seeksItself = isFromBeforeLogon(request) && request.isAction();
-        ClientId id = seeksItself ? request.action.clientId : Objects.requireNonNull(request.namedId);
-        probe.account = request.action.account;
-        probe.instrument = request.action.instrument;
-        probe.clientId.set(id);
-        probe.refId.set(id);
+    private void lookAgainIfFailed(Request cancel) {
+        if (cancel.search != null && cancel.search.failure() != null) {
+            cancel.search.tryAgain();
+        } else if (cancel.awaitsLookup && cancel.failure != null) {
+            lookUpOwnId(cancel);
+        }
+    }
+
+    private void lookUpOwnId(Request request) {
         request.awaitsLookup = true;
-        var listener = new Lookup() {
+        request.failure = null;
+        session.lookUp(Lookup.probe(request.action, request.action.clientId), new Lookup() {
             @Override
             public void onFound(EventReader event) {
                 if (event.action.hasRef() && request.namedId != null) {
                     request.action.refId.set(event.action.refId);
                 }
-                end(null);
+                end();
             }
 
             @Override
             public void onMissing() {
                 request.missing = true;
-                end(null);
+                end();
             }
 
             @Override
             public void onFailed(RejectCause cause) {
-                if (request.isCancel()) {
-                    request.failure = cause;
-                    toLookUpAgain.add(request);
-                } else {
-                    end(cause);
-                }
+                request.failure = cause;
             }
 
-            private void end(@Nullable RejectCause failure) {
-                request.failure = failure;
+            private void end() {
                 request.awaitsLookup = false;
                 seat.stir().run();
             }
-        };
-        if (seeksItself) {
-            session.lookUp(probe, listener);
-        } else {
-            session.lookUpOrder(probe, () -> listener.end(null), listener);
+        });
+    }
+
+    /** The stream's report answers one request. Another with its ID can now have a repeat, which passes nothing. */
+    private void repeatWhatTheReplayPassed() {
+        for (Request request = leftToReplay.peek(); request != null; request = leftToReplay.peek()) {
+            boolean unanswered = isUnanswered(request);
+            if (unanswered && !marks.of(request.action.instrument).hasPassed(request.reportAt)) {
+                return;
+            }
+            leftToReplay.remove();
+            if (unanswered) {
+                session.submit(request.number, request.action, true, request.expiresNs);
+            }
         }
     }
 
@@ -342,9 +448,13 @@ final class Requests {
         } else if ((request.missing || request.massCancel != null) && isFromBeforeLogon(request)) {
             take(request.number);
             refusals.inDoubt(request);
+        } else if (request.misfit != null) {
+            take(request.number);
+            onInvalid.accept(request.asInvalid(request.misfit));
         } else if (request.massCancel != null) {
             session.massCancel(request.number, request.massCancel);
-        } else if (request.type == MsgType.STATUS_REQUEST) {
+        } else if (request.isQuestion()) {
+            takesFirstIdFromReports(request);
             session.queryOrder(request.number, action.account, action.instrument, action.refId);
         } else {
             session.submit(request.number, action, request.resubmission, request.expiresNs);

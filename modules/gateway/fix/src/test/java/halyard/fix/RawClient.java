@@ -152,6 +152,22 @@ final class RawClient implements AutoCloseable {
         return Received.of(wire);
     }
 
+    /** Much quicker, since no dictionary reads it. */
+    Received nextUnchecked() {
+        return Received.of(readFrame());
+    }
+
+    /** Reads the answers to so many orders that fill at once, and returns how many were not rejected. */
+    int countFills(int orders) {
+        int fills = 0;
+        for (int answered = 0; answered < orders; ) {
+            Received message = nextUnchecked();
+            fills += message.get(150).equals("F") ? 1 : 0;
+            answered += message.get(150).equals("F") || message.get(35).equals("j") ? 1 : 0;
+        }
+        return fills;
+    }
+
     void skip(int messages) {
         for (int i = 0; i < messages; i++) {
             readFrame();

@@ -29,7 +29,7 @@ public final class WebServer implements Duty {
         socketCore = new OnDemandCore(host, Service.HTTP, loop);
         peers = new Peers(loop, limits);
         var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
-        chains = new Chains(loop::execute);
+        chains = new Chains(loop::execute, loop.random().nextLong());
         var sockets = new SocketServer(host, socketCore, market, chains);
         var api = new Api(host, loop, requestCore, market, sockets, chains);
         loop.sockets().listenForText(address, channel -> HttpConnection.serve(peers.accept(channel), api));

@@ -80,6 +80,15 @@ class ChainsTest extends VenueTest {
         assertHas(north.post("/v1/orders/cancel", action(105, "c", "b")).ok(), "{'outcome':'cancelled'}");
     }
 
+    @Test
+    void aNewThatReusesTheIdOfAReplaceDoesNotHideItsChain() {
+        south.place(106, "I3", "a", "buy", "5", "1");
+        south.post("/v1/orders/replace", with(action(106, "b", "a"), TERMS)).ok();
+        assertHas(north.place(106, "I3", "b", "buy", "5", "1"), "{'kind':'replace','repeat':true}");
+
+        assertHas(north.post("/v1/orders/cancel", action(106, "c", "b")).ok(), "{'outcome':'cancelled'}");
+    }
+
     private static String action(int account, String id, String refId) {
         return "{'account':%d,'instrument':'I3','client_id':'%s','ref_id':'%s'}".formatted(account, id, refId);
     }

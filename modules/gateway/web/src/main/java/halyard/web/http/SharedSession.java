@@ -124,6 +124,7 @@ final class SharedSession extends QuietClient {
         if (all == null) {
             return; // The same session is in use elsewhere too.
         }
+        actions.onAck(event);
         List<Receipt> begun = all.size() == 1
                 ? List.of(begin(all, event, repeat))
                 : List.of(begin(all.subList(0, 1), event, repeat), begin(all.subList(1, all.size()), event, true));

@@ -1,9 +1,11 @@
 package halyard.web.orders;
 
+import halyard.events.EventReader;
 import halyard.gateway.core.Client;
 import halyard.gateway.core.Expiry;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
+import halyard.gateway.core.OrderSearch;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -83,14 +85,18 @@ public final class ChainFollower {
 
     public void submit(long request, Requests.Attempt attempt, long expiresNs) {
         Action action = attempt.action();
-        boolean invalid = !login.firm().owns(action.account) || action.problem() != null;
-        if (invalid || (expiresNs == Expiry.SHED && !action.kind.isUrgent())) {
-            // It is never sequenced, so it needs no place in the line, and its IDs are neither followed nor remembered.
+        boolean owned = login.firm().owns(action.account);
+        if (!owned || action.problem() != null || (expiresNs == Expiry.SHED && !action.kind.isUrgent())) {
+            // It is never sequenced, so it needs no place in the line.
+            if (owned) {
+                chains.resolver.note(core, session, action);
+            }
             session.submit(request, action, attempt.resubmission(), expiresNs);
             return;
         }
         var submission = new Submission(request, attempt, expiresNs);
-        boolean waits = submission.needsSearch || (!submission.isCancel() && !isIdle());
+        submission.resolve();
+        boolean waits = submission.mustWait();
         // Orders leave half of the room to cancels.
         if (waits && line.size() + heldCount >= MAX_WAITING / (action.kind.isUrgent() ? 1 : 2)) {
             client.onReject(request, RejectCause.OVERLOAD, RETRY_MS, null);
@@ -99,6 +105,11 @@ public final class ChainFollower {
         } else {
             submission.send();
         }
+    }
+
+    /** Call it with each ack that the session gets. */
+    public void onAck(EventReader event) {
+        chains.resolver.onAck(core, event);
     }
 
     /** For a mass cancel, which must not overtake the orders so far. */
@@ -181,7 +192,6 @@ public final class ChainFollower {
         private final int shard;
         private final long expiresNs;
         private final long sinceNs = core.awakeNs();
-        private final boolean needsSearch;
         private @Nullable OrderSearch search;
         /** The waiting action whose ID it names. */
         private @Nullable Submission named;
@@ -197,20 +207,28 @@ public final class ChainFollower {
             this.expiresNs = expiresNs;
             action = attempt.action();
             shard = Sharding.shardOf(action.instrument, heldCancels.size());
-            needsSearch = OrderSearch.isNeededFor(action, chains.recent);
         }
 
         boolean isCancel() {
             return action.kind == ActionKind.CANCEL;
         }
 
-        void enter() {
-            if (needsSearch) {
-                search = new OrderSearch(session, chains.recent, action, this::stir);
-                search.start();
+        void resolve() {
+            if (action.hasRef()) {
+                named = isCancel() ? unsent.get(ScopedId.namedBy(action)) : null;
+                search = chains.resolver.follow(core, session, action, this::stir);
+            } else {
+                chains.resolver.note(core, session, action);
             }
+        }
+
+        boolean mustWait() {
+            return (search != null && !search.isOver()) || (isCancel() ? awaitsNamed() : !isIdle());
+        }
+
+        void enter() {
             if (isCancel()) {
-                follow(unsent.get(ScopedId.namedBy(action)));
+                follow(named);
                 unsent.put(ScopedId.of(action), this);
                 heldCancels.get(shard).add(this);
                 heldCount++;
@@ -226,9 +244,7 @@ public final class ChainFollower {
             if (search != null && !search.isOver()) {
                 return keepSearching(search);
             }
-            boolean waits = isCancel()
-                    ? search != null && search.hasMissed() && named != null && !named.gone
-                    : yieldsToCancel(shard, number, sinceNs);
+            boolean waits = isCancel() ? awaitsNamed() : yieldsToCancel(shard, number, sinceNs);
             if (!waits) {
                 leave();
                 send();
@@ -237,11 +253,6 @@ public final class ChainFollower {
         }
 
         void send() {
-            long nowNs = System.nanoTime();
-            if (search != null) {
-                search.followActionInFlight(nowNs);
-            }
-            chains.recent.add(action, nowNs);
             boolean late = isCancel() && core.awakeNs() - sinceNs > WAIT_LIMIT_NS;
             long known = late ? lateness.adopt(request, action, sinceNs) : request;
             session.submit(known, action, attempt.resubmission(), expiresNs);
@@ -257,15 +268,18 @@ public final class ChainFollower {
                 return true;
             }
             boolean hopeful = core.canReach(shard) && !unfinished.wasShed();
-            if (unfinished.hasFailed() && (hopeful || nowNs - triedNs > HOPELESS_PAUSE_NS)) {
+            if (unfinished.failure() != null && (hopeful || nowNs - triedNs > HOPELESS_PAUSE_NS)) {
                 triedNs = nowNs;
                 unfinished.tryAgain();
             }
             return false;
         }
 
+        private boolean awaitsNamed() {
+            return search != null && search.isUnproven() && named != null && !named.gone;
+        }
+
         private void follow(@Nullable Submission earlier) {
-            named = earlier;
             if (earlier != null) {
                 if (earlier.followers == null) {
                     earlier.followers = new ArrayList<>();

@@ -1,5 +1,6 @@
 package halyard.web.orders;
 
+import halyard.gateway.core.ChainResolver;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,14 +10,15 @@ import java.util.concurrent.Executor;
 public final class Chains {
     private static final long LOOK_NS = 10_000_000;
 
-    final RecentActions recent = new RecentActions();
+    final ChainResolver resolver;
     /** Runs its tasks on the port's thread, outside any core. */
     final Executor later;
 
     private final Set<ChainFollower> busy = new LinkedHashSet<>();
     private long nextLookNs = Long.MIN_VALUE;
 
-    public Chains(Executor later) {
+    public Chains(Executor later, long seed) {
+        resolver = new ChainResolver(seed);
         this.later = later;
     }
 

@@ -103,6 +103,7 @@ final class SocketSession implements Client {
     @Override
     public void onAck(EventReader event, boolean repeat) {
         lateCancels.onAck(event.action);
+        actions.onAck(event);
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
             connection.send(Reports.ack(event, instrument, shardOf(instrument), repeat)

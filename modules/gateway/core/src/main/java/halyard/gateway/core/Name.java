@@ -1,18 +1,18 @@
-package halyard.fix;
+package halyard.gateway.core;
 
 import halyard.orders.ClientId;
 import org.jspecify.annotations.Nullable;
 
 /** A client ID in its scope, as a key. */
-final class Name {
-    final int account;
-    final int instrument;
-    final ClientId id;
+public final class Name {
+    public final int account;
+    public final int instrument;
+    public final ClientId id;
 
     private final int hash;
 
     /** The seed keeps clients from choosing IDs that collide. The ID must not change while this is in a map. */
-    Name(long seed, int account, int instrument, ClientId id) {
+    public Name(long seed, int account, int instrument, ClientId id) {
         this.account = account;
         this.instrument = instrument;
         this.id = id;

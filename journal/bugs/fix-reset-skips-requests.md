@@ -2,7 +2,7 @@
 
 ## Found by
 
-The model tester of FIX, from reading.
+The model tester of FIX, from reading, and that of clients with a script.
 
 ## How it showed
 

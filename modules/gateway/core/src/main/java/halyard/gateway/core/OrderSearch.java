@@ -1,0 +1,187 @@
+package halyard.gateway.core;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.ChainResolver.Attempted;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.RejectCause;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks an action's {@code refId} back to the ID of its order's new. It believes acks and the history first, and an
+ * unacked amendment only once the primary has missed its ID. A miss may be stale by the time that the action is
+ * sequenced, and a new in flight may be a repeat, so either leaves the action {@link Action#guessesRef guessing}.
+ */
+public final class OrderSearch implements Lookup {
+    private final ChainResolver resolver;
+    private final GatewayCore core;
+    private final Session session;
+    private final Action action;
+    /** Null for a question. */
+    private final @Nullable Attempted own;
+
+    private final Runnable onOver;
+    /** The IDs that it has left behind, since a client's may form a ring. */
+    private @Nullable Set<String> passed;
+    /** The first that it went through. Moving that on lets a retry start where this search has got to. */
+    private @Nullable Attempted through;
+
+    private @Nullable RejectCause failure;
+    private boolean over;
+    private boolean unproven;
+    private boolean asking;
+    private boolean shed;
+
+    OrderSearch(
+            ChainResolver resolver,
+            GatewayCore core,
+            Session session,
+            Action action,
+            @Nullable Attempted own,
+            Runnable onOver) {
+        this.resolver = resolver;
+        this.core = core;
+        this.session = session;
+        this.action = action;
+        this.own = own;
+        this.onOver = onOver;
+    }
+
+    public boolean isOver() {
+        return over;
+    }
+
+    /** Whether the ID that it named is not known to be sequenced. An action with that ID may still have to go first. */
+    public boolean isUnproven() {
+        return unproven;
+    }
+
+    /** Why it has stopped until {@link #tryAgain}, or null. */
+    public @Nullable RejectCause failure() {
+        return over ? null : failure;
+    }
+
+    /** Whether the gateway had no room for the last try. Any other failure is for want of a replica's answer. */
+    public boolean wasShed() {
+        return shed;
+    }
+
+    public void tryAgain() {
+        failure = null;
+        shed = false;
+        asking = true;
+        walk();
+        asking = false;
+        if (over) {
+            onOver.run();
+        } else if (own != null) {
+            lookForRepeat();
+        }
+    }
+
+    @Override
+    public void onFound(EventReader event) {
+        if (over) {
+            return;
+        }
+        if (!event.action.hasRef()) {
+            onFirstId(action.refId);
+        } else if (event.result.orderId != 0) {
+            onFirstId(event.action.refId);
+        } else {
+            stepTo(event.action.refId); // It found no open order, so what it named need not be a new's ID.
+        }
+    }
+
+    @Override
+    public void onMissing() {
+        if (over) {
+            return;
+        }
+        unproven = true;
+        Attempted attempt = resolver.attemptNamedBy(session, action);
+        if (attempt == null || attempt.named == null) {
+            end(true);
+        } else {
+            through = through == null ? attempt : through;
+            stepTo(attempt.named);
+        }
+    }
+
+    @Override
+    public void onFailed(RejectCause cause) {
+        failure = cause;
+        shed = asking && cause == RejectCause.OVERLOAD;
+    }
+
+    OrderSearch start() {
+        asking = true;
+        walk();
+        asking = false;
+        return this;
+    }
+
+    private void walk() {
+        ClientId firstId = resolver.firstIdOf(core, action);
+        if (firstId != null) {
+            pointTo(firstId);
+            end(false);
+        } else if (Notes.areTouchedBy(action)) {
+            end(false);
+        } else if (own != null && resolver.namesNewInFlight(core, session, action)) {
+            unproven = true;
+            end(true);
+        } else {
+            session.lookUpOrder(Lookup.probe(action, action.refId), () -> onFirstId(action.refId), this);
+        }
+    }
+
+    private void onFirstId(ClientId firstId) {
+        if (!over) {
+            resolver.learn(core, action, action.refId, firstId);
+            pointTo(firstId);
+            end(false);
+        }
+    }
+
+    private void stepTo(ClientId earlier) {
+        passed = passed == null ? new HashSet<>() : passed;
+        passed.add(action.refId.toString());
+        if (passed.contains(earlier.toString())) {
+            end(false);
+        } else {
+            pointTo(earlier);
+            walk();
+        }
+    }
+
+    private void pointTo(ClientId id) {
+        ClientId copy = id.copy();
+        action.refId.set(copy);
+        if (own != null) {
+            own.named = copy;
+        }
+        if (through != null) {
+            through.named = copy;
+        }
+    }
+
+    /** A repeat is owed its first outcome without a primary too, whatever order it names. */
+    private void lookForRepeat() {
+        Lookup.ifUsed(session, action, () -> {
+            if (!over) {
+                end(false);
+            }
+        });
+    }
+
+    private void end(boolean guesses) {
+        over = true;
+        action.guessesRef = guesses && own != null;
+        if (!asking) {
+            onOver.run();
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package halyard.fix;
+
+import halyard.gateway.core.Name;
+import halyard.gateway.core.Session;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Asks the venue about orders that the session's reports have not shown, until it answers. The numbers are negative,
+ * which tells their answers from those to the client's requests.
+ */
+final class OrderQueries {
+    private static final long RETRY_NS = 20_000_000;
+    /** The core takes no more of one session, and the client's own need room. */
+    private static final int MAX_ASKED = 256;
+
+    private record Query(Name order, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {}
+
+    private final Seat seat;
+    private final Session session;
+    private final ArrayDeque<Query> unasked = new ArrayDeque<>();
+    private final Long2ObjectHashMap<Query> asked = new Long2ObjectHashMap<>();
+    private long lastNumber;
+    private long retryNs = Long.MIN_VALUE;
+
+    OrderQueries(Seat seat, Session session) {
+        this.seat = seat;
+        this.session = session;
+    }
+
+    static boolean owns(long number) {
+        return number < 0;
+    }
+
+    /** It may be called from inside the core. The caller bounds how many wait. */
+    void ask(Name order, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
+        unasked.add(new Query(order, isWanted, listener));
+        seat.stir().run();
+    }
+
+    /** Returns whether any are still to be asked. */
+    boolean advance() {
+        while (!unasked.isEmpty() && asked.size() < MAX_ASKED && seat.core().awakeNs() >= retryNs) {
+            Query query = unasked.remove();
+            if (query.isWanted.getAsBoolean()) {
+                asked.put(--lastNumber, query);
+                session.queryOrder(lastNumber, query.order.account, query.order.instrument, query.order.id);
+            }
+        }
+        return !unasked.isEmpty();
+    }
+
+    void onAnswer(long number, OrderStatus status, OpenOrder state) {
+        Query query = asked.remove(number);
+        if (query != null) {
+            query.listener.accept(status, state);
+            seat.stir().run();
+        }
+    }
+
+    void onFailed(long number) {
+        Query query = asked.remove(number);
+        if (query != null) {
+            unasked.add(query);
+            retryNs = seat.core().awakeNs() + RETRY_NS;
+            seat.stir().run();
+        }
+    }
+}

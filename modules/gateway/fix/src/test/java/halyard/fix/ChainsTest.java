@@ -1,0 +1,121 @@
+package halyard.fix;
+
+import static halyard.fix.RawClient.order;
+import static halyard.fix.TestVenue.ACME_KEY;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Setting;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Requests that name an order by an ID which has had no ack. */
+class ChainsTest extends SharedVenue {
+    @Test
+    void aStatusRequestWaitsForTheOrderThatItNames() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            for (int i = 0; i < 50; i++) {
+                sendTogether(client, order("o" + i, 1, symbol, "buy", "1", "5"), status("o" + i, symbol));
+                client.next().has("150=0|11=o" + i);
+                client.next().has("150=I|39=0|11=o" + i);
+            }
+        }
+    }
+
+    @Test
+    void theIdOfARejectedReplaceStillNamesItsOrder() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().rival(NORTH)) {
+            client.ask(order("a", 200, symbol, "buy", "1", "5")).has("150=0");
+            venue().operator().change(List.of(new Setting.Rate(2, 1)));
+            String replace = "35=G|11=r%d|41=a|1=200|40=2|38=1|44=6|55=" + symbol;
+            int rejected = 0;
+            do {
+                assertThat(++rejected).isLessThan(1000);
+                client.send(replace.formatted(rejected));
+            } while (!client.next().get(20020).equals("RATE_LIMIT"));
+
+            client.ask("35=H|54=1|1=200|11=r" + rejected + "|55=" + symbol).has("150=I|39=0");
+            client.ask("35=F|11=c|1=200|41=r" + rejected + "|55=" + symbol).has("150=4|20010=a");
+        } finally {
+            venue().operator().change(List.of(new Setting.Rate(2, 0)));
+        }
+    }
+
+    @Test
+    void theIdOfAnInvalidReplaceStillNamesItsOrder() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(replace("r", "a", symbol, "5.01")).has("35=9|39=0");
+
+            client.ask(cancel("c", "r", symbol)).has("150=4|20010=a");
+        }
+    }
+
+    @Test
+    void theIdOfAReplaceThatWasLostWithItsGatewayStillNamesItsOrder() {
+        String symbol = venue().newSymbol();
+        var first = venue().trader(NORTH);
+        first.ask(order("a", 1, symbol, "buy", "1", "5"));
+        first.ask(replace("r1", "a", symbol, "6"));
+        first.logOut();
+
+        try (var again = new RawClient(venue().address(SOUTH), first.session)) {
+            again.number = first.number + 1;
+            long wanted = Long.parseLong(again.logOn(ACME_KEY, "789=99").get(789));
+            again.number = wanted;
+            again.send("35=4|43=Y|123=Y|36=" + first.number);
+            again.number = first.number;
+            String lost = again.frame(replace("r2", "r1", symbol, "7") + "|43=Y");
+            again.number++;
+            again.sendBytes(lost + again.frame(cancel("c", "r2", symbol)));
+
+            List<Received> answers = List.of(again.next(), again.next());
+            assertThat(answers).anySatisfy(answer -> answer.has("379=r2|20020=IN_DOUBT"));
+            assertThat(answers).anySatisfy(answer -> answer.has("150=4|11=c|20010=a"));
+        }
+    }
+
+    @Test
+    void replacesThatNameEachOtherAreAnswered() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(replace("x", "y", symbol, "5")).has("35=9|39=8");
+            client.ask(replace("y", "x", symbol, "5")).has("35=9|39=8");
+            client.ask(cancel("c", "x", symbol)).has("35=9|39=8|37=NONE");
+        }
+    }
+
+    @Test
+    void aNewThatPassesACancelWithItsIdLeavesNeitherUnanswered() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(SOUTH)) {
+            for (int i = 0; i < 20; i++) {
+                sendTogether(client, cancel("x" + i, "gone" + i, symbol), order("x" + i, 1, symbol, "buy", "1", "5"));
+                client.next().has("11=x" + i);
+                client.next().has("11=x" + i);
+            }
+        }
+    }
+
+    static String replace(String id, String named, String symbol, String price) {
+        return "35=G|11=%s|41=%s|1=1|55=%s|40=2|38=2|44=%s".formatted(id, named, symbol, price);
+    }
+
+    static String cancel(String id, String named, String symbol) {
+        return "35=F|11=%s|41=%s|1=1|55=%s".formatted(id, named, symbol);
+    }
+
+    static String status(String id, String symbol) {
+        return "35=H|54=1|1=1|11=%s|55=%s".formatted(id, symbol);
+    }
+
+    private static void sendTogether(RawClient client, String... messages) {
+        client.sendBytes(Arrays.stream(messages).map(client::frame).collect(Collectors.joining()));
+    }
+}

@@ -1,0 +1,158 @@
+package halyard.fix;
+
+import static halyard.fix.ChainsTest.cancel;
+import static halyard.fix.ChainsTest.replace;
+import static halyard.fix.ChainsTest.status;
+import static halyard.fix.RawClient.order;
+import static halyard.fix.TestVenue.ACME_KEY;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+import static halyard.orders.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.KnownBug;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What a client that drops repeated ExecIDs comes to believe of its orders. */
+class OrderStateTest extends SharedVenue {
+    @Test
+    void anInvalidOrderThatIsAskedForAgainHasItsFirstExecIdOrNoStatus() {
+        String symbol = venue().newSymbol();
+        String dropped = order("dropped", 1, "NOSUCH", "buy", "1", "5");
+        String mended = order("mended", 1, "NOSUCH", "buy", "1", "5");
+        var first = venue().trader(NORTH);
+        first.confirms = false;
+        String execId = first.ask(dropped).has("150=8").get(17);
+        first.ask(mended).has("150=8");
+        first.ask(order("mended", 1, symbol, "buy", "1", "5") + "|59=3").has("150=0");
+        first.close();
+
+        try (var again = new RawClient(venue().address(SOUTH), first.session)) {
+            again.number = 5;
+            again.logOn(ACME_KEY, "789=9").has("35=A|789=1");
+            again.next().has("150=0|11=mended");
+            again.next().has("150=4|11=mended");
+            again.number = 1;
+            again.send("35=4|43=Y|123=Y|36=2");
+            again.ask(dropped + "|43=Y").has("150=8|97=Y|17=" + execId);
+            again.ask(mended + "|43=Y").has("35=j|380=0|379=mended");
+        }
+    }
+
+    @Test
+    void eachStatusReportHasAnExecIdOfItsOwn() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5"));
+            assertThat(client.ask(status("a", symbol)).has("150=I").get(17))
+                    .isNotEqualTo(client.ask(status("a", symbol)).has("150=I").get(17));
+        }
+    }
+
+    @Test
+    void aCancelBehindALongReplayIsReportedLast() {
+        String symbol = venue().newSymbol();
+        int fills = 40_000;
+        var first = venue().trader(NORTH);
+        first.ask(order("a", 1, symbol, "buy", "30000", "5"));
+        first.logOut();
+        try (var seller = venue().rival(NORTH)) {
+            for (int sold = 0, id = 0; sold < fills; ) {
+                int batch = Math.min(200, fills - sold);
+                for (int i = 0; i < batch; i++) {
+                    seller.send(order("s" + id++, 200, symbol, "sell", "0.5", "5"));
+                }
+                sold += seller.countFills(batch);
+            }
+        }
+
+        try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session);
+                var watcher = venue().trader(SOUTH)) {
+            again.send(cancel("c", "a", symbol));
+            while (!watcher.ask(status("a", symbol)).get(39).equals("4")) {
+                RawClient.pause(50);
+            }
+            Set<String> had = new HashSet<>();
+            String lastKept = "";
+            for (boolean inPlace = false; !inPlace; ) {
+                Received report = again.nextUnchecked();
+                lastKept = report.get(35).equals("8") && had.add(report.get(17)) ? report.get(39) : lastKept;
+                inPlace = report.get(150).equals("4") && !report.get(20004).isEmpty();
+            }
+            assertThat(lastKept).isEqualTo("4");
+        }
+    }
+
+    @Test
+    void underTheWrongSymbolAnyIdOfTheSessionsOpenOrderGetsItsStatus() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("r0", 1, symbol, "buy", "1", "5"));
+            for (int i = 1; i <= 8; i++) {
+                client.ask(replace("r" + i, "r" + (i - 1), symbol, "5")).has("150=5");
+            }
+            client.ask(cancel("c", "r1", venue().newSymbol())).has("35=9|39=0");
+        }
+    }
+
+    @Test
+    @KnownBug("known-06-live-order-rejected")
+    void underTheWrongSymbolAnotherSessionsOrderIsNotCalledRejected() {
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(SOUTH)) {
+            owner.ask(order("theirs", 1, venue().newSymbol(), "buy", "1", "5"));
+            assertThat(other.ask(cancel("c", "theirs", venue().newSymbol())).get(39))
+                    .isNotEqualTo("8");
+        }
+    }
+
+    @Test
+    void anotherSessionsOrderHasItsTermsComparedAndItsEndLookedUp() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(SOUTH);
+                var seller = venue().rival(WEST)) {
+            String id = owner.ask(order("a", 1, symbol, "buy", "2", "5")).get(37);
+            other.ask(replace("r", "a", symbol, "6") + "|54=2").has("35=9|39=0").says("only Price and OrderQty");
+
+            seller.ask(order("s", 200, symbol, "sell", "2", "5"));
+            owner.next().has("39=2");
+            other.ask(cancel("c", "a", symbol)).has("35=9|39=2|102=0|37=" + id);
+        }
+    }
+
+    @Test
+    void theRepeatOfAReplaceHasItsFirstAveragePrice() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH);
+                var seller = venue().rival(WEST)) {
+            client.ask(order("a", 1, symbol, "buy", "2", "5"));
+            seller.ask(order("s1", 200, symbol, "sell", "0.5", "5"));
+            client.next().has("150=F");
+            client.ask(replace("r", "a", symbol, "6")).has("150=5|6=5.00");
+            seller.send(order("s2", 200, symbol, "sell", "0.5", "6"));
+            client.next().has("150=F|6=5.50");
+
+            client.ask(replace("r", "a", symbol, "6")).has("150=5|97=Y|6=5.00");
+        }
+    }
+
+    @Test
+    @KnownBug("known-07-reports-lack-history")
+    void anotherSessionsReplaceLeavesTheAveragePriceAndTheClOrdIdRight() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(SOUTH);
+                var seller = venue().rival(WEST)) {
+            owner.ask(order("a", 1, symbol, "buy", "2", "5"));
+            seller.ask(order("s1", 200, symbol, "sell", "0.5", "5"));
+            owner.next().has("150=F");
+
+            other.ask(replace("r", "a", symbol, "6")).has("150=5|6=5.00");
+            seller.send(order("s2", 200, symbol, "sell", "0.5", "6"));
+            owner.next().has("150=F|11=r");
+        }
+    }
+}
