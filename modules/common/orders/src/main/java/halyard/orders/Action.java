@@ -115,7 +115,8 @@ public final class Action {
     public void write(ByteWriter out) {
         int time = timeInForce.ordinal();
         int terms = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
-        out.writeByte(kind.ordinal() | terms | (reservation ? RESERVATION_BIT : 0));
+        int guess = guessesRef && hasRef() ? GUESS_BIT : 0;
+        out.writeByte(kind.ordinal() | terms | guess | (reservation ? RESERVATION_BIT : 0));
         out.writeVarLong(session);
         out.writeVarLong(account);
         out.writeVarLong(instrument);

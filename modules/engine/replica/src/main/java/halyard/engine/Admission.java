@@ -125,6 +125,10 @@ final class Admission implements MatcherView.Answers {
         if (own == IdState.PENDING || ref == IdState.PENDING) {
             return false;
         }
+        if (action.guessesRef && mayNameAnAmendment(attempt, ref)) {
+            attempt.reject(RejectCause.OVERLOAD);
+            return true;
+        }
         if (!sequencer.hasRoom(action.kind.isUrgent())) {
             awaitsRoom = true;
             return false;
@@ -134,7 +138,10 @@ final class Admission implements MatcherView.Answers {
                         ? RejectCause.OVERLOAD
                         : room.refusal(action, ref == IdState.SEQUENCED);
         if (cause == null) {
-            action.reservation = action.kind == ActionKind.NEW ? own == IdState.RESERVED : ref != IdState.SEQUENCED;
+            action.reservation = action.kind == ActionKind.NEW
+                    ? own == IdState.RESERVED
+                    : action.kind == ActionKind.CANCEL && ref != IdState.SEQUENCED;
+            action.guessesRef = false;
             sequencer.append(attempt);
         } else {
             attempt.reject(cause);
@@ -142,11 +149,16 @@ final class Admission implements MatcherView.Answers {
         return true;
     }
 
+    /** Then it would be refused for good while its order rests. The gateway can now look that ID up. */
+    private boolean mayNameAnAmendment(Attempt attempt, IdState ref) {
+        return ref == IdState.SEQUENCED
+                && !attempt.action.refId.equals(attempt.action.clientId)
+                && !ids.namesLatestOrder(attempt);
+    }
+
     private IdState stateOfRef(Attempt attempt) {
         Action action = attempt.action;
-        return action.kind != ActionKind.CANCEL || action.refId.equals(action.clientId)
-                ? IdState.SEQUENCED
-                : ids.ofRef(attempt);
+        return !action.dependsOnRef() || action.refId.equals(action.clientId) ? IdState.SEQUENCED : ids.ofRef(attempt);
     }
 
     /** The matcher is asked at once, so that a session's questions are on their way together. */

@@ -83,7 +83,7 @@ final class KnownIds {
             Attempt attempt = group[i];
             Action action = attempt.action;
             attempt.ownHash = latest.hash(action, action.clientId);
-            attempt.refHash = action.kind == ActionKind.CANCEL ? latest.hash(action, action.refId) : attempt.ownHash;
+            attempt.refHash = action.dependsOnRef() ? latest.hash(action, action.refId) : attempt.ownHash;
             attempt.refInHistory = IdState.PENDING;
         }
         long sum = 0;
@@ -118,7 +118,7 @@ final class KnownIds {
         return latest.find(attempt.ownHash, attempt.action, attempt.action.clientId) == IdState.SEQUENCED;
     }
 
-    /** Of the ID that a cancel names. Call it after {@link #ofOwnId}. */
+    /** Of the ID that an attempt {@linkplain Action#dependsOnRef depends on}. Call it after {@link #ofOwnId}. */
     IdState ofRef(Attempt attempt) {
         Action cancel = attempt.action;
         IdState state = latest.find(attempt.refHash, cancel, cancel.refId);
@@ -134,6 +134,12 @@ final class KnownIds {
             }
         }
         return attempt.refInHistory;
+    }
+
+    /** Whether the ID that an attempt names is that of a new order among the latest. */
+    boolean namesLatestOrder(Attempt attempt) {
+        Action action = attempt.action;
+        return latest.find(attempt.refHash, action, action.refId) == IdState.SEQUENCED && latest.foundNewOrder();
     }
 
     /** Takes the matcher's word on an attempt's IDs. */

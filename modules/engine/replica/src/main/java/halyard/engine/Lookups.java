@@ -163,7 +163,7 @@ final class Lookups {
         if (question.ticket == Question.NO_TICKET) {
             return own != IdState.PENDING && reject(question, question.missCause);
         }
-        IdState ref = action.kind == ActionKind.CANCEL ? lookUpRef(action) : IdState.SEQUENCED;
+        IdState ref = action.dependsOnRef() ? lookUpRef(action) : IdState.SEQUENCED;
         if (own == IdState.PENDING || ref == IdState.PENDING) {
             return false;
         }

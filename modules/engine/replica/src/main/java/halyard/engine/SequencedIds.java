@@ -2,6 +2,7 @@ package halyard.engine;
 
 import halyard.history.IdState;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;
@@ -22,6 +23,7 @@ final class SequencedIds {
     private static final int PLACE_BYTES = 32;
     private static final int SHORT_WORDS = 3;
     private static final long RESERVATION = Long.MIN_VALUE;
+    private static final long NEW_ORDER = 1L << 31;
 
     // A line has a tag byte and a number for each slot, which it fills in turn. When all are live it spills into the
     // next line, and notes the number that did.
@@ -84,6 +86,11 @@ final class SequencedIds {
         return found;
     }
 
+    /** Whether the action that {@link #find} last called sequenced is a new order. */
+    boolean foundNewOrder() {
+        return (UnsafeApi.getLong(placeAt((int) found)) & NEW_ORDER) != 0;
+    }
+
     void clear() {
         oldest = next;
     }
@@ -128,7 +135,8 @@ final class SequencedIds {
     /** Notes that an action has an ID or, for a {@code reservation}, has reserved it. The oldest ID may leave. */
     void add(long hash, Action scope, ClientId id, boolean reservation) {
         int number = (int) next;
-        write(scopeOf(scope) | (reservation ? RESERVATION : 0), id.word(0), id.word(1), id.word(2));
+        long use = reservation ? RESERVATION : (scope.kind == ActionKind.NEW ? NEW_ORDER : 0);
+        write(scopeOf(scope) | use, id.word(0), id.word(1), id.word(2));
         if (id.wordCount() > SHORT_WORDS) {
             write(0, id.word(3), id.word(4), 0);
         }
@@ -157,7 +165,7 @@ final class SequencedIds {
 
     private boolean holds(int number, Action scope, ClientId id) {
         long place = placeAt(number);
-        long difference = ((UnsafeApi.getLong(place) & ~RESERVATION) ^ scopeOf(scope))
+        long difference = ((UnsafeApi.getLong(place) & ~(RESERVATION | NEW_ORDER)) ^ scopeOf(scope))
                 | (UnsafeApi.getLong(place + 8) ^ id.word(0))
                 | (UnsafeApi.getLong(place + 16) ^ id.word(1))
                 | (UnsafeApi.getLong(place + 24) ^ id.word(2));
