@@ -82,6 +82,21 @@ class ChainsTest extends SharedVenue {
     }
 
     @Test
+    void aNewThatReusesTheIdOfAReplaceDoesNotHideItsChain() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(SOUTH);
+                var other = venue().trader(NORTH)) {
+            owner.ask(order("a", 1, symbol, "buy", "1", "5"));
+            owner.ask(replace("b", "a", symbol, "6")).has("150=5");
+
+            sendTogether(other, order("b", 1, symbol, "buy", "1", "5"), cancel("c", "b", symbol));
+
+            other.next().has("150=5|97=Y|11=b");
+            other.next().has("150=4|11=c|20010=a");
+        }
+    }
+
+    @Test
     void replacesThatNameEachOtherAreAnswered() {
         String symbol = venue().newSymbol();
         try (var client = venue().trader(NORTH)) {

@@ -78,6 +78,20 @@ class NotesTest {
     }
 
     @Test
+    void theOwnerOfTheLastAccountCanNeitherForgeNorReadANote(@TempDir Path folder) {
+        try (var venue = TestVenue.withEveryAccountOwned(folder);
+                var owner = venue.rival(NORTH);
+                var other = venue.trader(NORTH)) {
+            String mark = "~fix.1." + other.session + ".";
+            String cancel = "35=F|55=S1|1=" + Notes.ACCOUNT;
+
+            owner.ask(cancel + "|41=x|11=" + mark + 2).has("35=j|380=0").says("the venue's");
+            owner.ask(cancel + "|11=x|41=" + mark + 1).has("35=j|380=0").says("the venue's");
+            owner.ask(order("a", Notes.ACCOUNT, "S1", "buy", "1", "5")).has("150=0");
+        }
+    }
+
+    @Test
     void afterAResetAShardThatWasAwayDoesNotHideUnansweredRequests(@TempDir Path folder) {
         try (var venue = new TestVenue(folder)) {
             venue.rival(NORTH).close();

@@ -89,6 +89,18 @@ class ChainsTest extends VenueTest {
         assertHas(north.post("/v1/orders/cancel", action(106, "c", "b")).ok(), "{'outcome':'cancelled'}");
     }
 
+    @Test
+    void norDoesOneThatIsStillInFlight() throws IOException {
+        south.place(107, "I3", "a", "buy", "5", "1");
+        south.post("/v1/orders/replace", with(action(107, "b", "a"), TERMS)).ok();
+        try (var socket = new RawSocket(north.address())) {
+            socket.write(RawSocket.post("/v1/orders", order(107, "I3", "b", "buy", "5", "1"))
+                    + RawSocket.post("/v1/orders/cancel", action(107, "c", "b")));
+            assertThat(socket.response()).contains("\"repeat\":true");
+            assertThat(socket.response()).contains("\"outcome\":\"cancelled\"");
+        }
+    }
+
     private static String action(int account, String id, String refId) {
         return "{'account':%d,'instrument':'I3','client_id':'%s','ref_id':'%s'}".formatted(account, id, refId);
     }

@@ -132,6 +132,10 @@ final class Router {
                 replicas.choose();
             }
             onLostWithPrimary(attempt, cause);
+        } else if (cause == RejectCause.OVERLOAD
+                && attempt.action.guessesRef
+                && attempt.action.kind == ActionKind.CANCEL) {
+            lookUpRef(attempt);
         } else {
             reject(attempt, cause);
         }
@@ -473,6 +477,37 @@ final class Router {
         } else {
             holdOrReject(attempt, cause);
         }
+    }
+
+    /** The primary may know the ID that this cancel guessed at. If so it goes again, by the first ID of that order. */
+    private void lookUpRef(Attempt cancel) {
+        table.renumber(cancel);
+        cancel.epoch = Attempt.LOOKUP;
+        cancel.lookupCause = RejectCause.OVERLOAD;
+        long number = cancel.number;
+        Action probe = Lookup.probe(cancel.action, cancel.action.refId);
+        cancel.owner().lookUp(probe, new Lookup() {
+            @Override
+            public void onFound(EventReader event) {
+                if (table.find(number) != null) {
+                    cancel.action.refId.set(event.action.hasRef() ? event.action.refId : event.action.clientId);
+                    cancel.action.guessesRef = false;
+                    enqueue(cancel, false);
+                }
+            }
+
+            @Override
+            public void onMissing() {
+                onFailed(RejectCause.OVERLOAD);
+            }
+
+            @Override
+            public void onFailed(RejectCause cause) {
+                if (table.find(number) != null) {
+                    reject(cancel, cause);
+                }
+            }
+        });
     }
 
     /** A client gives up an order that is past its deadline on this answer, and a backup may only be lagging. */

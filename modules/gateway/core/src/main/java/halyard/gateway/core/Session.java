@@ -131,6 +131,8 @@ public final class Session {
         String problem = isNamed() ? action.problem() : "session 0 can't send actions";
         if (problem != null) {
             client.onInvalid(request, problem);
+        } else if (Notes.areTouchedBy(action)) {
+            client.onInvalid(request, Notes.KEPT_IDS);
         } else if (claim != null) {
             var copy = new Action();
             copy.set(action);
