@@ -154,7 +154,7 @@ final class Desk extends QuietClient {
                 requests.leaveToReplay(event.action, event.position);
             }
         }
-        if (prepare(event, repeat)) {
+        if (prepare(event, repeat) && isToldOf(event.action.account)) {
             boolean isSent = writer.delivery != Delivery.NONE;
             if (isSent && !seat.logon().dropCopy() && lateAmendments.lacksItsOrder(event)) {
                 Delivery delivery = writer.delivery;
@@ -175,7 +175,7 @@ final class Desk extends QuietClient {
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        if (prepare(event, repeat)) {
+        if (prepare(event, repeat) && isToldOf(own.account)) {
             reports.onFill(event, own, repeat);
         }
     }
@@ -245,6 +245,11 @@ final class Desk extends QuietClient {
                             case OUTDATED -> RESUMED;
                             default -> reason;
                         });
+    }
+
+    /** A drop copy leaves out accounts that the firm has lost. A session always hears of the orders that it sent. */
+    private boolean isToldOf(int account) {
+        return !seat.logon().dropCopy() || seat.login().firm().owns(account);
     }
 
     private void add(Request request, long expiresNs) {

@@ -27,9 +27,11 @@ public final class WebServer implements Duty {
     public WebServer(Host host, NettyLoop loop, Address address, Peers.Limits limits) {
         requestCore = new OnDemandCore(host, Service.HTTP, loop);
         socketCore = new OnDemandCore(host, Service.HTTP, loop);
-        peers = new Peers(loop, limits);
+        peers = new Peers(loop, limits, this::recoverFrom);
+        host.venue().listen(changed -> loop.execute(() -> peers.review(login -> requestCore.renew(login) != null)));
         var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
-        chains = new Chains(loop::execute, loop.random().nextLong());
+        chains = new Chains(
+                task -> loop.execute(() -> guard(task)), loop.random().nextLong());
         var sockets = new SocketServer(host, socketCore, market, chains);
         var api = new Api(host, loop, requestCore, market, sockets, chains);
         loop.sockets().listenForText(address, channel -> HttpConnection.serve(peers.accept(channel), api));
@@ -37,6 +39,34 @@ public final class WebServer implements Duty {
 
     @Override
     public long work(long nowNs) {
+        try {
+            return takeTurn(nowNs);
+        } catch (RuntimeException failure) {
+            closeAllAfter(failure);
+            return nowNs;
+        }
+    }
+
+    private void guard(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException failure) {
+            closeAllAfter(failure);
+        }
+    }
+
+    /** There is no telling whose work was cut short. */
+    private void closeAllAfter(RuntimeException failure) {
+        recoverFrom(failure);
+        peers.closeAll();
+    }
+
+    private void recoverFrom(RuntimeException failure) {
+        requestCore.recoverFrom(failure);
+        socketCore.recoverFrom(failure);
+    }
+
+    private long takeTurn(long nowNs) {
         chains.work(nowNs); // First, so that the cores send what it lets go.
         long dueNs = Math.min(requestCore.work(nowNs), socketCore.work(nowNs));
         return Math.min(Math.min(dueNs, peers.work(nowNs)), chains.dueNs());

@@ -44,10 +44,6 @@ public final class Peers {
     private long backlog;
     private long nextSweepNs;
 
-    public Peers(NettyLoop loop, Limits limits) {
-        this(loop, limits, loop::fail);
-    }
-
     /** {@code onFailure} hears the exception for which a connection is closed. */
     public Peers(NettyLoop loop, Limits limits, Consumer<RuntimeException> onFailure) {
         this.onFailure = onFailure;

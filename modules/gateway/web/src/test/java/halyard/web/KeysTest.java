@@ -1,0 +1,78 @@
+package halyard.web;
+
+import static halyard.web.Caller.assertHas;
+import static halyard.web.RawSocket.get;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.venue.Firm;
+import halyard.web.net.Peers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** What a change of the venue file does to connections that are open. */
+class KeysTest extends VenueTest {
+    private static final int LIMIT = 4;
+
+    @Override
+    Peers.Limits limits() {
+        return new Peers.Limits(100, LIMIT, 100);
+    }
+
+    @BeforeAll
+    void watchTheFile() {
+        venue.watch.start(line -> {});
+    }
+
+    @Test
+    void connectionsOfARevokedKeyAreStrangersAndLeaveTheNewKeyItsPlaces() throws IOException {
+        Address west = venue.address(Site.WEST);
+        List<RawSocket> sockets = new ArrayList<>();
+        for (int i = 0; i < LIMIT; i++) {
+            sockets.add(new RawSocket(west));
+            assertThat(sockets.get(i).write(get("/v1/venue")).response()).startsWith("HTTP/1.1 200");
+        }
+
+        edit(Firm.digestOf("key-1"), Firm.digestOf("new-1"));
+        TestVenue.await(() -> new Caller(west, "new-1").get("/v1/venue").status() != 401);
+
+        new Caller(west, "new-1").get("/v1/venue").ok();
+        assertThat(sockets.get(0).write(get("/v1/instruments")).response()).startsWith("HTTP/1.1 401");
+        for (RawSocket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void aFirmNeitherReadsNorCancelsOnAccountsThatItLostAndItsClientsMayComeBack() throws IOException {
+        rival.place(201, "I3", "kept", "buy", "5", "1");
+        rival.place(290, "I3", "lost", "buy", "5", "2");
+        venue.caller(Site.NORTH, 3).place(301, "I3", "taker", "sell", "1", "2");
+        try (Stream stream = rival.session(1)) {
+            edit("last_account = 299", "last_account = 250");
+
+            assertHas(stream.next(), "{'type':'close','cause':'unavailable'}");
+        }
+
+        assertThat(rival.get("/v1/fills").ok().get("fills")).isEmpty();
+        assertHas(
+                rival.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'firm'}")
+                        .ok(),
+                "{'cancelled':'1'}");
+        assertHas(rival.get("/v1/depth?instrument=I3").ok().at("/bids/0"), "{'price':'2','quantity':'4'}");
+    }
+
+    private void edit(String before, String after) throws IOException {
+        Path file = venue.watch.file();
+        Path next = Files.writeString(
+                file.resolveSibling("next"), Files.readString(file).replace(before, after));
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}
