@@ -6,7 +6,7 @@ public final class Expiry {
     public static final long SHED = 0;
 
     /** Half of the promised 2 seconds. The rest is for the way to the gateway and the way back. */
-    private static final long LIFE_NS = 1_000_000_000;
+    public static final long LIFE_NS = 1_000_000_000;
 
     private Expiry() {}
 

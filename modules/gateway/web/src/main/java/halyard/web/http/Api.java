@@ -98,7 +98,17 @@ public final class Api {
             exchange.started = false;
         } else if (path.length() < exchange.request.uri().length()) {
             exchange.invalid("an action takes its fields in the body, and none in the URL");
-        } else if (kind == null) {
+        } else {
+            exchange.connection.actions.add(exchange, kind, () -> start(exchange, kind, body));
+        }
+    }
+
+    void later(Runnable step) {
+        cores.later(step);
+    }
+
+    private void start(Exchange exchange, @Nullable ActionKind kind, byte[] body) {
+        if (kind == null) {
             onCore(exchange, (core, login) -> massCancel(exchange, Fields.ofJson(body), core, login));
         } else {
             onCore(exchange, (core, login) -> act(exchange, kind, Fields.ofJson(body), core, login));

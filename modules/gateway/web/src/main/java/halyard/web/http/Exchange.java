@@ -44,6 +44,9 @@ final class Exchange implements Reply {
     @Nullable
     Route route;
 
+    @Nullable
+    Runnable onAnswered;
+
     boolean started;
     boolean endsConnection;
 
@@ -81,6 +84,11 @@ final class Exchange implements Reply {
         refuse(HttpResponseStatus.BAD_REQUEST, reason);
     }
 
+    /** Since it was read. */
+    long waitedNs() {
+        return connection.peer.clockNs() - readNs;
+    }
+
     Peer peer() {
         return connection.peer;
     }
@@ -98,6 +106,9 @@ final class Exchange implements Reply {
             status = how;
             answer = json;
             connection.onAnswered(json.length);
+            if (onAnswered != null) {
+                onAnswered.run();
+            }
         }
     }
 

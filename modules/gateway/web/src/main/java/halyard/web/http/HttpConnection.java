@@ -47,9 +47,7 @@ public final class HttpConnection implements Peer.Protocol {
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
     final Peer peer;
-    /** Where its latest action went. A mass cancel must not overtake that. */
-    @Nullable
-    SharedSession lastSession;
+    final ActionLine actions;
 
     private final Api api;
     private final RequestDecoder decoder = new RequestDecoder(new HeaderLimit());
@@ -65,6 +63,7 @@ public final class HttpConnection implements Peer.Protocol {
     private HttpConnection(Peer peer, Api api) {
         this.peer = peer;
         this.api = api;
+        actions = new ActionLine(api::later);
     }
 
     public static void serve(Peer peer, Api api) {

@@ -29,7 +29,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One session of the core, for all the HTTP requests that name it. It hands each answer to the request that waits. */
@@ -91,20 +90,17 @@ final class SharedSession extends QuietClient {
     }
 
     void submit(Exchange exchange, Requests.Attempt attempt) {
-        long sinceNs = core.awakeNs() - (exchange.connection.peer.clockNs() - exchange.readNs);
+        long sinceNs = core.awakeNs() - exchange.waitedNs();
         var waiter = new Waiter(nextRequest(), exchange, ScopedId.of(attempt.action()), attempt.instrument(), sinceNs);
         waiters.put(waiter.request, waiter);
         byId.computeIfAbsent(waiter.id, id -> new ArrayList<>(1)).add(waiter);
-        exchange.connection.lastSession = this;
         actions.submit(waiter.request, attempt, exchange.expiresNs);
     }
 
     void massCancel(Exchange exchange, MassCancel cancel) {
         long request = nextRequest();
         queries.put(request, new Query(exchange, null, null));
-        Objects.requireNonNullElse(exchange.connection.lastSession, this)
-                .actions
-                .afterOrders(() -> session.massCancel(request, cancel));
+        session.massCancel(request, cancel, exchange.waitedNs());
     }
 
     void askStatus(Exchange exchange, Requests.OrderName name) {
@@ -120,14 +116,23 @@ final class SharedSession extends QuietClient {
     /** An ack names no request. It is the fate of its ID, and so answers every request that waits for that. */
     @Override
     public void onAck(EventReader event, boolean repeat) {
+        onAck(event, repeat, repeat);
+    }
+
+    @Override
+    public void onOriginalAck(EventReader event) {
+        onAck(event, true, false);
+    }
+
+    private void onAck(EventReader event, boolean repeat, boolean wasUsed) {
         List<Waiter> all = byId.remove(ScopedId.of(event.action));
         if (all == null) {
             return; // The same session is in use elsewhere too.
         }
         actions.onAck(event);
         List<Receipt> begun = all.size() == 1
-                ? List.of(begin(all, event, repeat))
-                : List.of(begin(all.subList(0, 1), event, repeat), begin(all.subList(1, all.size()), event, true));
+                ? List.of(begin(all, event, wasUsed))
+                : List.of(begin(all.subList(0, 1), event, wasUsed), begin(all.subList(1, all.size()), event, true));
         if (event.result.fillCount == 0) {
             begun.forEach(this::finish);
         } else {
