@@ -70,4 +70,3 @@ One finding was the test's fault: it looked for the closed link after 2 ms, on a
 - **History files and journal batches with a right checksum and wrong contents.** The edits don't mend checksums.
 - **Live events with a right checksum and wrong contents** stop a gateway. Only a replica's bug could make them, and reading each block
   twice would be paid for by every ack.
-- **A checkpoint's part with a wrong length or offset** holds the copy up for 30 s. It is then made again.

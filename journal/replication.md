@@ -115,6 +115,5 @@ noticing, because all that a peer said is forgotten with its link. They stay; [s
 
 One more was found by reading, and then shown in a scenario. A history can be ahead of its own journal, and matching skips the blocks that it
 already has. After an override that lost those entries, the replica would have served the old events in place of the new ones. Cutting the
-history back at every start would cure it, but can force a rebuild of the whole ID index. So the first block of a new era is compared
-(`EraGuard`), and a replica that differs stops. The operator must then resume once more. A replica that jumps to a peer's checkpoint
-from after the era's start compares its last block with the peer's instead (`HistoryProof`).
+history back at every start would cure it, but can force a rebuild of the whole ID index. So each block that is made or copied again is
+[compared with the stored one](bugs/wrong-history-spreads.md), and a replica that differs stops. The operator must then resume once more.

@@ -47,6 +47,11 @@ pairs of runs ([the runtime](runtime.md)).
 A wrong guess: we first read old segments through the page cache while writing them past it. Read-ahead could then race with a
 write and keep the old bytes. We never saw it happen, and aligned reads now pass the cache by too.
 
+## Whose file is it, and is it the latest?
+
+At first only the state named its owner, and a folder's contents were believed. Now [each file is tied to its shard](bugs/foreign-checkpoint-spreads.md),
+[later writes vouch for earlier ones](bugs/known-02-last-second.md), and [a stamp tells a folder from its copies](bugs/known-01-old-copy.md).
+
 ## The order of syncs
 
 - **The journal** is written with `O_DSYNC`, and `O_DIRECT` where possible, as soon as the last write returns. A write repeats part of a synced block, so a power cut must leave each 512-byte sector either old or new.

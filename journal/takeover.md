@@ -142,7 +142,7 @@ CPU in it, against 14 to 35 in the other five. Its logs were not kept, so that c
 
 | case | fix |
 | --- | --- |
-| A history held events that an override gave up, and its replica jumped to a checkpoint past the era's start. It would have served them. | Before anything is copied, its last block is compared with the peer's (`HistoryProof`). |
+| A history held events that an override gave up, and its replica jumped to a checkpoint past the era's start. It would have served them. | The blocks that it has are compared with the peer's before the jump (`HistoryCheck`). |
 | North paused for 70 ms just after a cut from South. West heard it again and ignored South's proposal, so attempts that had gone to South got no answer for 1.5 s. | West promises to any proposal. It had reported the primary lost, and safety never rested on that silence. |
 | A second override, from restored disks, used the first one's era again. | The two disks can't know, and 2,147 eras are too few to take from a clock or to draw. So `resume` notes each beside the venue file. |
 

@@ -54,6 +54,7 @@ The last two stay, since they cost a line each. The model has no failed writes, 
 | A write of the journal failed. | The witness is spoiled: the page cache may show bytes that the disk lacks. |
 | A copied folder, or two clusters on one machine. | The file is named after the folder's device and inode, and holds its path and the boot's ID. |
 | Another user plants a file. | The folder in `/dev/shm` must be this user's alone, or there is no witness. A life is also a random number that only the peers know. |
-| Files pile up. | Each start deletes those whose folders are gone. |
+| Files pile up. | They stay until a reboot. A folder that seems gone [may be in another container](bugs/containers-delete-each-others-witness.md). |
+| A peer knows of no life. | It has lost its own witness, so [the other may still confirm](bugs/ignorant-peer-voids-witness.md). |
 
 Two stale machines of one shard that return together can confirm each other. That is two old disks, which the design never survived.

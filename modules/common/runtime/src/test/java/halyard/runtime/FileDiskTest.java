@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.util.List;
@@ -17,6 +18,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDiskTest {
     private static final int BLOCK = Disk.BLOCK_SIZE;
+
+    @Test
+    void aLinkToAFolderIsAFolder(@TempDir Path folder) throws IOException {
+        Path target = Files.createDirectory(folder.resolve("target"));
+
+        new FileDisk(Files.createSymbolicLink(folder.resolve("link"), target))
+                .open("a")
+                .close();
+
+        assertThat(target.resolve("a")).exists();
+    }
 
     @Test
     void readsStopAtTheEndOfTheFile(@TempDir Path folder) {

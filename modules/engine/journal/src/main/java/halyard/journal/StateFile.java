@@ -5,6 +5,7 @@ import halyard.runtime.DiskFile;
 import halyard.runtime.FileIdentity;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ public final class StateFile {
     private static final int SEGMENT_SIZE_AT = 40;
     private static final int CHECKSUM_AT = 124;
 
+    private static final int SITES = 3;
+
     private static final int INCOMPLETE = 1;
     private static final int COPIED = 2;
     private static final int REPLACES_LOST = 4;
@@ -34,6 +37,7 @@ public final class StateFile {
     private final ReplicaIdentity identity;
     private final DiskFile file;
     private final ByteBuffer slot;
+    private final int[] orderCapacities = new int[SITES];
     private long writes;
     private int segmentSize;
     private int promised;
@@ -125,6 +129,16 @@ public final class StateFile {
     public void setDisputedPosition(long position) {
         disputedPosition = position;
         dirty = true;
+    }
+
+    /** How many resting orders a peer last had room for, or 0 if it has not said. */
+    public int orderCapacity(int site) {
+        return orderCapacities[site];
+    }
+
+    public void setOrderCapacity(int site, int orders) {
+        dirty |= orderCapacities[site] != orders;
+        orderCapacities[site] = orders;
     }
 
     /** See {@link Stamp}. */
@@ -233,6 +247,9 @@ public final class StateFile {
                 .putInt(syncedChecksum)
                 .putInt(promisedInOverride);
         slot.putLong(stamp.inode()).putLong(stamp.birthNs()).putLong(disputedPosition);
+        for (int orders : orderCapacities) {
+            slot.putInt(orders);
+        }
         slot.putInt(CHECKSUM_AT, checksum(slot));
         dirty = false;
         writing = true;
@@ -316,6 +333,7 @@ public final class StateFile {
         promisedInOverride = slot.getInt();
         stamp = new FileIdentity(slot.getLong(), slot.getLong());
         disputedPosition = slot.getLong();
+        Arrays.setAll(orderCapacities, site -> slot.getInt());
         dirty = false;
     }
 

@@ -131,6 +131,9 @@ public final class StoredJournal implements SegmentFiles {
         copied.setIncarnation(state.incarnation());
         copied.setSyncedAtLeast(syncedAtLeast, 0);
         copied.setDisputedPosition(state.disputedPosition());
+        if (state.hasDiverged()) {
+            copied.markDiverged();
+        }
         copied.stage();
         copied.write();
     }

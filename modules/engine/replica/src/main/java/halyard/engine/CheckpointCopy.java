@@ -219,6 +219,13 @@ final class CheckpointCopy extends HistoryCopy {
         }
     }
 
+    @Override
+    void onIdle() {
+        if (!super.isOver()) {
+            refuse("the copy has stalled");
+        }
+    }
+
     private void refuse(String why) {
         parts.loop().log("refuses the checkpoint from " + peer + ": " + why);
         parts.sequencer().passOver(peer);

@@ -62,8 +62,10 @@ abstract class PeerCall implements LinkHandler {
             heardNs = nowNs;
             usefulNs = nowNs;
         }
-        if (nowNs - heardNs > maxSilenceNs || nowNs - usefulNs > MAX_IDLE_NS) {
+        if (nowNs - heardNs > maxSilenceNs) {
             end();
+        } else if (nowNs - usefulNs > MAX_IDLE_NS) {
+            onIdle();
         } else if (link.isOpen() && !ended) {
             if (nowNs >= pingNs) {
                 pingNs = nowNs + PING_INTERVAL_NS;
@@ -74,6 +76,11 @@ abstract class PeerCall implements LinkHandler {
             }
             proceed(nowNs);
         }
+    }
+
+    /** Ends a call to a peer that is there, but has long sent nothing that was asked for. */
+    void onIdle() {
+        end();
     }
 
     /** Says that the wait is not the peer's fault. */

@@ -96,6 +96,18 @@ class RoomTest {
     }
 
     @Test
+    void itsLimitOutlastsARestartOfTheOthers() {
+        var shard = new TestShard(world, disks, List.of(TINY, TINY, TINY.withMaxOpenOrders(100)));
+        shard.loops.get(Site.WEST.ordinal()).kill();
+        shard.restart(Site.NORTH, disks.get(0), TINY);
+        shard.restart(Site.SOUTH, disks.get(1), TINY);
+        world.runFor(5_000 * MS);
+
+        assertThat(taken(shard.connect(shard.primary()), 200, i -> order(HOG, "h" + i)))
+                .isEqualTo(75);
+    }
+
+    @Test
     void aReplicaTooSmallForTheBooksRefusesToJoinAndLimitsNobody() {
         var shard = new TestShard(world, disks, TINY);
         ShardLink link = shard.connect(shard.primary());

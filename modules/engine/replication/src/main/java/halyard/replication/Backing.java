@@ -83,7 +83,8 @@ final class Backing {
                 continue;
             }
             if (peer.said.journalStart() > journal.knownFinal()) {
-                if (checkpointSource == null || doubtsAbout(peer) < doubtsAbout(checkpointSource) + (peer == lastSource ? 1 : 0)) {
+                if (checkpointSource == null
+                        || doubtsAbout(peer) < doubtsAbout(checkpointSource) + (peer == lastSource ? 1 : 0)) {
                     checkpointSource = peer;
                 }
             } else if (peer.said.knownFinal() > journal.knownFinal()) {

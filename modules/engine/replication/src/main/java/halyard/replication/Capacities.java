@@ -1,5 +1,6 @@
 package halyard.replication;
 
+import halyard.journal.StateFile;
 import halyard.orders.Site;
 import halyard.replication.sbe.StatusEncoder;
 import java.util.Arrays;
@@ -7,7 +8,8 @@ import java.util.Arrays;
 /** How much room each of the three replicas has, in memory and on disk. */
 public final class Capacities {
     private final Site site;
-    /** By site. A peer's is kept while it is away, since it will have to replay what it missed. */
+    private final StateFile state;
+    /** By site. A peer's is kept while it is away, also through a restart, since it will have to replay what it missed. */
     private final long[] orders = new long[Site.COUNT];
 
     private long openOrders;
@@ -15,9 +17,10 @@ public final class Capacities {
     private long cancelRoomBytes;
     private long cancelRoomOfTwoDisks;
 
-    Capacities(Site site) {
+    Capacities(Site site, StateFile state) {
         this.site = site;
-        Arrays.fill(orders, Long.MAX_VALUE);
+        this.state = state;
+        Arrays.setAll(orders, each -> state.orderCapacity(each) > 0 ? state.orderCapacity(each) : Long.MAX_VALUE);
     }
 
     /** How many resting orders this replica's memory can hold. */
@@ -78,6 +81,7 @@ public final class Capacities {
             }
             if (peer.isSound() || !isTooSmall(theirs, openOrders, own)) {
                 orders[peer.site.ordinal()] = theirs;
+                state.setOrderCapacity(peer.site.ordinal(), (int) Math.min(theirs, Integer.MAX_VALUE));
             }
             if (peer.isSound() && peer.heardNs >= sinceNs) {
                 second = Math.max(second, Math.min(most, peer.said.cancelRoomBytes()));

@@ -206,7 +206,7 @@ public final class Replication {
 
     /** Whether a peer is known not to have been left out by an operator. */
     public boolean isOfThisIncarnation(Site peer) {
-        return self.sharesIncarnationWith(peers[peers[0].site == peer ? 0 : 1]);
+        return self.sharesIncarnationWith(peerIn(peer));
     }
 
     /** Goes on from a peer's checkpoint, which is now on this disk or which the journal already reaches. */
@@ -235,7 +235,7 @@ public final class Replication {
             self.pinned = true;
             return null;
         }
-        Peer successor = to == null ? leadership.fittest(nowNs) : peers[peers[0].site == to ? 0 : 1];
+        Peer successor = to == null ? leadership.fittest(nowNs) : peerIn(to);
         if (successor == null || !leadership.couldLead(successor, nowNs)) {
             return (to == null ? "each peer" : to) + " is down, recovering or behind";
         }
@@ -324,9 +324,8 @@ public final class Replication {
             return;
         }
         links.work(nowNs);
-        if (self.waived != Standing.NO_SITE && !self.waiverUsed && nowNs >= waiverEndsNs) {
-            loop.log("may no longer go on without " + Site.at(self.waived) + ": the override was not used in time");
-            self.waived = Standing.NO_SITE;
+        if (self.waived != Standing.NO_SITE && !self.waiverUsed) {
+            reviewWaiver(Site.at(self.waived), nowNs);
         }
         self.disk.measureBesideSlowCandidate(peers);
         self.capacities.hear(peers, self.recovering, nowNs - timeouts.unansweredNs());
@@ -352,6 +351,19 @@ public final class Replication {
             caughtUp = Math.min(self.matched, journal.synced()) >= endAtRecovery;
         }
         judgeOwnState(nowNs);
+    }
+
+    private void reviewWaiver(Site missing, long nowNs) {
+        Peer peer = peerIn(missing);
+        boolean isBack = peer.heardWithin(nowNs, timeouts.takeoverNs()) && !peer.isIncomplete();
+        if (isBack || nowNs >= waiverEndsNs) {
+            loop.log("may no longer go on without " + missing + ": " + (isBack ? "it is back" : "the time is up"));
+            self.waived = Standing.NO_SITE;
+        }
+    }
+
+    private Peer peerIn(Site site) {
+        return peers[peers[0].site == site ? 0 : 1];
     }
 
     /** Of two that differ, one is sound, and may be the only one left. So that verdict must not be for good. */

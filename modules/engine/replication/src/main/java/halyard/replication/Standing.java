@@ -63,7 +63,7 @@ final class Standing {
         this.nonce = nonce;
         this.journal = journal;
         life = new Life(journal.witness(), nonce);
-        capacities = new Capacities(site);
+        capacities = new Capacities(site, journal.state());
         disk = new DiskPace(journal, timeouts);
         farBehindBytes = (journal.memory() - Disk.BLOCK_SIZE) / 4;
         // Large parcels let the disk read the next stretch while the last is being packed.

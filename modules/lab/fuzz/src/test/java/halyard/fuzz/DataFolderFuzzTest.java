@@ -70,12 +70,14 @@ class DataFolderFuzzTest {
             }
         }
 
-        var venue = new FuzzedVenue((site, disk) -> (site == Site.NORTH ? edited : FOLDERS.get(site.ordinal()))
-                .forEach((path, bytes) -> {
-                    try (DiskFile file = open(disk, path)) {
-                        file.write(0, ByteBuffer.wrap(bytes));
-                    }
-                }));
+        var venue = new FuzzedVenue((site, disk) -> {
+            (site == Site.NORTH ? edited : FOLDERS.get(site.ordinal())).forEach((path, bytes) -> {
+                try (DiskFile file = open(disk, path)) {
+                    file.write(0, ByteBuffer.wrap(bytes));
+                }
+            });
+            open(disk, "journal/moved").close(); // Or all three would be taken for old copies.
+        });
 
         for (int number = 1; number <= ORDERS; number += 23) {
             assertThat(venue.trader.trade(FuzzedVenue.resting(number))).isEqualTo(FIRST_POSITION + number - 1);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.shardprotocol.sbe.Phase;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Wrong books or events are not forgotten in a restart, and don't spread. */
@@ -79,6 +78,24 @@ final class DivergenceTest extends Scenario {
         network.heal();
         runUntilLogged(north, "history: repaired", 60 * SECOND);
         restartWith(west, FakeDisk::wipe);
+    }
+
+    @Test
+    void aLateBlockIsNotRepairedWhileThePeersDifferOnIt() {
+        trade(north, 150);
+        // After a start, the events so far are read from the files.
+        world.runFor(2 * SECOND);
+        venue.replicas.forEach(Scenario::restartProcess);
+        healAndSettle();
+        world.runFor(2 * SECOND);
+        Doctor.firstBlock(north.disk);
+        south.disk.flipBit("history/" + Doctor.lastEventsFile(south.disk), Doctor.FILE_HEADER + 16, 0);
+
+        runUntilLogged(south, "can't repair its history");
+
+        assertThat(timesLogged("history: repaired")).isZero();
+        Doctor.firstBlock(north.disk);
+        runUntilLogged(south, "history: repaired");
     }
 
     private void giveSouthAWrongState() {

@@ -13,7 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Makes stored files wrong but intact, as bad memory would have. Doing it twice undoes it. */
 final class Doctor {
-    private static final int FILE_HEADER = 128;
+    static final int FILE_HEADER = 128;
 
     private Doctor() {}
 
@@ -35,11 +35,21 @@ final class Doctor {
             for (int block = FILE_HEADER; block < bytes.capacity(); block += EventBlock.length(view, block)) {
                 last[0] = block;
             }
-            int time = last[0] + 16;
-            bytes.put(time, (byte) ~bytes.get(time));
-            bytes.putInt(last[0], checksum(bytes, last[0] + Integer.BYTES, bytes.capacity()));
+            changeTime(bytes, last[0]);
         });
         return last[0];
+    }
+
+    /** The same for the first block in the last file. */
+    static void firstBlock(FakeDisk disk) {
+        change(disk.folder("history"), lastEventsFile(disk), bytes -> changeTime(bytes, FILE_HEADER));
+    }
+
+    private static void changeTime(ByteBuffer bytes, int block) {
+        int time = block + 16;
+        bytes.put(time, (byte) ~bytes.get(time));
+        int end = block + EventBlock.length(new UnsafeBuffer(bytes), block);
+        bytes.putInt(block, checksum(bytes, block + Integer.BYTES, end));
     }
 
     static String lastEventsFile(FakeDisk disk) {

@@ -5,6 +5,7 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,19 @@ final class OverrideTest extends Scenario {
 
         assertNoAckFor(send(west, 1), 5 * SECOND);
         assertThat(journal(south).state().incarnation()).isZero();
+    }
+
+    @Test
+    void oneEndsWhenTheMissingSiteIsBack() {
+        cut(south, west);
+        resume();
+        north.startIfDown();
+        world.runFor(100 * MS);
+
+        network.heal();
+
+        assertThat(Era.of(trade(west, 1).epoch())).isZero();
+        assertThat(timesLogged("may no longer go on without north: it is back")).isEqualTo(2);
     }
 
     @Test

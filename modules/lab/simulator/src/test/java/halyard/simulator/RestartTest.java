@@ -215,20 +215,6 @@ final class RestartTest extends Scenario {
     }
 
     @Test
-    void aCheckpointThatTakesLongToWriteIsWaitedFor() {
-        west.kill();
-        trade(north, 600);
-        List.of(north, south).forEach(peer -> peer.loop().setWorkerLatency("checkpoints", 12 * SECOND, 12 * SECOND));
-        west.startIfDown();
-
-        world.runFor(40 * SECOND);
-
-        assertThat(timesLogged("copies a checkpoint")).isEqualTo(1);
-        List.of(north, south).forEach(peer -> peer.loop().setWorkerLatency(50_000, 500_000));
-        runUntilLogged(west, "jumps to position", 20 * SECOND);
-    }
-
-    @Test
     void twoEmptyDisksDoNotRecoverFromAPrimaryThatTheyDeposed() {
         network.setDelay(0, 2, MS, 0);
         network.setDelay(1, 2, MS, 0);

@@ -84,6 +84,9 @@ public final class Verifier {
             checkpoint = new Checkpoint(state.position(), state.historyOffset(), state.eventDigest());
             journalBytes = replay.end() - state.anchor().offset();
             incomplete = replay.journal.isIncomplete();
+            if (replay.journal.hasDiverged()) {
+                return Optional.of("its replica raised a divergence alarm");
+            }
             history.refresh();
             while (replay.isNextFinal(history.end()) && replay.next()) {
                 DirectBuffer made = replay.blocks();
