@@ -35,6 +35,8 @@ public final class Sockets {
     /** A socket's buffer is a queue in which nothing can be rejected. Left alone, it grows to seconds of orders. */
     private static final int CLIENT_RECEIVE_BYTES = 128 << 10;
 
+    /** Left alone, a socket holds megabytes, and a slow reader's progress doesn't show for many seconds. */
+    private static final int CLIENT_UNSENT_BYTES = 32 << 10;
     /** Ethernet's. A sender's buffer grows with the segments, so loopback's 64 KB let it hold seconds of text. */
     private static final int TEXT_SEGMENT_BYTES = 1460;
 
@@ -107,6 +109,7 @@ public final class Sockets {
         clientPorts.add(address);
         doorkeeper.listenForClients(address, channel -> {
             channel.config().setReceiveBufferSize(CLIENT_RECEIVE_BYTES);
+            Transport.limitUnsent(channel, CLIENT_UNSENT_BYTES);
             setUp.accept(channel);
         });
     }

@@ -60,6 +60,13 @@ enum Transport {
         }
     }
 
+    /** The socket then takes more whenever a little has left, and not only when a third of its buffer has. Only Linux can. */
+    static void limitUnsent(SocketChannel channel, int bytes) {
+        if (channel instanceof EpollSocketChannel epoll) {
+            epoll.config().setTcpNotSentLowAt(bytes);
+        }
+    }
+
     ServerSocketChannel newServerSocket() {
         return this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
