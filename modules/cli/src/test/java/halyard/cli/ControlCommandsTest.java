@@ -100,7 +100,8 @@ class ControlCommandsTest {
             assertThat(buy(client, "Acme", "d", 50, 220)).isEqualTo(Outcome.RESTED);
 
             run("instrument limits acme --max-price 10.5").succeeds();
-            run("instrument limits --all --renew").succeeds();
+            run("instrument limits acme I0001 --min-price 0.01").failsWith("not a multiple of 0.05");
+            assertThat(run("instrument show I0001").succeeds()).containsPattern("open +none +none +none");
             assertThat(run("instrument show acme").succeeds())
                     .containsPattern("Acme .* 0.05 +10 +open +500 +9.00 +10.50");
 

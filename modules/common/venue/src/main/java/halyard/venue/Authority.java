@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -65,7 +66,7 @@ public final class Authority {
             VenueFolder folder = VenueFolder.beside(venueFile);
             boolean isFirst = venue.credentials().isEmpty() && !Files.exists(folder.authorityKey());
             Authority authority = isFirst ? create(folder, venue.id()) : open(folder);
-            authority.issue(venue, members).forEach(edit::listCredentials);
+            authority.issue(venue, members, edit::listCredentials);
         });
     }
 
@@ -99,14 +100,20 @@ public final class Authority {
     /** Writes each member's file, and returns their digests by name in lower case. */
     Map<String, String> issue(Venue venue, List<String> members) {
         Map<String, String> digests = new HashMap<>();
+        issue(venue, members, digests::put);
+        return digests;
+    }
+
+    private void issue(Venue venue, List<String> members, BiConsumer<String, String> lister) {
+        Map<String, String> texts = new HashMap<>();
         for (String member : members) {
             List<Address> addresses = Credentials.addressesOf(venue, member);
             Identity made = certify(member, addresses);
-            VenueFolder.writeSecret(
-                    folder.credentialsOf(member), Credentials.heading(member, addresses) + "\n" + made.toPem());
-            digests.put(member.toLowerCase(Locale.ROOT), made.digest());
+            lister.accept(member.toLowerCase(Locale.ROOT), made.digest());
+            texts.put(member, Credentials.heading(member, addresses) + "\n" + made.toPem());
         }
-        return digests;
+        // Only now, so that credentials that can't be listed replace none that work.
+        texts.forEach((member, text) -> VenueFolder.writeSecret(folder.credentialsOf(member), text));
     }
 
     private static Authority open(VenueFolder folder) {

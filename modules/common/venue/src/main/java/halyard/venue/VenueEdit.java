@@ -15,13 +15,13 @@ import java.util.regex.Pattern;
 /** Changes digests in a venue file, and leaves the rest as its owner wrote it, comments included. */
 final class VenueEdit {
     private static final String LINE_START = "(?im)^[ \\t]*";
-    private static final Pattern CREDENTIALS = Pattern.compile(LINE_START + "\\[ *credentials *][^\\r\\n]*");
+    private static final Pattern CREDENTIALS = Pattern.compile(LINE_START + "\\[[ \\t]*credentials[ \\t]*][^\\r\\n]*");
     private static final Pattern ANY_TABLE = Pattern.compile(LINE_START + "\\[");
     private static final Pattern KEY_DIGESTS =
-            Pattern.compile(LINE_START + "key_digests *= *\\[(" + DigestList.TEXT + ")]");
+            Pattern.compile(LINE_START + "key_digests[ \\t]*=[ \\t]*\\[(" + DigestList.TEXT + ")]");
 
     private static final Pattern OPERATOR_DIGESTS =
-            Pattern.compile(LINE_START + "operator_key_digests *= *\\[(" + DigestList.TEXT + ")]");
+            Pattern.compile(LINE_START + "operator_key_digests[ \\t]*=[ \\t]*\\[(" + DigestList.TEXT + ")]");
 
     private final Path file;
     private final String newline;

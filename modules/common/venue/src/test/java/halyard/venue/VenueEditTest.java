@@ -1,6 +1,7 @@
 package halyard.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,5 +34,30 @@ class VenueEditTest {
 
         assertThat(files.read().firms().get(0).keyDigests()).isEmpty();
         assertThat(Files.readString(files.file)).contains("# desks\n", "# Ann [London], \"ab\"\n", "# Bob\n");
+    }
+
+    @Test
+    void tabsMayStandAroundTheEqualsSign() {
+        files.edit(text -> text.replace("key_digests = ", "key_digests\t=\t"));
+
+        AccessKeys.revoke(
+                files.file, "firm-1", files.read().firms().get(0).keyDigests().get(0));
+        AccessKeys.revoke(
+                files.file, "operator", files.read().operatorKeyDigests().get(0));
+
+        assertThat(files.read().firms().get(0).keyDigests()).isEmpty();
+        assertThat(files.read().operatorKeyDigests()).isEmpty();
+    }
+
+    @Test
+    void credentialsThatCannotBeListedReplaceNone() throws IOException {
+        Path own = files.folder.credentialsOf("operator");
+        String before = Files.readString(own);
+        files.edit(text -> text.replace("[credentials]", "[\"credentials\"]"));
+
+        assertThatThrownBy(() -> Authority.renew(files.file, List.of("operator", "operator-ann")))
+                .isInstanceOf(InvalidVenueException.class);
+
+        assertThat(own).hasContent(before);
     }
 }

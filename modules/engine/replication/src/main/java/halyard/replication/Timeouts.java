@@ -1,12 +1,27 @@
 package halyard.replication;
 
+import halyard.venue.Tuning;
+
 /** Every wait in replication, as a multiple of the takeover timeout. Safety depends on none of them. */
 public record Timeouts(long takeoverNs) {
     /** Stands for a silence that needs no more waiting. Safe to add to a time. */
     static final long FOREVER_NS = Long.MAX_VALUE / 4;
 
+    /**
+     * What others listen for comes no less often than under the default timeout. They judge it by their own, which is
+     * still the old one while a rolling restart raises it.
+     */
+    private long paceNs() {
+        return Math.min(takeoverNs, Tuning.DEFAULT.takeoverTimeoutNs());
+    }
+
     public long heartbeatNs() {
-        return takeoverNs / 6;
+        return paceNs() / 6;
+    }
+
+    /** Between the statuses that gateways get. */
+    public long statusNs() {
+        return paceNs() / 4;
     }
 
     /** A peer that reports this much silence will agree by the time that a request reaches it. */
@@ -69,7 +84,7 @@ public record Timeouts(long takeoverNs) {
 
     /** How long a sync may wait when finality doesn't need it. */
     long relaxedSyncNs() {
-        return takeoverNs / 12;
+        return paceNs() / 12;
     }
 
     /** How long a home site must be well before it gets its shard back. */

@@ -33,7 +33,7 @@ public final class FirmCommand {
 
         @Override
         final void run(Venue venue, VenueOperator operator, PrintWriter out) {
-            Firm firm = operator.firm(name);
+            Firm firm = beforeAnyChange(() -> operator.firm(name));
             operator.change(List.of(settingFor(firm.id())));
             show(List.of(firm), operator, out);
         }

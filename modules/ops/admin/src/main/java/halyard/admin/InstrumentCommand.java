@@ -10,6 +10,8 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -69,22 +71,38 @@ public final class InstrumentCommand {
         @Option(names = "--all", description = "Every instrument.")
         boolean all;
 
-        abstract Setting settingFor(Instrument instrument, VenueOperator operator);
+        /** It may be asked again, with later rules. */
+        abstract Setting settingFor(Instrument instrument, Rules rules);
 
         @Override
         final void run(Venue venue, VenueOperator operator, PrintWriter out) {
             if (all != symbols.isEmpty()) {
                 throw new ParameterException(spec.commandLine(), "give either symbols or --all");
             }
-            List<Instrument> chosen = all
-                    ? operator.instruments()
-                    : symbols.stream().map(operator::instrument).toList();
-            operator.change(
-                    chosen.stream().map(each -> settingFor(each, operator)).toList());
+            List<Instrument> named = beforeAnyChange(
+                    () -> symbols.stream().map(operator::instrument).toList());
+            // A value that doesn't suit an instrument should stop the command before any shard obeys.
+            var none = new Rules();
+            (all ? venue.instruments() : named).forEach(each -> settingFor(each, none));
             if (all) {
-                out.println("Instruments changed: " + chosen.size() + ".");
+                Set<Integer> changed = operator.changeAll(this::settingFor).stream()
+                        .map(Setting::subject)
+                        .collect(Collectors.toSet());
+                out.println("Instruments changed: " + changed.size() + ".");
+                long unlisted = venue.instruments().stream()
+                        .filter(each -> !changed.contains(each.id()))
+                        .count();
+                if (unlisted > 0) {
+                    out.println("Left out, since only the venue file has them: " + unlisted
+                            + ". They will be listed open.");
+                }
             } else {
-                show(chosen, operator, out);
+                for (Setting setting : operator.changeEach(named, this::settingFor)) {
+                    if (setting instanceof Setting.Listing listing) {
+                        out.println(listing.symbol() + " was only in the venue file, and is now listed.");
+                    }
+                }
+                show(named, operator, out);
             }
         }
     }
@@ -92,7 +110,7 @@ public final class InstrumentCommand {
     @Command(name = "halt", description = "Refuses every action, cancels too. Mass cancels still work.")
     static final class Halt extends Change {
         @Override
-        Setting settingFor(Instrument instrument, VenueOperator operator) {
+        Setting settingFor(Instrument instrument, Rules rules) {
             return new Setting.Trading(instrument.id(), TradingState.HALTED);
         }
     }
@@ -100,7 +118,7 @@ public final class InstrumentCommand {
     @Command(name = "cancel-only", description = "Refuses new orders and replaces.")
     static final class CancelOnly extends Change {
         @Override
-        Setting settingFor(Instrument instrument, VenueOperator operator) {
+        Setting settingFor(Instrument instrument, Rules rules) {
             return new Setting.Trading(instrument.id(), TradingState.CANCEL_ONLY);
         }
     }
@@ -108,7 +126,7 @@ public final class InstrumentCommand {
     @Command(name = "open", description = "Resumes trading after 'halt' or 'cancel-only'.")
     static final class Open extends Change {
         @Override
-        Setting settingFor(Instrument instrument, VenueOperator operator) {
+        Setting settingFor(Instrument instrument, Rules rules) {
             return new Setting.Trading(instrument.id(), TradingState.OPEN);
         }
     }
@@ -130,18 +148,13 @@ public final class InstrumentCommand {
         @Nullable
         String maxPrice;
 
-        @Option(
-                names = "--renew",
-                description = "Sets the present limits again, so that a band from 0.1.0 bounds trades.")
-        boolean renew;
-
         @Override
-        Setting settingFor(Instrument instrument, VenueOperator operator) {
-            if (maxQuantity == null && minPrice == null && maxPrice == null && !renew) {
+        Setting settingFor(Instrument instrument, Rules rules) {
+            if (maxQuantity == null && minPrice == null && maxPrice == null) {
                 throw new ParameterException(spec.commandLine(), "give --max-quantity, --min-price or --max-price");
             }
             int id = instrument.id();
-            Setting.Limits now = operator.rules(operator.shardOf(id)).limitsOf(id);
+            Setting.Limits now = rules.limitsOf(id);
             Setting.Limits widest = Setting.Limits.widest(id);
             return new Setting.Limits(
                     id,
@@ -174,28 +187,28 @@ public final class InstrumentCommand {
     private static void show(List<Instrument> instruments, VenueOperator operator, PrintWriter out) {
         var rows = new ArrayList<List<String>>();
         rows.add(List.of("symbol", "id", "shard", "tick", "lot", "state", "max-quantity", "min-price", "max-price"));
-        boolean anyOldBand = false;
         for (Instrument each : instruments) {
             int shard = operator.shardOf(each.id());
             Rules rules = operator.rules(shard);
             Setting.Limits limits = rules.limitsOf(each.id());
             Setting.Limits widest = Setting.Limits.widest(each.id());
-            anyOldBand |= limits.hasBand() && !limits.boundsTrades();
             rows.add(List.of(
                     each.symbol(),
                     String.valueOf(each.id()),
                     String.valueOf(shard),
                     each.tick().toString(),
                     each.lot().toString(),
-                    rules.stateOf(each.id()).name().toLowerCase(Locale.ROOT).replace('_', '-'),
+                    operator.isUnlisted(each)
+                            ? "unlisted"
+                            : rules.stateOf(each.id())
+                                    .name()
+                                    .toLowerCase(Locale.ROOT)
+                                    .replace('_', '-'),
                     format(each.lot(), limits.maxQuantity(), widest.maxQuantity()),
                     format(each.tick(), limits.minPrice(), widest.minPrice()),
                     format(each.tick(), limits.maxPrice(), widest.maxPrice())));
         }
         RulesCommand.print(out, rows);
-        if (anyOldBand) {
-            out.println("A band that 0.1.0 set doesn't bound trades yet. Run: halyard instrument limits --all --renew");
-        }
     }
 
     private static String format(Step step, long count, long widest) {

@@ -13,10 +13,13 @@ import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
+import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.QueryFailedDecoder;
+import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
@@ -30,6 +33,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
@@ -134,10 +138,21 @@ public final class ReplicaLink implements AutoCloseable {
                         .encodedLength());
     }
 
-    /** Null if the replica doesn't answer. */
+    /** A position that covers all that was acked before the call, unless the replica can't have a peer confirm one. */
+    public static OptionalLong freshPosition(Venue venue, Security security, int shard, Site site) {
+        try (ReplicaLink link = new ReplicaLink(venue, security, shard, site)) {
+            link.greet(venue, shard, site);
+            return OptionalLong.of(link.awaitFresh());
+        } catch (IOException e) {
+            return OptionalLong.empty();
+        }
+    }
+
+    /** With every change that was final before the call. Null if the replica doesn't answer, or can't be sure of that. */
     public static @Nullable Rules rules(Venue venue, int shard, Site site) {
         try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
             link.greet(venue, shard, site);
+            link.awaitFresh();
             link.send(new QueryRulesEncoder()
                     .wrapAndApplyHeader(link.out, 0, link.header)
                     .encodedLength());
@@ -182,6 +197,16 @@ public final class ReplicaLink implements AutoCloseable {
         return ReplicaState.decode(site, receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT));
     }
 
+    private long awaitFresh() throws IOException {
+        send(new QueryFreshEncoder()
+                .wrapAndApplyHeader(out, 0, header)
+                .request(0)
+                .encodedLength());
+        return new FreshDecoder()
+                .wrapAndApplyHeader(receive(FreshDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())
+                .position();
+    }
+
     private void send(int bodyLength) {
         connection.send(out, MessageHeaderEncoder.ENCODED_LENGTH + bodyLength);
     }
@@ -197,6 +222,9 @@ public final class ReplicaLink implements AutoCloseable {
             MessageHeaderDecoder received = new MessageHeaderDecoder().wrap(frame, 0);
             if (received.templateId() == templateId) {
                 return frame;
+            }
+            if (received.templateId() == QueryFailedDecoder.TEMPLATE_ID) {
+                throw new IOException("it can't answer now");
             }
             if (received.templateId() == RefusalDecoder.TEMPLATE_ID) {
                 throw new IOException("refused: " + ReplicaFrames.reasonOfRefusal(frame, received));

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,6 +25,15 @@ abstract class RulesCommand implements Runnable {
     public final void run() {
         Venue venue = source.read();
         run(venue, new VenueOperator(venue), spec.commandLine().getOut());
+    }
+
+    /** Looks up what a change is about. If that fails, no shard has been changed, not even those in reach. */
+    static <T> T beforeAnyChange(Supplier<T> lookup) {
+        try {
+            return lookup.get();
+        } catch (ClusterException e) {
+            throw new ClusterException(e.getMessage() + "; nothing was changed");
+        }
     }
 
     /** Reads an option's text, and names the option if that fails. */

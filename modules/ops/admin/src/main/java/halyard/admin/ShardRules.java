@@ -5,11 +5,14 @@ import halyard.monitor.ShardState;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Site;
+import halyard.venue.Seed;
 import halyard.venue.Venue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Reads and changes one shard's rules at its primary, and waits out a takeover. Failures are {@link ClusterException}s. */
@@ -19,29 +22,45 @@ record ShardRules(Venue venue, int shard) {
     private static final Duration SWEEP_LIMIT = Duration.ofMinutes(30);
     private static final int SETTINGS_A_COMMAND = 4096;
 
+    /** They have every change that was final before the call. Throws if the venue file contradicts them. */
     Rules read() {
-        Optional<Rules> rules = Wait.poll(
-                PRIMARY_LIMIT,
-                () -> Optional.ofNullable(state().primary()).map(site -> ReplicaLink.rules(venue, shard, site)),
-                Optional::isPresent);
-        return rules.orElseThrow(() -> new ClusterException("there is no primary to ask; " + state()));
+        Rules rules = Wait.poll(
+                        PRIMARY_LIMIT,
+                        () -> Optional.ofNullable(state().primary()).map(site -> ReplicaLink.rules(venue, shard, site)),
+                        Optional::isPresent)
+                .orElseThrow(() -> new ClusterException("there is no primary to ask; " + state()));
+        new Seed(venue).requireAgreesWith(rules.definitions());
+        return rules;
     }
 
-    /** Returns once the settings are final. They are sent again after a takeover, which does no harm. */
-    void change(List<Setting> settings) {
-        for (int from = 0; from < settings.size(); from += SETTINGS_A_COMMAND) {
-            List<Setting> some = settings.subList(from, Math.min(settings.size(), from + SETTINGS_A_COMMAND));
-            ReplicaLink.Answer answer = Wait.poll(PRIMARY_LIMIT, () -> tryToChange(some), ReplicaLink.Answer::accepted);
-            if (!answer.accepted()) {
-                throw new ClusterException("shard " + shard + " did not confirm the change: " + answer.message());
-            }
+    /**
+     * Returns the settings that a plan makes of the present rules, once they are final. It reads and plans again after a
+     * takeover, or if another command came between.
+     */
+    List<Setting> change(Function<Rules, List<Setting>> plan) {
+        var settings = new ArrayList<Setting>();
+        ReplicaLink.Answer answer = Wait.poll(
+                PRIMARY_LIMIT,
+                () -> {
+                    Rules rules = read();
+                    settings.clear();
+                    settings.addAll(plan.apply(rules));
+                    return tryToChange(settings, rules);
+                },
+                ReplicaLink.Answer::accepted);
+        if (!answer.accepted()) {
+            throw new ClusterException("shard " + shard + " did not confirm the change: " + answer.message());
         }
+        if (settings.stream().anyMatch(Setting::isForGateways)) {
+            awaitBackups();
+        }
+        return settings;
     }
 
     /** Cancels the Day orders that rest now, and returns once they are gone. An end that is under way finishes first. */
     Setting.DayEnd endDay() {
         Setting.DayEnd next = awaitDayEnd(0).next();
-        change(List.of(next));
+        change(rules -> List.of(next));
         return awaitDayEnd(next.day());
     }
 
@@ -55,7 +74,7 @@ record ShardRules(Venue venue, int shard) {
     }
 
     /** Gives the backups a moment to match what the primary has, since gateways learn of changes from them. */
-    void awaitBackups() {
+    private void awaitBackups() {
         long position = state().position();
         Wait.until(
                 SPREAD_LIMIT,
@@ -63,12 +82,19 @@ record ShardRules(Venue venue, int shard) {
                         .allMatch(replica -> !replica.serves() || replica.position() >= position));
     }
 
-    private ReplicaLink.Answer tryToChange(List<Setting> settings) {
-        ShardState state = state();
-        Site primary = state.primary();
-        return primary == null
-                ? new ReplicaLink.Answer(false, state.toString())
-                : ReplicaLink.changeRules(venue, shard, primary, settings);
+    private ReplicaLink.Answer tryToChange(List<Setting> settings, Rules read) {
+        var answer = new ReplicaLink.Answer(true, "");
+        for (int from = 0; from < settings.size() && answer.accepted(); from += SETTINGS_A_COMMAND) {
+            List<Setting> some = settings.subList(from, Math.min(settings.size(), from + SETTINGS_A_COMMAND));
+            ShardState state = state();
+            Site primary = state.primary();
+            if (primary == null) {
+                return new ReplicaLink.Answer(false, state.toString());
+            }
+            answer = ReplicaLink.changeRules(venue, shard, primary, some);
+            some.forEach(read::apply);
+        }
+        return answer;
     }
 
     private ShardState state() {

@@ -15,14 +15,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,9 +28,6 @@ import java.util.stream.Stream;
 
 /** Reads and changes the rules of a running venue, on all its shards at once. Failures are {@link ClusterException}s. */
 public final class VenueOperator {
-    /** How often a listing may lose its ID to another that is made at the same moment. */
-    private static final int LISTING_TRIES = 8;
-
     private final Venue venue;
     private final Map<Integer, Rules> rulesByShard = new ConcurrentHashMap<>();
 
@@ -45,14 +40,16 @@ public final class VenueOperator {
         Rules known = rulesByShard.get(shard);
         if (known == null) {
             known = new ShardRules(venue, shard).read();
-            new Seed(venue).requireAgreesWith(known.definitions());
             rulesByShard.put(shard, known);
         }
         return known;
     }
 
     public List<Rules> allRules() {
-        onShards(shards(), this::rules);
+        TreeMap<Integer, String> failures = ShardJobs.run(shards(), this::rules);
+        if (!failures.isEmpty()) {
+            throw new ClusterException(failures.firstEntry().getValue());
+        }
         return shards().stream().map(this::rules).toList();
     }
 
@@ -81,35 +78,66 @@ public final class VenueOperator {
         return List.copyOf(byId.values());
     }
 
-    /** In any letter case. */
+    /** In any letter case. One that the file has needs no shard in reach: reading its rules holds the file against them. */
     public Instrument instrument(String symbol) {
         return find(symbol).orElseThrow(() -> new ClusterException("no instrument is listed as " + symbol));
     }
 
-    public Firm firm(String name) {
-        Predicate<Firm> named = firm -> firm.name().equalsIgnoreCase(name);
-        return venue.firms().stream()
-                .filter(named)
-                .findFirst()
-                .or(() -> firms().stream().filter(named).findFirst())
-                .orElseThrow(() -> new ClusterException("the venue has no firm named " + name));
+    /** Whether only the venue file has it, though its shard has been seeded. Then no gateway's file has had it yet. */
+    boolean isUnlisted(Instrument instrument) {
+        return isUnlisted(instrument, rules(shardOf(instrument.id())));
     }
 
-    /** Lists an instrument, or returns it if it is already listed on just these terms. */
+    /** In any letter case, unless that leaves a choice. */
+    public Firm firm(String name) {
+        Predicate<Firm> exact = firm -> firm.name().equals(name);
+        return venue.firms().stream().filter(exact).findAny().orElseGet(() -> {
+            List<Firm> alike = firms().stream()
+                    .filter(firm -> firm.name().equalsIgnoreCase(name))
+                    .toList();
+            if (alike.size() == 1) {
+                return alike.get(0);
+            }
+            return alike.stream()
+                    .filter(exact)
+                    .findAny()
+                    .orElseThrow(() -> new ClusterException("the venue has no firm named " + name
+                            + alike.stream()
+                                    .map(firm -> "; it has " + firm.name())
+                                    .collect(Collectors.joining())));
+        });
+    }
+
+    /** Lists an instrument, or returns it if it is already listed on just these terms. It keeps an ID that the file gives it. */
     public Instrument list(String symbol, Step tick, Step lot) {
-        int shard = homeOf(symbol);
-        for (int tries = 0; tries < LISTING_TRIES && find(symbol).isEmpty(); tries++) {
-            change(List.of(new Setting.Listing(freeId(shard), symbol, tick.toString(), lot.toString())));
+        Optional<Instrument> known = find(symbol);
+        if (known.isEmpty()) {
+            int home = homeOf(symbol);
+            change(
+                    List.of(home),
+                    (shard, rules) -> rules.definitions().listingOf(symbol) != null
+                            ? List.of()
+                            : List.of(new Instrument(freeId(home, rules), symbol, tick, lot).toListing()));
         }
         Instrument listed = instrument(symbol);
+        Rules rules = rules(shardOf(listed.id()));
+        boolean onlyInFile = rules.definitions().listingOf(listed.id()) == null;
         if (!listed.equals(new Instrument(listed.id(), symbol, tick, lot))) {
-            throw new ClusterException(
-                    listed.symbol() + " is listed already, with tick " + listed.tick() + " and lot " + listed.lot());
+            throw new ClusterException(listed.symbol() + (onlyInFile ? " is in the venue file" : " is listed")
+                    + " already, with tick " + listed.tick() + " and lot " + listed.lot());
+        }
+        if (onlyInFile && !rules.definitions().isSeeded()) {
+            throw new ClusterException(symbol + " is in the venue file, and is listed once a gateway starts on that");
+        }
+        if (onlyInFile) {
+            change(
+                    List.of(shardOf(listed.id())),
+                    (shard, now) -> listingIfDue(listed, now).toList());
         }
         return listed;
     }
 
-    /** Returns once every shard concerned has made the settings final. One shard's failure doesn't stop the others. */
+    /** Returns once every shard concerned has made the settings final. */
     public void change(List<Setting> settings) {
         var byShard = new TreeMap<Integer, List<Setting>>();
         for (Setting setting : settings) {
@@ -117,45 +145,72 @@ public final class VenueOperator {
                 byShard.computeIfAbsent(shard, first -> new ArrayList<>()).add(setting);
             }
         }
-        onShards(byShard.keySet(), shard -> {
-            rules(shard); // The settings' IDs may be the file's, so it must agree with this shard.
-            rulesByShard.remove(shard);
-            var rules = new ShardRules(venue, shard);
-            rules.change(Objects.requireNonNull(byShard.get(shard)));
-            if (settings.stream().anyMatch(Setting::isForGateways)) {
-                rules.awaitBackups();
-            }
-        });
+        change(byShard.keySet(), (shard, rules) -> byShard.getOrDefault(shard, List.of()));
     }
 
-    /** Ends the day on some shards, all at once. {@code onEnded} hears of each on a thread of its own. */
-    void endDay(Collection<Integer> shards, BiConsumer<Integer, Setting.DayEnd> onEnded) {
-        var ended = ConcurrentHashMap.<Integer>newKeySet();
-        List<String> failures = failuresOn(shards, shard -> {
-            rules(shard); // A venue file that contradicts the journal may be another venue's.
-            onEnded.accept(shard, new ShardRules(venue, shard).endDay());
-            ended.add(shard);
+    /** Gives instruments one setting each, and first lists any that only the file has. Returns all that was journaled. */
+    List<Setting> changeEach(List<Instrument> instruments, BiFunction<Instrument, Rules, Setting> settingFor) {
+        Map<Integer, List<Instrument>> byShard =
+                instruments.stream().distinct().collect(Collectors.groupingBy(each -> shardOf(each.id())));
+        return change(
+                byShard.keySet(),
+                (shard, rules) -> byShard.getOrDefault(shard, List.of()).stream()
+                        .flatMap(each ->
+                                Stream.concat(listingIfDue(each, rules), Stream.of(settingFor.apply(each, rules))))
+                        .toList());
+    }
+
+    /** Gives every instrument one setting, but for those that only the file has. Returns the settings. */
+    List<Setting> changeAll(BiFunction<Instrument, Rules, Setting> settingFor) {
+        return change(
+                shards(),
+                (shard, rules) -> instrumentsOf(shard, rules)
+                        .filter(each -> !isUnlisted(each, rules))
+                        .map(each -> settingFor.apply(each, rules))
+                        .toList());
+    }
+
+    /** Ends the day on some shards, all at once. {@code onEnded} hears of each on a thread of its own. Returns the failures. */
+    TreeMap<Integer, String> endDay(Collection<Integer> shards, BiConsumer<Integer, Setting.DayEnd> onEnded) {
+        return ShardJobs.run(shards, shard -> onEnded.accept(shard, new ShardRules(venue, shard).endDay()));
+    }
+
+    /** Each shard is read and changed by itself, so that those in reach obey at once. */
+    private List<Setting> change(Collection<Integer> shards, BiFunction<Integer, Rules, List<Setting>> plan) {
+        var journaled = new ConcurrentLinkedQueue<Setting>();
+        TreeMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
+            journaled.addAll(new ShardRules(venue, shard).change(rules -> plan.apply(shard, rules)));
+            rulesByShard.remove(shard);
         });
         if (!failures.isEmpty()) {
-            String left = shards.stream()
-                    .filter(shard -> !ended.contains(shard))
-                    .map(shard -> " --shard " + shard)
-                    .collect(Collectors.joining());
-            throw new ClusterException(failures.get(0) + "; to finish, run: halyard end-of-day" + left);
+            String others = failures.size() < shards.size() ? ", and the others obey" : "";
+            String extent = " (%d of %d shards failed%s; the command is safe to run again)"
+                    .formatted(failures.size(), shards.size(), others);
+            throw new ClusterException(failures.firstEntry().getValue() + (shards.size() == 1 ? "" : extent));
         }
+        return List.copyOf(journaled);
+    }
+
+    private Stream<Setting> listingIfDue(Instrument instrument, Rules rules) {
+        if (!isUnlisted(instrument, rules)) {
+            return Stream.empty();
+        }
+        allRules(); // Another shard may have the symbol.
+        return Stream.of(instrument.toListing());
+    }
+
+    /** Before the first seed, the file is all that there is. */
+    private static boolean isUnlisted(Instrument instrument, Rules rules) {
+        return rules.definitions().isSeeded() && rules.definitions().listingOf(instrument.id()) == null;
     }
 
     private Optional<Instrument> find(String symbol) {
         Predicate<Instrument> named = instrument -> instrument.symbol().equalsIgnoreCase(symbol);
-        // The likely shard goes first, so that another that is down is no obstacle.
-        int likely = venue.instruments().stream()
-                .filter(named)
-                .map(instrument -> shardOf(instrument.id()))
-                .findFirst()
-                .orElse(homeOf(symbol));
-        return instrumentsOf(likely)
+        // The likely places go first, so that a shard that is down is no obstacle.
+        return venue.instruments().stream()
                 .filter(named)
                 .findFirst()
+                .or(() -> instrumentsOf(homeOf(symbol)).filter(named).findFirst())
                 .or(() -> instruments().stream().filter(named).findFirst());
     }
 
@@ -164,46 +219,28 @@ public final class VenueOperator {
         return Math.floorMod(symbol.toUpperCase(Locale.ROOT).hashCode(), venue.shardCount());
     }
 
-    private int freeId(int shard) {
-        int last = Stream.concat(venue.instruments().stream(), instrumentsOf(shard))
+    /** It passes over IDs that an earlier release gave a halt or limits, and never listed. */
+    private int freeId(int shard, Rules rules) {
+        int last = Stream.concat(venue.instruments().stream(), instrumentsOf(shard, rules))
                 .mapToInt(Instrument::id)
                 .max()
                 .orElse(0);
-        return last + 1 + Math.floorMod(shard - last, venue.shardCount());
+        int id = last + 1 + Math.floorMod(shard - last, venue.shardCount());
+        while (rules.restricts(id)) {
+            id += venue.shardCount();
+        }
+        return id;
     }
 
     private Stream<Instrument> instrumentsOf(int shard) {
-        return new Seed(venue).instrumentsWith(rules(shard).definitions(), shard).stream();
+        return instrumentsOf(shard, rules(shard));
+    }
+
+    private Stream<Instrument> instrumentsOf(int shard, Rules rules) {
+        return new Seed(venue).instrumentsWith(rules.definitions(), shard).stream();
     }
 
     List<Integer> shards() {
         return IntStream.range(0, venue.shardCount()).boxed().toList();
-    }
-
-    private static void onShards(Collection<Integer> shards, Consumer<Integer> job) {
-        List<String> failures = failuresOn(shards, job);
-        if (!failures.isEmpty()) {
-            String extent = shards.size() == 1
-                    ? ""
-                    : " (" + failures.size() + " of " + shards.size()
-                            + " shards failed; the command is safe to run again)";
-            throw new ClusterException(failures.get(0) + extent);
-        }
-    }
-
-    private static List<String> failuresOn(Collection<Integer> shards, Consumer<Integer> job) {
-        List<CompletableFuture<Void>> jobs = shards.stream()
-                .map(shard -> CompletableFuture.runAsync(
-                        () -> job.accept(shard), task -> new Thread(task, "operator").start()))
-                .toList();
-        var failures = new ArrayList<String>();
-        for (CompletableFuture<Void> each : jobs) {
-            try {
-                each.join();
-            } catch (CompletionException e) {
-                failures.add(Objects.requireNonNullElse(e.getCause(), e).getMessage());
-            }
-        }
-        return failures;
     }
 }

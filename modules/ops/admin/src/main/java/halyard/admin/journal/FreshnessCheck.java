@@ -10,6 +10,7 @@ import halyard.inspect.Replicas;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.Era;
+import halyard.runtime.Security;
 import halyard.venue.EngineNode;
 import halyard.venue.Venue;
 import halyard.venue.VenueFile;
@@ -18,25 +19,28 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what can tell that a folder is stale: the venue file, the running replicas, and the folders beside it. */
 final class FreshnessCheck {
     private final @Nullable Venue venue;
     private final List<Replica> folders;
-    private final List<ShardState> running;
+    private final Map<Integer, List<Word>> wordsByShard;
 
     /** Asks the replicas now, so a folder is current if it has all that was acked before this. */
     FreshnessCheck(@Nullable Path venueFile, Replicas given, Consumer<String> notes) {
         folders = new ArrayList<>(given.all());
         if (venueFile == null) {
             venue = null;
-            running = List.of();
+            wordsByShard = Map.of();
         } else {
             venue = VenueFile.read(venueFile);
-            running = ask(venue, notes);
+            wordsByShard = ask(venue, notes);
             addFoldersBeside(venueFile, venue);
         }
     }
@@ -49,12 +53,7 @@ final class FreshnessCheck {
                     replica + " is stale in " + replica.folder() + ": the venue file no longer gives that shard to "
                             + former.name());
         }
-        List<Word> words = running.stream()
-                .filter(shard -> shard.id() == replica.shard())
-                .flatMap(shard -> shard.replicas().stream())
-                .filter(state -> state.serves() || state.phase() == ReplicaState.Standing.SEEKING)
-                .map(state -> new Word(state.site(), Era.of(state.epoch()), state.position(), state.serves()))
-                .toList();
+        List<Word> words = wordsByShard.getOrDefault(replica.shard(), List.of());
         List<Replica> others = folders.stream()
                 .filter(other ->
                         other.shard() == replica.shard() && !placeOf(other).equals(placeOf(replica)))
@@ -90,13 +89,30 @@ final class FreshnessCheck {
         }
     }
 
-    private static List<ShardState> ask(Venue venue, Consumer<String> notes) {
+    private static Map<Integer, List<Word>> ask(Venue venue, Consumer<String> notes) {
         try {
-            return ReplicaLink.probeAll(venue, venue.credentials().ofAnyMember());
+            Security security = venue.credentials().ofAnyMember();
+            return ReplicaLink.probeAll(venue, security).parallelStream()
+                    .collect(Collectors.toMap(ShardState::id, shard -> wordsOf(shard, venue, security)));
         } catch (IllegalArgumentException noCredentials) {
             notes.accept("The running replicas can't be asked how far they are: " + noCredentials.getMessage());
-            return List.of();
+            return Map.of();
         }
+    }
+
+    /** A replica that hears its primary may still lag far behind it, so one of them must have a peer confirm a position. */
+    private static List<Word> wordsOf(ShardState shard, Venue venue, Security security) {
+        List<Word> words = new ArrayList<>();
+        for (ReplicaState state : shard.replicas()) {
+            OptionalLong fresh = state.serves() && words.stream().noneMatch(Word::isFresh)
+                    ? ReplicaLink.freshPosition(venue, security, shard.id(), state.site())
+                    : OptionalLong.empty();
+            if (state.serves() || state.phase() == ReplicaState.Standing.SEEKING) {
+                words.add(new Word(
+                        state.site(), Era.of(state.epoch()), fresh.orElse(state.position()), fresh.isPresent()));
+            }
+        }
+        return words;
     }
 
     private static Path placeOf(Replica replica) {

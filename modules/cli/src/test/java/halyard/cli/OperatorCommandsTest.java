@@ -1,0 +1,146 @@
+package halyard.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.admin.ReplicaLink;
+import halyard.admin.Wait;
+import halyard.orders.Site;
+import halyard.testbed.ClusterFolder;
+import halyard.testbed.ClusterPlan;
+import halyard.venue.Venue;
+import halyard.venue.VenueFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's command acts on what it names, and says truly what it did. Real processes. */
+@Timeout(120)
+@SuppressWarnings("NullAway.Init") // JUnit sets the field.
+class OperatorCommandsTest {
+    private static final String NEWCO = "\n[[instrument]]\nid = 2401\nsymbol = \"NEWCO\"\n";
+
+    @TempDir
+    static Path folder;
+
+    /** The long timeout keeps a replica that is cut off from knowing it, as if it only lagged. */
+    @BeforeAll
+    static void start() throws IOException {
+        ClusterFolder.openOrCreate(folder, new ClusterPlan(2, null, null, null).onFreePorts());
+        Files.writeString(
+                venueFile(),
+                Files.readString(venueFile())
+                        .replaceFirst("warm_up_seconds = .*", "warm_up_seconds = 0")
+                        .replaceFirst("takeover_timeout_ms = .*", "takeover_timeout_ms = 4000")
+                        .replace("\"firm-7\"", "\"acme\"")
+                        .replace("\"firm-8\"", "\"ACME\""));
+        Run.of("up", "--dir", folder).succeeds();
+    }
+
+    @AfterAll
+    static void stop() {
+        Run.of("down", "--dir", folder);
+    }
+
+    @Test
+    void aFirmIsFoundByItsExactNameFirst() {
+        run("firm block ACME", venueFile()).succeeds();
+        run("firm block Acme", venueFile()).failsWith("it has acme; it has ACME; nothing was changed");
+
+        assertThat(run("firm show", venueFile()).succeeds())
+                .containsPattern("acme .* open")
+                .containsPattern("ACME .* blocked");
+    }
+
+    @Test
+    void theShardsInReachObeyThoughAnotherIsDown() throws IOException {
+        Path file = copyOfVenueFile("shard 1 down.toml", OperatorCommandsTest::withShardOneOutOfReach);
+
+        run("instrument halt --all", file).failsWith("1 of 2 shards failed, and the others obey");
+        run("instrument cancel-only I0003 I0004", file).failsWith("1 of 2 shards failed, and the others obey");
+        run("end-of-day", file).failsWith("run: halyard end-of-day --venue '" + file + "' --shard 1");
+
+        assertThat(run("instrument show I0001 I0003", venueFile()).succeeds())
+                .containsPattern("I0001 .* halted")
+                .containsPattern("I0003 .* cancel-only");
+    }
+
+    @Test
+    void anInstrumentThatOnlyTheFileHasGetsNoSettingUnlessItIsListed() throws IOException {
+        Path file = copyOfVenueFile(
+                "draft.toml",
+                text -> text + NEWCO + NEWCO.replace("2401", "2402").replace("CO", "ER"));
+
+        assertThat(run("instrument cancel-only --all", file).succeeds())
+                .contains("Instruments changed: 2400.", "only the venue file has them: 2.");
+        assertThat(run("instrument show NEWCO", file).succeeds()).containsPattern("NEWCO .* unlisted");
+        run("instrument halt NEWCO", file).succeeds();
+        run("instrument list NEWER --tick 1 --lot 1", file).succeeds();
+
+        assertThat(run("instrument show NEWCO NEWER", venueFile()).succeeds())
+                .containsPattern("NEWCO +2401 .* halted")
+                .containsPattern("NEWER +2402 .* open");
+    }
+
+    @Test
+    void aReplicaThatLagsWithoutKnowingItGivesNoRulesAndDoesNotPassForCurrent() throws IOException {
+        Venue venue = VenueFile.read(venueFile());
+        Path onlyWest = copyOfVenueFile(
+                "west.toml", text -> outOfReach(outOfReach(text, venue, Site.NORTH), venue, Site.SOUTH));
+        Run.of("fault", "isolate", "west", "--dir", folder).succeeds();
+        try {
+            run("instrument limits I0005 --max-quantity 10", venueFile()).succeeds();
+
+            Run export =
+                    JournalCommandTest.journal("controls", folder.resolve("data/west-engine"), "--venue", onlyWest);
+            assertThat(export.status()).as(export.err()).isEqualTo(4);
+            assertThat(ReplicaLink.rules(venue, 0, Site.WEST)).isNull();
+        } finally {
+            Run.of("fault", "heal", "--dir", folder).succeeds();
+        }
+        assertThat(Wait.until(Duration.ofSeconds(60), () -> ReplicaLink.rules(venue, 0, Site.WEST) != null))
+                .isTrue();
+    }
+
+    private static String outOfReach(String text, Venue venue, Site site) {
+        return text.replace(
+                "address = \"" + venue.replicaAddress(0, site) + "\"",
+                "address = \"" + unusedAddress(venue, site) + "\"");
+    }
+
+    private static String withShardOneOutOfReach(String text) {
+        Venue venue = VenueFile.read(venueFile());
+        var changed = new StringBuilder(text.replace("shards = [0, 1]", "shards = [0]"));
+        for (Site site : Site.values()) {
+            changed.append("\n[[engine]]\nname = \"%s-2\"\nsite = \"%s\"\naddress = \"%s\"\nshards = [1]\n"
+                    .formatted(site, site, unusedAddress(venue, site)));
+        }
+        return changed.toString();
+    }
+
+    /** The replica's own port, on a loopback address where it doesn't listen. */
+    private static String unusedAddress(Venue venue, Site site) {
+        return "127.0.0.2:" + venue.replicaAddress(0, site).port();
+    }
+
+    private static Path copyOfVenueFile(String name, UnaryOperator<String> change) throws IOException {
+        String withoutRoutes = Files.readString(venueFile()).replaceAll("(?m)^\\[routes\\.[^\\[]*", "");
+        return Files.writeString(folder.resolve(name), change.apply(withoutRoutes));
+    }
+
+    private static Path venueFile() {
+        return folder.resolve("venue.toml");
+    }
+
+    private static Run run(String words, Path file) {
+        return Run.of(Stream.concat(Stream.of(words.split(" ")), Stream.of("--venue", file))
+                .toArray());
+    }
+}
