@@ -114,6 +114,10 @@
   <sbe:message name="ChangeRules" id="17" description="An operator asks the primary to journal settings. Answered by CommandResult, once they are final.">
     <data name="settings" id="1" type="Bytes" description="Setting.encode"/>
   </sbe:message>
+  <sbe:message name="ChangeRulesIf" id="90" description="A ChangeRules that is refused if the rules have changed since the operator read them.">
+    <field name="rulesHash" id="1" type="int64" description="Rules.operatorHash, of what was read."/>
+    <data name="settings" id="2" type="Bytes" description="Setting.encode"/>
+  </sbe:message>
   <sbe:message name="QueryRules" id="18" description="Answered by ShardRules with all of an operator's settings, or by QueryFailed.">
   </sbe:message>
   <sbe:message name="Filter" id="19" description="From now until Unfollow, this link's Events and HistoryPages are excerpts with only the groups of its topics. Answered by Filtered.">

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -142,5 +144,19 @@ class OperatorCommandsTest {
     private static Run run(String words, Path file) {
         return Run.of(Stream.concat(Stream.of(words.split(" ")), Stream.of("--venue", file))
                 .toArray());
+    }
+
+    @Test
+    void limitsThatAreSetAtTheSameMomentAllHold() {
+        for (String symbol : List.of("I0011", "I0012", "I0013", "I0014")) {
+            List<CompletableFuture<Run>> runs = Stream.of("--max-quantity 10", "--min-price 90", "--max-price 110")
+                    .map(limit -> CompletableFuture.supplyAsync(
+                            () -> run("instrument limits " + symbol + " " + limit, venueFile()),
+                            task -> new Thread(task).start()))
+                    .toList();
+            runs.forEach(run -> run.join().succeeds());
+
+            assertThat(run("instrument show " + symbol, venueFile()).succeeds()).containsPattern("10 +90.00 +110.00");
+        }
     }
 }

@@ -19,6 +19,7 @@ public final class Rules {
     private boolean restricts;
     private long hash;
     private long gatewayHash;
+    private long guardHash;
 
     /** Returns whether it changed anything. */
     public boolean apply(Setting setting) {
@@ -34,6 +35,7 @@ public final class Rules {
         long change = hashOf(setting) - hashOf(before);
         hash += change;
         gatewayHash += setting.isForGateways() ? change : 0;
+        guardHash += setting instanceof Setting.Guard ? change : 0;
         restricts = !(tradings.isEmpty() && limits.isEmpty() && blocks.isEmpty());
         return before == null ? !setting.isDefault() : !before.equals(setting);
     }
@@ -116,6 +118,11 @@ public final class Rules {
     /** Covers every setting, however they came about. It is 0 when there are none. */
     public long hash() {
         return hash;
+    }
+
+    /** The same, of {@link #forOperators}. */
+    public long operatorHash() {
+        return hash - guardHash;
     }
 
     /** The same, of {@link #forGateways}. */

@@ -9,6 +9,7 @@ import halyard.runtime.Loop;
 import halyard.runtime.Role;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
+import halyard.shardprotocol.sbe.ChangeRulesIfDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
@@ -25,6 +26,7 @@ import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.venue.Venue;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -253,7 +255,13 @@ final class Caller implements LinkHandler {
             }
             case ChangeRulesDecoder.TEMPLATE_ID -> {
                 require(Role.OPERATOR);
-                desk.controls.onCommand(link.memberName(), request.settings(), replies);
+                desk.controls.onCommand(link.memberName(), request.settings(), OptionalLong.empty(), replies);
+            }
+            case ChangeRulesIfDecoder.TEMPLATE_ID -> {
+                require(Role.OPERATOR);
+                var rulesHash =
+                        OptionalLong.of(request.as(new ChangeRulesIfDecoder()).rulesHash());
+                desk.controls.onCommand(link.memberName(), request.settings(), rulesHash, replies);
             }
             case HandoverDecoder.TEMPLATE_ID -> {
                 require(Role.OPERATOR);

@@ -31,7 +31,7 @@ final class Callers {
         this.census = census;
         this.note = note;
         var timeouts = new Timeouts(desk.venue().tuning().takeoverTimeoutNs());
-        statusIntervalNs = timeouts.takeoverNs() / 4;
+        statusIntervalNs = timeouts.statusNs();
         noteLastsNs = timeouts.deadLinkNs();
         desk.controls().fences().onRaised(fence -> all.forEach(caller -> caller.onFence(fence)));
     }

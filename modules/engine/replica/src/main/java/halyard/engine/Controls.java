@@ -2,6 +2,7 @@ package halyard.engine;
 
 import halyard.orders.Control;
 import halyard.orders.MalformedDataException;
+import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
@@ -9,6 +10,7 @@ import halyard.runtime.Loop;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,13 @@ final class Controls {
         final ArrayDeque<Control> left;
         /** Null for a seed. */
         final @Nullable Replies replies;
+
+        /** The {@link Rules#operatorHash} that it depends on, until the matcher has confirmed that. */
+        OptionalLong rulesHash = OptionalLong.empty();
+
+        boolean isBeingChecked;
+        /** For the log, once it is sure to be journaled. */
+        String line = "";
 
         long lastBatch;
 
@@ -49,6 +58,9 @@ final class Controls {
     /** The epoch that the commands belong to, or 0. */
     private int epoch;
 
+    /** Once the matcher is here, its rules are those of the whole journal. */
+    private long rulesEnd;
+
     private boolean isCheckingSeed;
 
     Controls(Loop loop, int shard, int shardCount, MatcherView matcher, Sequencer sequencer, Admission admission) {
@@ -62,7 +74,7 @@ final class Controls {
     }
 
     /** Answers once the settings are final. Throws {@link IllegalArgumentException} for one that can't be this shard's. */
-    void onCommand(String operator, List<Setting> settings, Replies replies) {
+    void onCommand(String operator, List<Setting> settings, OptionalLong rulesHash, Replies replies) {
         settings.forEach(this::requireValid);
         if (!isOpen()) {
             replies.commandResult("it is not the primary");
@@ -72,7 +84,8 @@ final class Controls {
             var command = new Command(settings, replies);
             if (!settings.isEmpty()) {
                 command.left.addFirst(new Control.Signature(operator, settings.size()));
-                loop.log(ChangeLine.of(operator, settings));
+                command.line = ChangeLine.of(operator, settings);
+                command.rulesHash = rulesHash;
             }
             commands.add(command);
         }
@@ -131,6 +144,7 @@ final class Controls {
         }
         if (epoch == 0 && admission.isOpen()) {
             epoch = admission.epoch();
+            rulesEnd = sequencer.end();
         }
         if (!isOpen()) {
             guards.onClosed();
@@ -178,8 +192,17 @@ final class Controls {
     private long serveCommands(long nowNs) {
         int budget = SETTINGS_A_TURN;
         for (Command command : commands) {
+            if (command.rulesHash.isPresent()) {
+                check(command);
+                break;
+            }
+            if (!command.line.isEmpty()) {
+                loop.log(command.line);
+                command.line = "";
+            }
             while (budget-- > 0 && !command.left.isEmpty() && hasRoomFor(command.left.getFirst())) {
                 command.lastBatch = sequencer.append(command.left.removeFirst());
+                rulesEnd = sequencer.end();
             }
             if (!command.left.isEmpty()) {
                 break;
@@ -191,6 +214,21 @@ final class Controls {
             commands.removeFirst().answer(null);
         }
         return nowNs + RETRY_NS;
+    }
+
+    /** No later command is journaled meanwhile, so the rules stay as the matcher finds them. */
+    private void check(Command command) {
+        if (command.isBeingChecked || matcher.offset() < rulesEnd) {
+            return;
+        }
+        command.isBeingChecked = true;
+        matcher.ask(stage -> stage.parts().matcher().state().books.rules().operatorHash(), hash -> {
+            if (command.rulesHash.equals(OptionalLong.of(hash))) {
+                command.rulesHash = OptionalLong.empty();
+            } else if (commands.remove(command)) {
+                command.answer("other commands keep changing its rules");
+            }
+        });
     }
 
     private boolean hasRoomFor(Control entry) {

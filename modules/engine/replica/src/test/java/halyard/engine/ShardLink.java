@@ -24,6 +24,7 @@ import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
+import halyard.shardprotocol.sbe.ChangeRulesIfEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
@@ -87,6 +88,9 @@ final class ShardLink implements LinkHandler {
 
     /** The listings that came as events, each with whether the rules had told of it by then. */
     final Map<Setting.Listing, Boolean> toldBeforeItsEvent = new HashMap<>();
+
+    /** Whether each command was accepted, in the order of the answers. */
+    final List<Boolean> verdicts = new ArrayList<>();
 
     private final Set<Setting> told = new HashSet<>();
     private final TestShard shard;
@@ -195,6 +199,16 @@ final class ShardLink implements LinkHandler {
                 .putSettings(bytes, 0, bytes.length)
                 .limit());
         shard.await(() -> answered);
+    }
+
+    /** It doesn't wait. The answer comes in {@link #verdicts}. */
+    void changeIf(long rulesHash, Setting setting) {
+        byte[] bytes = Setting.encode(List.of(setting));
+        send(frame -> new ChangeRulesIfEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .rulesHash(rulesHash)
+                .putSettings(bytes, 0, bytes.length)
+                .limit());
     }
 
     /** As a gateway would. It waits until the shard has had time to take them. */
@@ -307,11 +321,13 @@ final class ShardLink implements LinkHandler {
                         .request(0)
                         .limit());
             }
-            case CommandResultDecoder.TEMPLATE_ID ->
+            case CommandResultDecoder.TEMPLATE_ID -> {
                 answered = new CommandResultDecoder()
                                 .wrapAndApplyHeader(frame, 0, in)
                                 .accepted()
                         == Bool.YES;
+                verdicts.add(answered);
+            }
             case ShardRulesDecoder.TEMPLATE_ID -> {
                 new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, in).wrapSettings(bytes);
                 rules = Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity()));

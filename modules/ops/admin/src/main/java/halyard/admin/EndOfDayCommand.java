@@ -3,7 +3,7 @@ package halyard.admin;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -20,7 +20,7 @@ public final class EndOfDayCommand extends RulesCommand {
         if (!operator.shards().containsAll(shards)) {
             throw new ParameterException(spec.commandLine(), "the shards are 0 to " + (venue.shardCount() - 1));
         }
-        TreeMap<Integer, String> failures = operator.endDay(
+        SortedMap<Integer, String> failures = operator.endDay(
                 shards.isEmpty() ? operator.shards() : shards,
                 (shard, end) -> out.println("Shard " + shard + " has ended its day " + end.day()
                         + ". Day orders cancelled: " + end.cancelled() + "."));
@@ -28,7 +28,7 @@ public final class EndOfDayCommand extends RulesCommand {
             String left =
                     failures.keySet().stream().map(shard -> " --shard " + shard).collect(Collectors.joining());
             throw new ClusterException(
-                    failures.firstEntry().getValue() + "; to finish, run: halyard end-of-day --venue "
+                    failures.values().iterator().next() + "; to finish, run: halyard end-of-day --venue "
                             + forShell(source.path().toAbsolutePath().toString()) + left);
         }
     }

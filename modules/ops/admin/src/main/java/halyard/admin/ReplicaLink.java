@@ -12,6 +12,7 @@ import halyard.runtime.Security;
 import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
+import halyard.shardprotocol.sbe.ChangeRulesIfEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
@@ -134,6 +135,20 @@ public final class ReplicaLink implements AutoCloseable {
                 primary,
                 link -> new ChangeRulesEncoder()
                         .wrapAndApplyHeader(link.out, 0, link.header)
+                        .putSettings(bytes, 0, bytes.length)
+                        .encodedLength());
+    }
+
+    /** The same, but refused unless the rules still have this {@link Rules#operatorHash}. */
+    static Answer changeRulesIf(Venue venue, int shard, Site primary, long rulesHash, List<Setting> settings) {
+        byte[] bytes = Setting.encode(settings);
+        return command(
+                venue,
+                shard,
+                primary,
+                link -> new ChangeRulesIfEncoder()
+                        .wrapAndApplyHeader(link.out, 0, link.header)
+                        .rulesHash(rulesHash)
                         .putSettings(bytes, 0, bytes.length)
                         .encodedLength());
     }

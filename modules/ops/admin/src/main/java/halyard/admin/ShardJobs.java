@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -14,7 +15,7 @@ final class ShardJobs {
     private ShardJobs() {}
 
     /** Returns why each that failed did so, by shard. */
-    static TreeMap<Integer, String> run(Collection<Integer> shards, Consumer<Integer> job) {
+    static SortedMap<Integer, String> run(Collection<Integer> shards, Consumer<Integer> job) {
         Map<Integer, CompletableFuture<Void>> jobs = new LinkedHashMap<>();
         for (int shard : shards) {
             jobs.put(

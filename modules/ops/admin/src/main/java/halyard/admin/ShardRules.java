@@ -82,7 +82,10 @@ record ShardRules(Venue venue, int shard) {
                         .allMatch(replica -> !replica.serves() || replica.position() >= position));
     }
 
+    /** Limits keep what was read of them, and a listing takes an ID that was free. A halt need not wait for a check. */
     private ReplicaLink.Answer tryToChange(List<Setting> settings, Rules read) {
+        boolean dependsOnRead =
+                settings.stream().anyMatch(each -> each instanceof Setting.Limits || each instanceof Setting.Listing);
         var answer = new ReplicaLink.Answer(true, "");
         for (int from = 0; from < settings.size() && answer.accepted(); from += SETTINGS_A_COMMAND) {
             List<Setting> some = settings.subList(from, Math.min(settings.size(), from + SETTINGS_A_COMMAND));
@@ -91,7 +94,9 @@ record ShardRules(Venue venue, int shard) {
             if (primary == null) {
                 return new ReplicaLink.Answer(false, state.toString());
             }
-            answer = ReplicaLink.changeRules(venue, shard, primary, some);
+            answer = dependsOnRead
+                    ? ReplicaLink.changeRulesIf(venue, shard, primary, read.operatorHash(), some)
+                    : ReplicaLink.changeRules(venue, shard, primary, some);
             some.forEach(read::apply);
         }
         return answer;

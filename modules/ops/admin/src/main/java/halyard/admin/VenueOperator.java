@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -46,9 +47,9 @@ public final class VenueOperator {
     }
 
     public List<Rules> allRules() {
-        TreeMap<Integer, String> failures = ShardJobs.run(shards(), this::rules);
+        SortedMap<Integer, String> failures = ShardJobs.run(shards(), this::rules);
         if (!failures.isEmpty()) {
-            throw new ClusterException(failures.firstEntry().getValue());
+            throw new ClusterException(failures.values().iterator().next());
         }
         return shards().stream().map(this::rules).toList();
     }
@@ -171,14 +172,14 @@ public final class VenueOperator {
     }
 
     /** Ends the day on some shards, all at once. {@code onEnded} hears of each on a thread of its own. Returns the failures. */
-    TreeMap<Integer, String> endDay(Collection<Integer> shards, BiConsumer<Integer, Setting.DayEnd> onEnded) {
+    SortedMap<Integer, String> endDay(Collection<Integer> shards, BiConsumer<Integer, Setting.DayEnd> onEnded) {
         return ShardJobs.run(shards, shard -> onEnded.accept(shard, new ShardRules(venue, shard).endDay()));
     }
 
     /** Each shard is read and changed by itself, so that those in reach obey at once. */
     private List<Setting> change(Collection<Integer> shards, BiFunction<Integer, Rules, List<Setting>> plan) {
         var journaled = new ConcurrentLinkedQueue<Setting>();
-        TreeMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
+        SortedMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
             journaled.addAll(new ShardRules(venue, shard).change(rules -> plan.apply(shard, rules)));
             rulesByShard.remove(shard);
         });
@@ -186,7 +187,7 @@ public final class VenueOperator {
             String others = failures.size() < shards.size() ? ", and the others obey" : "";
             String extent = " (%d of %d shards failed%s; the command is safe to run again)"
                     .formatted(failures.size(), shards.size(), others);
-            throw new ClusterException(failures.firstEntry().getValue() + (shards.size() == 1 ? "" : extent));
+            throw new ClusterException(failures.values().iterator().next() + (shards.size() == 1 ? "" : extent));
         }
         return List.copyOf(journaled);
     }
