@@ -211,6 +211,7 @@
   </sbe:message>
   <sbe:message name="ShardRules" id="33" description="A link that follows gets all definitions and rate limits at once, and the new definitions and all rate limits before the event of each change.">
     <field name="position" id="1" type="int64" description="Where they were true."/>
+    <field name="lastUsedInstrument" id="3" type="int32" description="Only in answer to QueryRules: the highest ID that has had an action, listed or not."/>
     <data name="settings" id="2" type="Bytes" description="Setting.encode"/>
   </sbe:message>
   <sbe:message name="Filtered" id="34" description="All later Events and HistoryPages obey that Filter.">

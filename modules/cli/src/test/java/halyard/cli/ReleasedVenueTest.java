@@ -2,12 +2,14 @@ package halyard.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.admin.VenueOperator;
 import halyard.client.HalyardClient;
 import halyard.client.Request;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.testbed.ClusterPlan;
+import halyard.venue.VenueFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,12 +63,7 @@ class ReleasedVenueTest {
         assertThat(run("instrument show ACME I0002 I0003").succeeds())
                 .containsPattern("ACME .* 0.05 +10 +open")
                 .containsPattern("I0002 .* open +25 +0.95 +1.05")
-                .containsPattern("I0003 .* halted")
-                .contains("--renew");
-        run("instrument limits --all --renew").succeeds();
-        assertThat(run("instrument show I0002").succeeds())
-                .containsPattern("25 +0.95 +1.05")
-                .doesNotContain("--renew");
+                .containsPattern("I0003 .* halted");
         try (HalyardClient client =
                 new StoredVenue(folder, Site.NORTH).builder(1).connect()) {
             assertThat(client.submit(Request.limit(1, "ACME", "after", Side.BUY, 1, 1))
@@ -75,7 +72,9 @@ class ReleasedVenueTest {
                     .isEqualTo(Outcome.RESTED);
         }
         assertThat(JournalCommandTest.journal("controls", "--dir", folder).succeeds())
-                .contains("Z,,halted,I0003,", "Z,operator,limits,I0002,");
+                .contains("Z,,halted,I0003,", "Z,,listed,ACME,");
+        assertThat(new VenueOperator(VenueFile.read(folder.resolve("venue.toml"))).allRules())
+                .allMatch(rules -> rules.oldBands().isEmpty());
         run("down").succeeds();
         JournalCommandTest.journal("verify", "--dir", folder).succeeds();
         JournalCommandTest.journal("compare", "--dir", folder).succeeds();

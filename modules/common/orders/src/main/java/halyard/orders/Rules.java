@@ -58,6 +58,14 @@ public final class Rules {
         return restricts && limits.get(instrument) instanceof Setting.Limits set && set.boundsTrades() ? set : null;
     }
 
+    /** The limits that release 0.1.0 stored with a band, which doesn't bound trades. */
+    public List<Setting.Limits> oldBands() {
+        return limits.values().stream()
+                .map(Setting.Limits.class::cast)
+                .filter(Setting.Limits::isOldBand)
+                .toList();
+    }
+
     public InstrumentStatus statusOf(int instrument) {
         return InstrumentStatus.unrestricted(instrument)
                 .with(new Setting.Trading(instrument, stateOf(instrument)))

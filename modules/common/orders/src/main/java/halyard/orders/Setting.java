@@ -139,6 +139,10 @@ public sealed interface Setting extends Control {
             return maxQuantity == Action.MAX_QUANTITY && !hasBand();
         }
 
+        public boolean isOldBand() {
+            return hasBand() && !boundsTrades;
+        }
+
         public boolean hasBand() {
             return minPrice > 1 || maxPrice < Action.MAX_PRICE;
         }

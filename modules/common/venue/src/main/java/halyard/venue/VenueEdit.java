@@ -3,6 +3,8 @@ package halyard.venue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -39,8 +41,12 @@ final class VenueEdit {
     static synchronized void apply(Path file, Consumer<VenueEdit> changes) {
         VenueFile.read(file);
         Path lock = file.resolveSibling("." + file.getFileName() + ".lock");
-        try (FileChannel channel = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (FileChannel channel = FileChannel.open(
+                lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
             channel.lock();
+            if (Files.getAttribute(lock, "unix:uid", LinkOption.NOFOLLOW_LINKS).equals(0)) {
+                VenueFolder.keepOwner(file, lock);
+            }
             var edit = new VenueEdit(file);
             changes.accept(edit);
             VenueFolder.writePublic(file, edit.text);

@@ -3,10 +3,14 @@ package halyard.venue;
 import halyard.runtime.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -62,7 +66,7 @@ public record VenueFolder(Path root) {
         replace(file, text, PRIVATE);
     }
 
-    /** A file that was there keeps its permissions. */
+    /** A file that was there keeps its permissions, owner and group. */
     static void writePublic(Path file, String text) {
         try {
             replace(file, text, Files.exists(file) ? Files.getPosixFilePermissions(file) : PUBLIC);
@@ -90,6 +94,9 @@ public record VenueFolder(Path root) {
             Path draft = Files.createTempFile(folder, ".halyard-", ".new");
             try {
                 Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+                if (Files.exists(target)) {
+                    keepOwner(target, draft);
+                }
                 Files.setPosixFilePermissions(draft, permissions);
                 Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
                 // Or a power cut could bring back a file that lists a revoked key.
@@ -99,6 +106,22 @@ public record VenueFolder(Path root) {
             }
         } catch (IOException e) {
             throw new UncheckedIOException("can't write " + file, e);
+        }
+    }
+
+    /** Or a command that is run with sudo would shut the node out of its own file. */
+    static void keepOwner(Path old, Path replacement) throws IOException {
+        PosixFileAttributes was = Files.readAttributes(old, PosixFileAttributes.class);
+        var view = Files.getFileAttributeView(replacement, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        try {
+            view.setGroup(was.group());
+            view.setOwner(was.owner());
+        } catch (FileSystemException notPermitted) {
+            if (!was.permissions().contains(PosixFilePermission.OTHERS_READ)) {
+                throw new IllegalArgumentException(
+                        old + " would lose its owner or group; run this as " + was.owner() + " or as root",
+                        notPermitted);
+            }
         }
     }
 }

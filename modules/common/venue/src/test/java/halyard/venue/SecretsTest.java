@@ -26,11 +26,13 @@ class SecretsTest {
     @Test
     void allButTheVenueFileAndTheAuthoritysCertificateArePrivate() throws IOException {
         try (Stream<Path> all = Files.walk(root)) {
-            assertThat(all.filter(Files::isRegularFile)).hasSize(10 + files.read().shardCount()).allSatisfy(file -> {
-                boolean isPublic = file.equals(files.file) || file.equals(files.folder.authorityCertificate());
-                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
-                        .isEqualTo(isPublic ? "rw-r--r--" : "rw-------");
-            });
+            assertThat(all.filter(Files::isRegularFile))
+                    .hasSize(10 + files.read().shardCount())
+                    .allSatisfy(file -> {
+                        boolean isPublic = file.equals(files.file) || file.equals(files.folder.authorityCertificate());
+                        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                                .isEqualTo(isPublic ? "rw-r--r--" : "rw-------");
+                    });
         }
         assertThat(files.folder.authorityCertificate()).content().doesNotContain("PRIVATE");
         String operatorKey = Files.readString(files.folder.operatorKey()).strip();

@@ -2,6 +2,7 @@ package halyard.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,5 +60,18 @@ class VenueEditTest {
                 .isInstanceOf(InvalidVenueException.class);
 
         assertThat(own).hasContent(before);
+    }
+
+    @Test
+    void aFileThatRootChangesKeepsItsOwner() throws IOException {
+        assumeTrue(Files.getAttribute(files.file, "unix:uid").equals(0), "only root can give a file away");
+        Files.setAttribute(files.file, "unix:uid", 1234);
+        Files.setAttribute(files.file, "unix:gid", 1235);
+
+        AccessKeys.add(files.file, "firm-1", key);
+
+        assertThat(Files.readAttributes(files.file, "unix:uid,gid"))
+                .containsEntry("uid", 1234)
+                .containsEntry("gid", 1235);
     }
 }

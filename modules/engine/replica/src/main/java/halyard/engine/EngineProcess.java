@@ -13,6 +13,7 @@ import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.EngineNode;
 import halyard.venue.InvalidVenueException;
 import halyard.venue.Venue;
+import halyard.venue.VenueWatch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,7 +41,7 @@ public final class EngineProcess {
     private EngineProcess() {}
 
     /** Runs until the process is told to end. A replica that fails ends it at once, with nothing half done. */
-    public static void run(Venue venue, EngineNode node, Path dataDir) {
+    public static void run(Venue venue, VenueWatch watch, EngineNode node, Path dataDir) {
         var budget = MemoryBudget.ofThisProcess(node.shards().size(), venue.tuning());
         System.out.println(NettyLoop.logLine(node.name(), budget.toString()));
         var settings = ReplicaSettings.of(venue.tuning(), budget.idBytes(), budget.orders());
@@ -56,6 +57,7 @@ public final class EngineProcess {
             List<Running> running = venue.crewsOf(node).parallelStream()
                     .flatMap(shards -> start(venue, node, shards, opener))
                     .toList();
+            watch.listen(changed -> running.forEach(each -> each.loop.execute(() -> each.replica.follow(changed))));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 handOver(running);
                 flushHistories(running);

@@ -28,7 +28,12 @@ final class MatcherView {
     }
 
     /** Where a new primary starts from: it learns the rest from the journal. */
-    record Start(int epoch, long journalOffset, long historyOffset, List<Setting.Guard> guards) {}
+    record Start(
+            int epoch,
+            long journalOffset,
+            long historyOffset,
+            List<Setting.Guard> guards,
+            List<Setting.Limits> oldBands) {}
 
     private static final IdState[] STATES = IdState.values();
     /** A sweep's events come faster than they can be sent, and must not make a long turn. */

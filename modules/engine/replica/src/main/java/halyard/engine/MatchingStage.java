@@ -87,7 +87,8 @@ final class MatchingStage implements Duty {
                 epoch,
                 state.journalOffset,
                 state.historyOffset,
-                state.books.rules().guards());
+                state.books.rules().guards(),
+                state.books.rules().oldBands());
     }
 
     void stopLeading() {

@@ -10,6 +10,7 @@ import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one link's questions about orders and history, from matched state only. */
@@ -94,7 +95,9 @@ final class Queries {
     void queryRules() {
         MatchedState state = parts.matcher().state();
         if (parts.isServing() && !replies.isBackedUp()) {
-            replies.rules(state.position, state.books.rules().forOperators());
+            var lastUsed = new MutableInteger();
+            state.books.forEachSequence((instrument, sequence) -> lastUsed.set(instrument));
+            replies.rules(state.position, lastUsed.get(), state.books.rules().forOperators());
         } else {
             replies.queryFailed(0);
         }
@@ -118,7 +121,7 @@ final class Queries {
             }
             rulesDue = false;
             sentRules = rules.gatewayHash();
-            replies.rules(state.position, rules.forGateways(rules == sentOf ? sentDefinitions : 0));
+            replies.rules(state.position, 0, rules.forGateways(rules == sentOf ? sentDefinitions : 0));
             sentOf = rules;
             sentDefinitions = rules.definitions().all().size();
         }

@@ -241,11 +241,12 @@ final class Replies {
                 .limit());
     }
 
-    void rules(long position, List<Setting> settings) {
+    void rules(long position, int lastUsedInstrument, List<Setting> settings) {
         byte[] bytes = Setting.encode(settings);
         link.commit(new ShardRulesEncoder()
                 .wrapAndApplyHeader(claim(bytes.length), 0, header)
                 .position(position)
+                .lastUsedInstrument(lastUsedInstrument)
                 .putSettings(bytes, 0, bytes.length)
                 .limit());
     }

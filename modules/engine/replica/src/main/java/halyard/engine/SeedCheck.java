@@ -4,12 +4,13 @@ import halyard.orders.Definitions;
 import halyard.orders.Setting;
 import halyard.venue.InvalidVenueException;
 import halyard.venue.Seed;
+import halyard.venue.Venue;
 import java.util.List;
 
 /** Holds this engine's venue file against the journal, and against the seed that a gateway offers. */
 final class SeedCheck {
     private final MatcherParts parts;
-    private final Seed own;
+    private Seed own;
     private boolean caughtUp;
     private String lastObjection = "";
 
@@ -25,6 +26,16 @@ final class SeedCheck {
         if (!caughtUp && parts.isServing()) {
             caughtUp = true;
             own.requireAgreesWith(journal());
+        }
+    }
+
+    /** The engine obeys the rest of a changed file even if it contradicts the journal, since it may revoke credentials. */
+    void follow(Venue changed) {
+        own = new Seed(changed);
+        try {
+            own.requireAgreesWith(journal());
+        } catch (InvalidVenueException e) {
+            parts.loop().log("would not start again on its changed venue file: " + e.getMessage());
         }
     }
 

@@ -26,6 +26,7 @@ final class Sequencer {
     private final KnownIds ids;
     private final UnmatchedBatches unmatched = new UnmatchedBatches();
     private final Guards guards = new Guards();
+    private final OldBands oldBands = new OldBands();
     private final SweepRoom sweepRoom;
     private final int maxInFlightBytes;
     private final UnsafeBuffer batch;
@@ -45,6 +46,8 @@ final class Sequencer {
         AWAITING_START,
         /** The rest of the journal, which is bounded, is read here. */
         INHERITING,
+        /** No order is taken while a band doesn't bound its trades. */
+        RENEWING_BANDS,
         READY
     }
 
@@ -128,10 +131,14 @@ final class Sequencer {
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
+            oldBands.reset(start.oldBands());
             sweepRoom.clear();
         }
         if (state == State.INHERITING) {
             inherit();
+        }
+        if (state == State.RENEWING_BANDS) {
+            renewBands();
         }
         if (state == State.READY) {
             followMatcher();
@@ -196,6 +203,7 @@ final class Sequencer {
 
     private void note(Control control, long batchOffset) {
         guards.note(control);
+        oldBands.note(control);
         sweepRoom.note(control, batchOffset);
         if (control instanceof Control.StartMassCancel start) {
             var standIn = new Action();
@@ -233,6 +241,14 @@ final class Sequencer {
             idsKnownUpTo += length;
             unmatched.add(idsKnownUpTo, 0, ids.nextNumber(), loop.nanoTime());
         }
-        state = State.READY;
+        state = State.RENEWING_BANDS;
+    }
+
+    private void renewBands() {
+        followMatcher();
+        while (!oldBands.isEmpty() && hasRoom(true)) {
+            append(oldBands.nextRenewal());
+        }
+        state = oldBands.isEmpty() ? State.READY : state;
     }
 }

@@ -161,6 +161,11 @@ public final class ShardReplica implements Duty {
         replication.handOver(null, loop.nanoTime());
     }
 
+    /** Takes a changed venue file's instruments and firms, against which a first seed is checked. */
+    public void follow(Venue changed) {
+        matcher.tell(stage -> stage.seedCheck().follow(changed));
+    }
+
     /** See {@link History#flush}. */
     public CompletableFuture<Boolean> flushHistory() {
         var flushed = new CompletableFuture<Boolean>();

@@ -6,7 +6,10 @@ import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
+import halyard.orders.Side;
+import halyard.orders.Site;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RuleChangesTest {
@@ -40,5 +43,39 @@ class RuleChangesTest {
         var rules = new Rules();
         settings.forEach(rules::apply);
         return rules.operatorHash();
+    }
+
+    @Test
+    void aNewPrimaryRenewsTheBandsOfTheFirstReleaseBeforeAnyOrder() {
+        List<Setting> old = IntStream.rangeClosed(1, 500)
+                .<Setting>mapToObj(instrument -> new Setting.Limits(instrument, 10, 90, 110, false))
+                .toList();
+        Site before = shard.primary();
+        ShardLink link = shard.connect(before);
+        for (int from = 0; from < old.size(); from += 20) {
+            link.change(old.subList(from, from + 20));
+        }
+        world.runFor(200 * TestShard.MS);
+
+        shard.replicas.get(before.ordinal()).handOver();
+        world.runFor(1000 * TestShard.MS);
+
+        assertThat(shard.primary()).isNotEqualTo(before);
+        assertThat(shard.connect(shard.primary()).rules())
+                .hasSameSizeAs(old)
+                .allMatch(each -> each.equals(new Setting.Limits(each.subject(), 10, 90, 110)));
+        shard.trade(List.of(TestShard.order(1, "a", Side.BUY, 1, 100)));
+        shard.assertSameState();
+    }
+
+    @Test
+    void anOperatorIsToldTheLastInstrumentThatHasAnOrderEvenIfItWasNeverListed() {
+        Action order = TestShard.order(1, "a", Side.BUY, 1, 100);
+        order.instrument = 7;
+        shard.trade(List.of(order));
+
+        ShardLink link = shard.connect(shard.primary());
+        assertThat(link.rules()).isEmpty();
+        assertThat(link.lastUsedInstrument).isEqualTo(7);
     }
 }

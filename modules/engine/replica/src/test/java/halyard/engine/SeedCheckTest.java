@@ -63,4 +63,18 @@ class SeedCheckTest {
         assertThat(replica.position()).isEqualTo(position + 1);
         assertThat(primary.rules()).startsWith(SEED.toArray(Setting[]::new)).endsWith(more);
     }
+
+    @Test
+    void aFirstSeedIsHeldAgainstTheFileAsItIsNow() {
+        var mended = new Instrument(1, "GOLD", Step.parse("0.05"), Step.ONE);
+        var changed = new Venue(
+                7, 1, TestShard.VENUE.engines(), List.of(), List.of(mended), List.of(ACME), Map.of(), Tuning.DEFAULT);
+        shard.replicas.forEach(replica -> replica.follow(changed));
+
+        primary.define(SEED);
+        assertThat(primary.rules()).isEmpty();
+
+        primary.define(List.of(ACME.toAccounts(), mended.toListing(), new Setting.Seeded(1)));
+        assertThat(primary.rules()).contains(mended.toListing());
+    }
 }

@@ -69,6 +69,7 @@ final class ShardLink implements LinkHandler {
     String refusal;
 
     boolean closed;
+    int lastUsedInstrument;
     /** How long each attempt from now on seems to have been held up on its way. */
     long delayNs;
     /** How long after they are sent its orders may be sequenced. */
@@ -329,7 +330,9 @@ final class ShardLink implements LinkHandler {
                 verdicts.add(answered);
             }
             case ShardRulesDecoder.TEMPLATE_ID -> {
-                new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, in).wrapSettings(bytes);
+                ShardRulesDecoder answer = new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, in);
+                lastUsedInstrument = answer.lastUsedInstrument();
+                answer.wrapSettings(bytes);
                 rules = Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity()));
                 told.addAll(rules);
                 heardRules = true;

@@ -98,6 +98,22 @@ class TradingStatusTest extends VenueTest {
         }
     }
 
+    @Test
+    void aSettingForAnInstrumentThatWasNeverListedClosesNoFeed() {
+        try (Stream live = north.session(0)) {
+            live.ask("{'type':'subscribe','status':true,'snapshot':false}");
+            live.awaitHeartbeat(shard -> shard.hasNonNull("feed_position"));
+
+            change(new Setting.Trading(9001, TradingState.HALTED), new Setting.Trading(11, TradingState.HALTED));
+
+            assertHas(live.next(), "{'instrument':'I11','kind':'state','state':'halted'}");
+        }
+        try (Stream later = north.session(0)) {
+            later.ask("{'type':'subscribe','status':true}");
+            later.await(message -> message.has("statuses") && message.toString().contains("I11"));
+        }
+    }
+
     private void change(Setting... settings) {
         new VenueOperator(venue.venue()).change(List.of(settings));
     }

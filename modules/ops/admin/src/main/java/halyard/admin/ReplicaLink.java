@@ -54,6 +54,8 @@ public final class ReplicaLink implements AutoCloseable {
 
     record Answer(boolean accepted, String message) {}
 
+    record Reading(Rules rules, int lastUsedInstrument) {}
+
     private final BlockingLink connection;
     private final ExpandableArrayBuffer out = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -165,6 +167,11 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** With every change that was final before the call. Null if the replica doesn't answer, or can't be sure of that. */
     public static @Nullable Rules rules(Venue venue, int shard, Site site) {
+        Reading reading = read(venue, shard, site);
+        return reading == null ? null : reading.rules;
+    }
+
+    static @Nullable Reading read(Venue venue, int shard, Site site) {
         try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
             link.greet(venue, shard, site);
             link.awaitFresh();
@@ -172,13 +179,12 @@ public final class ReplicaLink implements AutoCloseable {
                     .wrapAndApplyHeader(link.out, 0, link.header)
                     .encodedLength());
             DirectBuffer frame = link.receive(ShardRulesDecoder.TEMPLATE_ID, STATUS_LIMIT);
+            ShardRulesDecoder answer = new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
             var bytes = new UnsafeBuffer();
-            new ShardRulesDecoder()
-                    .wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder())
-                    .wrapSettings(bytes);
+            answer.wrapSettings(bytes);
             var rules = new Rules();
             Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity())).forEach(rules::apply);
-            return rules;
+            return new Reading(rules, answer.lastUsedInstrument());
         } catch (IOException e) {
             return null;
         }

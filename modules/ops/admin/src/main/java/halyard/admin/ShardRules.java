@@ -24,13 +24,22 @@ record ShardRules(Venue venue, int shard) {
 
     /** They have every change that was final before the call. Throws if the venue file contradicts them. */
     Rules read() {
-        Rules rules = Wait.poll(
+        return reading().rules();
+    }
+
+    /** The highest ID that has had an action. Release 0.1.0 may have delisted it, and left its book. */
+    int lastUsedInstrument() {
+        return reading().lastUsedInstrument();
+    }
+
+    private ReplicaLink.Reading reading() {
+        ReplicaLink.Reading reading = Wait.poll(
                         PRIMARY_LIMIT,
-                        () -> Optional.ofNullable(state().primary()).map(site -> ReplicaLink.rules(venue, shard, site)),
+                        () -> Optional.ofNullable(state().primary()).map(site -> ReplicaLink.read(venue, shard, site)),
                         Optional::isPresent)
                 .orElseThrow(() -> new ClusterException("there is no primary to ask; " + state()));
-        new Seed(venue).requireAgreesWith(rules.definitions());
-        return rules;
+        new Seed(venue).requireAgreesWith(reading.rules().definitions());
+        return reading;
     }
 
     /**

@@ -114,11 +114,12 @@ public final class VenueOperator {
         Optional<Instrument> known = find(symbol);
         if (known.isEmpty()) {
             int home = homeOf(symbol);
+            int lastUsed = new ShardRules(venue, home).lastUsedInstrument();
             change(
                     List.of(home),
                     (shard, rules) -> rules.definitions().listingOf(symbol) != null
                             ? List.of()
-                            : List.of(new Instrument(freeId(home, rules), symbol, tick, lot).toListing()));
+                            : List.of(new Instrument(freeId(home, rules, lastUsed), symbol, tick, lot).toListing()));
         }
         Instrument listed = instrument(symbol);
         Rules rules = rules(shardOf(listed.id()));
@@ -220,12 +221,11 @@ public final class VenueOperator {
         return Math.floorMod(symbol.toUpperCase(Locale.ROOT).hashCode(), venue.shardCount());
     }
 
-    /** It passes over IDs that an earlier release gave a halt or limits, and never listed. */
-    private int freeId(int shard, Rules rules) {
+    /** It passes over IDs that an earlier release gave orders, a halt or limits, and never listed. */
+    private int freeId(int shard, Rules rules, int lastUsed) {
         int last = Stream.concat(venue.instruments().stream(), instrumentsOf(shard, rules))
                 .mapToInt(Instrument::id)
-                .max()
-                .orElse(0);
+                .reduce(lastUsed, Math::max);
         int id = last + 1 + Math.floorMod(shard - last, venue.shardCount());
         while (rules.restricts(id)) {
             id += venue.shardCount();

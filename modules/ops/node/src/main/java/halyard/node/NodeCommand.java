@@ -82,7 +82,7 @@ public class NodeCommand implements Runnable {
                         new Host(name, engine.site(), watch, failure -> log("has stopped a service: " + failure))
                                 .withFolders(foldersOf(engine, folder)),
                         engine.services());
-                EngineProcess.run(venue, engine, folder);
+                EngineProcess.run(venue, watch, engine, folder);
             }));
         }
         for (GatewayNode gateway : venue.gateways()) {

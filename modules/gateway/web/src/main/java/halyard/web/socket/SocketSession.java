@@ -185,13 +185,13 @@ final class SocketSession implements Client {
         if (wantsStatus) {
             JsonOut out =
                     JsonOut.of("snapshot_statuses").integer("shard", shard).wide("position", position);
-            connection.send(Statuses.list(out, restricted, this::listed));
+            connection.send(Statuses.list(out, restricted, this::withStatus));
         }
     }
 
     @Override
     public void onStatusChange(StatusChange change) {
-        Instrument instrument = wantsStatus ? listed(change.instrument()) : null;
+        Instrument instrument = wantsStatus ? withStatus(change.instrument()) : null;
         if (instrument != null) {
             connection.send(Statuses.change(change, instrument, shardOf(instrument)));
         }
@@ -294,6 +294,13 @@ final class SocketSession implements Client {
         StatusQuery query = number < NO_REQUEST ? statusQueries.remove(number) : null;
         long request = query == null ? number : query.request;
         connection.send(message.text("request", request == NO_REQUEST ? null : Long.toString(request)));
+    }
+
+    /** A seeded shard tells of a listing first. So a status without one is of an instrument that nobody can trade. */
+    private @Nullable Instrument withStatus(int id) {
+        boolean isSeeded =
+                core.definitionsOf(Sharding.shardOf(id, server.shardCount)).isSeeded();
+        return isSeeded ? core.instruments().byId(id) : listed(id);
     }
 
     /** Without an instrument's tick there is no right way to write its prices, and leaving them out would be a gap. */
