@@ -23,4 +23,4 @@ A status request for an unknown ID takes three round trips, not two. Not measure
 
 ## Test
 
-`ChainsTest.aStatusRequestWaitsForTheOrderThatItNames` in gateway/fix.
+`SiteLossTest.aStatusRequestIsNotAnsweredBeforeTheOrderThatItNames`.

@@ -86,6 +86,27 @@ class SiteLossTest {
     }
 
     @Test
+    void aStatusRequestIsNotAnsweredBeforeTheOrderThatItNames(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var first = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            Received ack = first.ask(order("a", 1, symbol, "buy", "1", "5"));
+            Site leader = Site.owning(Integer.parseInt(ack.get(20001)));
+            try (var client = venue.trader(leader == NORTH ? SOUTH : NORTH)) {
+                client.ask(order("b", 1, symbol, "buy", "1", "5")).has("150=0");
+                var thaw = venue.freezeEngine(leader);
+
+                client.send(order("c", 1, symbol, "buy", "1", "5"));
+                client.send(ChainsTest.status("c", symbol));
+                Received answer = client.next();
+                thaw.complete(true);
+
+                assertThat(answer.get(150)).isNotEqualTo("I");
+            }
+        }
+    }
+
+    @Test
     void aCancelWhoseLookupIsUnansweredIsHeldAndNothingIsBlamedOnLoad(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var owner = venue.trader(SOUTH);

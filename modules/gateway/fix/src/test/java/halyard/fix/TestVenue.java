@@ -220,6 +220,10 @@ final class TestVenue implements AutoCloseable {
         return freeze(engines.values().stream().flatMap(List::stream).toList());
     }
 
+    CompletableFuture<Boolean> freezeEngine(Site site) throws InterruptedException {
+        return freeze(Objects.requireNonNull(engines.get(site)));
+    }
+
     CompletableFuture<Boolean> freezeEnginesBut(Site spared) throws InterruptedException {
         return freeze(engines.entrySet().stream()
                 .filter(site -> site.getKey() != spared)
