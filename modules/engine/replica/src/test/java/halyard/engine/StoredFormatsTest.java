@@ -44,9 +44,11 @@ class StoredFormatsTest {
     // These follow the flow. They leave its books alone.
     private static final int SWEPT_ORDERS = 240;
     private static final MassCancel MASS_CANCEL = MassCancel.ofAccount(9, 0, ClientId.of("all-of-9"));
+    private static final Setting OLD_BAND = new Setting.Limits(4, 1000, 10, 2000, false);
+    private static final Setting RENEWED_BAND = new Setting.Limits(4, 1000, 10, 2000);
     private static final List<Setting> SETTINGS = List.of(
             new Setting.Listing(4, "LATE", "0.25", "100"),
-            new Setting.Limits(4, 1000, 10, 2000, false),
+            OLD_BAND,
             new Setting.Trading(5, TradingState.HALTED),
             new Setting.Block(3, true),
             new Setting.Rate(2, 500));
@@ -105,6 +107,7 @@ class StoredFormatsTest {
                 .containsExactlyInAnyOrderElementsOf(Stream.concat(
                                 Stream.concat(SETTINGS.stream(), SEED.stream().filter(unused -> format >= 4)),
                                 Stream.of(ONLY_IN_THE_COMMIT_LOG))
+                        .map(setting -> setting.equals(OLD_BAND) ? RENEWED_BAND : setting)
                         .toList());
         assertThat(shard.connect(shard.primary()).massCancel(9, MASS_CANCEL).cancelled())
                 .isEqualTo(SWEPT_ORDERS);
