@@ -44,6 +44,8 @@ final class Connection extends ByteToMessageDecoder {
     /** Still to come, of a message that was too long. */
     private int excessBytes;
     /** Of the bytes that wait for the Logon's answer. */
+    private long logonSinceNs;
+
     private long heldSinceNs = Long.MAX_VALUE;
 
     private boolean closed;
@@ -63,12 +65,20 @@ final class Connection extends ByteToMessageDecoder {
         return Objects.requireNonNull(sender);
     }
 
+    /** What is being read now came no earlier than this. */
+    long inputSinceNs() {
+        return Math.min(heldSinceNs, inputClock.sinceNs());
+    }
+
+    /** The same for its latest Logon. */
+    long logonSinceNs() {
+        return logonSinceNs;
+    }
+
     /** Until when an order that is being read now may be sequenced. */
     long expiryNs() {
         long sinceNs = inputClock.sinceNs();
-        return queue.sheds(sinceNs, server.loop.nanoTime())
-                ? Expiry.SHED
-                : Expiry.ofInputSince(Math.min(heldSinceNs, sinceNs));
+        return queue.sheds(sinceNs, server.loop.nanoTime()) ? Expiry.SHED : Expiry.ofInputSince(inputSinceNs());
     }
 
     /** Reads what came behind the Logon, which has now been answered. */
@@ -89,6 +99,7 @@ final class Connection extends ByteToMessageDecoder {
     void startAgain(FIXMessage message, Logon logon, GatewayCore core) {
         Objects.requireNonNull(session).onClosed();
         session = null;
+        logonSinceNs = inputSinceNs();
         sender = Logon.senderTo(message, server, outbox);
         open(logon, core);
     }
@@ -187,6 +198,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void onFirstMessage(FIXMessage message) {
+        logonSinceNs = inputSinceNs();
         sender = Logon.senderTo(message, server, outbox);
         try {
             Malformed flaw = server.reader.flaw();

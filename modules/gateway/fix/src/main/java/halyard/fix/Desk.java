@@ -59,6 +59,7 @@ final class Desk extends QuietClient {
         this.onTick = onTick;
         int number = seat.logon().dropCopy() ? 0 : seat.logon().session();
         session = seat.core().openClaimed(seat.login(), number, this);
+        session.onInput(seat.connection().logonSinceNs());
         if (seat.logon().graceMs() > 0) {
             session.cancelOnDisconnect(seat.logon().graceMs());
         }
@@ -116,6 +117,10 @@ final class Desk extends QuietClient {
         lists.advance();
         boolean requestsWait = requests.release();
         return queries.advance() || requestsWait || invalidWait || lists.hasWork();
+    }
+
+    void onInput(long sinceNs) {
+        session.onInput(sinceNs);
     }
 
     void close() {

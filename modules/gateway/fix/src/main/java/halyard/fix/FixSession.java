@@ -78,6 +78,7 @@ final class FixSession {
 
     void onMessage(FIXMessage message) {
         heardNs = core.awakeNs();
+        desk.onInput(connection.inputSinceNs());
         testing = false;
         FIXValue numberText = message.valueOf(Tag.MSG_SEQ_NUM);
         long number = numberText == null ? -1 : Fields.numberOrNegative(numberText);
