@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="2" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="3" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -33,7 +33,7 @@
   </types>
 
   <!-- To a replica. Sites and reject causes are the ordinals of Site and RejectCause. -->
-  <sbe:message name="Hello" id="1" description="The first frame on a link. The replica answers with ReplicaStatus, or with Refusal and a close.">
+  <sbe:message name="Hello" id="100" description="The first frame on a link. The replica answers with ReplicaStatus, or with Refusal and a close. Releases that check no version knew it as 1, so they refuse it too.">
     <field name="venueId" id="1" type="int64"/>
     <field name="shardCount" id="2" type="int32"/>
     <field name="shard" id="3" type="int32"/>

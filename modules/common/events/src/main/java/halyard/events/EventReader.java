@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks the events of one block, or of part of a group. Its fields hold the latest event of each kind. */
 public final class EventReader {
+    public static final int NO_OWNER = 0;
+
     public final Action action = new Action();
     public final Result result = new Result();
     public final Fill fill = new Fill();
@@ -33,6 +35,10 @@ public final class EventReader {
     public long reportNumber;
     /** The number of the fill among the reports of the maker's session on this shard. */
     public long makerReportNumber;
+    /** The session that sent the taker's new, if the fill came of another session's replace. Else {@link #NO_OWNER}. */
+    public int owner;
+    /** The number of the taker's fill among the reports of that session on this shard. */
+    public long ownerReportNumber;
 
     private final ByteReader in = new ByteReader();
 
@@ -84,6 +90,12 @@ public final class EventReader {
             kind = EventKind.FILL;
             fill.read(in);
             reportNumber = in.readVarLong();
+            owner = NO_OWNER;
+            if (reportNumber == 0) {
+                owner = in.readVarInt();
+                ownerReportNumber = in.readVarLong();
+                reportNumber = in.readVarLong();
+            }
             makerReportNumber = in.readVarLong();
             endsGroup = tag == EventKind.LAST_FILL_TAG;
         } else {

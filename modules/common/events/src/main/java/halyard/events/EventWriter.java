@@ -66,10 +66,20 @@ public final class EventWriter {
 
     /** Returns where the event starts in its block. */
     public int fill(Fill fill, long takerReportNumber, long makerReportNumber) {
+        return fill(fill, takerReportNumber, EventReader.NO_OWNER, 0, makerReportNumber);
+    }
+
+    /** The same, with the report for the session whose order another session's replace has made trade. */
+    public int fill(Fill fill, long takerReportNumber, int owner, long ownerReportNumber, long makerReportNumber) {
         makeRoom();
         int start = out.offset();
         out.writeByte(--fillsLeft == 0 ? EventKind.LAST_FILL_TAG : EventKind.FILL_TAG);
         fill.write(out);
+        if (owner != EventReader.NO_OWNER) {
+            out.writeVarLong(0); // No report has this number.
+            out.writeVarLong(owner);
+            out.writeVarLong(ownerReportNumber);
+        }
         out.writeVarLong(takerReportNumber);
         out.writeVarLong(makerReportNumber);
         endGroupIfDone();

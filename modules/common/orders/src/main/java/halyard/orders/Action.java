@@ -19,6 +19,8 @@ public final class Action {
     private static final int RESERVATION_BIT = 0x20;
     /** Where a new order has its side. */
     private static final int GUESS_BIT = 0x04;
+    /** Where a new order's time in force begins. */
+    private static final int TELLS_OWNER_BIT = 0x08;
     /** Stands for the third bit of the time in force. */
     private static final int DAY_BIT = 0x80;
 
@@ -40,6 +42,12 @@ public final class Action {
      * (this one included) has had {@link #refId} as its ID, so the cancel reserves it.
      */
     public boolean reservation;
+
+    /**
+     * Set on each replace as it is sequenced: its fills are also reported to the session that sent the order. Those that
+     * were journaled before 0.2.0 lack it, and so replay to the report numbers that they had.
+     */
+    public boolean tellsOwner;
 
     /**
      * Only on the way to the primary, and never journaled: the gateway could not prove that {@link #refId} is no
@@ -109,12 +117,14 @@ public final class Action {
         price = other.price;
         quantity = other.quantity;
         reservation = other.reservation;
+        tellsOwner = other.tellsOwner;
         guessesRef = other.guessesRef;
     }
 
     public void write(ByteWriter out) {
         int time = timeInForce.ordinal();
         int terms = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
+        terms |= kind == ActionKind.REPLACE && tellsOwner ? TELLS_OWNER_BIT : 0;
         int guess = guessesRef && hasRef() ? GUESS_BIT : 0;
         out.writeByte(kind.ordinal() | terms | guess | (reservation ? RESERVATION_BIT : 0));
         out.writeVarLong(session);
@@ -142,7 +152,8 @@ public final class Action {
         kind = KINDS[flags & 3];
         guessesRef = hasRef() && (flags & GUESS_BIT) != 0;
         side = hasRef() ? Side.BUY : SIDES[flags >> 2 & 1];
-        timeInForce = TIMES_IN_FORCE[time];
+        tellsOwner = kind == ActionKind.REPLACE && (flags & TELLS_OWNER_BIT) != 0;
+        timeInForce = tellsOwner ? TimeInForce.GTC : TIMES_IN_FORCE[time];
         reservation = (flags & RESERVATION_BIT) != 0;
         session = in.readVarInt();
         account = in.readVarInt();

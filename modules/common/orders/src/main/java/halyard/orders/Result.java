@@ -26,6 +26,8 @@ public final class Result {
     public int fillCount;
     /** If this action made fills, what the order had filled before them. Otherwise 0. */
     public long filledBefore;
+    /** If a replace made fills, the session that sent the order's new. It is not encoded. */
+    public int orderSession;
 
     public void write(ByteWriter out) {
         out.writeByte(outcome.ordinal() | change.ordinal() << 4 | side.ordinal() << 7);

@@ -149,6 +149,7 @@ final class Matcher {
             return Order.has(at, Order.POST_ONLY) ? Outcome.REFUSED_WOULD_CROSS : Outcome.REFUSED_PRICE_BAND;
         }
         resting.withdraw(ladder, order, at);
+        result.orderSession = Order.session(at);
         long open = crosses ? trade(book, makers, limit, action.account, quantity, result, fills) : quantity;
         if (open == 0 || Ladder.hasLevelThrough(makers, limit)) {
             resting.discard(book, order, at);

@@ -3,6 +3,7 @@ package halyard.engine;
 import halyard.book.Books;
 import halyard.book.FillListener;
 import halyard.events.EventBlock;
+import halyard.events.EventReader;
 import halyard.events.EventWriter;
 import halyard.history.EventDigest;
 import halyard.journal.Batch;
@@ -111,12 +112,22 @@ final class BatchMatcher {
 
     private void writeHeldFills(MatchedState state, Action action) {
         fillsIn.wrap(heldFills, 0, fillsOut.offset());
+        int owner = otherOwner(action, result);
         while (fillsIn.hasMore()) {
             fill.read(fillsIn);
             long takerReport = state.nextReportNumber(action.session);
-            sink.note(fill, events.fill(fill, takerReport, state.nextReportNumber(fill.makerSession)));
+            long ownerReport = owner == EventReader.NO_OWNER ? 0 : state.nextReportNumber(owner);
+            long makerReport = state.nextReportNumber(fill.makerSession);
+            sink.note(fill, events.fill(fill, takerReport, owner, ownerReport, makerReport));
         }
         fillsOut.wrap(heldFills, 0);
+    }
+
+    /** The session that must hear an action's fills besides its sender, or none. */
+    static int otherOwner(Action action, Result result) {
+        return action.tellsOwner && result.fillCount > 0 && result.orderSession != action.session
+                ? result.orderSession
+                : EventReader.NO_OWNER;
     }
 
     private void onBlock(DirectBuffer block, int length) {

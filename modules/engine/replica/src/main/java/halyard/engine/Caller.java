@@ -7,6 +7,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Role;
+import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfDecoder;
@@ -201,6 +202,9 @@ final class Caller implements LinkHandler {
     }
 
     private void greet(DirectBuffer frame, int templateId) {
+        if (request.isOfOtherRelease()) {
+            throw new MalformedDataException(ReplicaFrames.OTHER_RELEASE);
+        }
         if (Replication.isPeerHello(frame)) {
             require(Role.ENGINE);
             peer = desk.replication.accept(link, frame);

@@ -84,6 +84,7 @@ final class Dealer {
             fillsToCome = result.fillCount;
             noted.endLastAt(startInBlock);
             noted.add(0, MassCancel.isStandIn(action) ? ALL_SEATS : seatsOf(action));
+            noted.addToLast(seatsOfOwner(BatchMatcher.otherOwner(action, result)));
         }
     }
 
@@ -191,7 +192,13 @@ final class Dealer {
         if (event.kind == EventKind.ACTION) {
             return seatsOf(event.action);
         }
-        return event.kind == EventKind.FILL ? seatsOfSession(event.fill.makerSession) : ALL_SEATS;
+        return event.kind == EventKind.FILL
+                ? seatsOfSession(event.fill.makerSession) | seatsOfOwner(event.owner)
+                : ALL_SEATS;
+    }
+
+    private long seatsOfOwner(int owner) {
+        return owner == EventReader.NO_OWNER ? 0 : seatsOfSession(owner);
     }
 
     private long seatsOf(Action action) {

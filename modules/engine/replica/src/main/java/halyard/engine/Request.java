@@ -3,6 +3,7 @@ package halyard.engine;
 import halyard.orders.ByteReader;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Setting;
+import halyard.replication.sbe.PeerHelloDecoder;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
@@ -24,6 +25,15 @@ final class Request {
 
     int schemaId() {
         return header.schemaId();
+    }
+
+    /** Whether it is in a protocol of the venue's, but not in this release's version of that. */
+    boolean isOfOtherRelease() {
+        return switch (header.schemaId()) {
+            case MessageHeaderDecoder.SCHEMA_ID -> header.version() != MessageHeaderDecoder.SCHEMA_VERSION;
+            case PeerHelloDecoder.SCHEMA_ID -> header.version() != PeerHelloDecoder.SCHEMA_VERSION;
+            default -> false;
+        };
     }
 
     <T extends MessageDecoderFlyweight> T as(T decoder) {

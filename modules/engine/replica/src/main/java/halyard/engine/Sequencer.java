@@ -168,6 +168,7 @@ final class Sequencer {
             append(new Setting.Guard(action.session, attempt.graceMs));
         }
         makeRoomInBatch();
+        action.tellsOwner = action.kind == ActionKind.REPLACE;
         action.write(out);
         ids.add(attempt);
         attemptsInBatch++;

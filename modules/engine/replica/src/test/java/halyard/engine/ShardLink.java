@@ -109,18 +109,25 @@ final class ShardLink implements LinkHandler {
     private long attempts;
 
     ShardLink(TestShard shard, Site site) {
+        this(
+                shard,
+                site,
+                frame -> new HelloEncoder()
+                        .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+                        .venueId(TestShard.VENUE.id())
+                        .shardCount(1)
+                        .shard(0)
+                        .limit());
+    }
+
+    ShardLink(TestShard shard, Site site, ToIntFunction<MutableDirectBuffer> hello) {
         this.shard = shard;
         replica = shard.replicas.get(site.ordinal());
         loop = shard.world.newLoop("link", site.ordinal());
         loop.start(unused -> nowNs -> Long.MAX_VALUE);
         link = loop.connect(TestShard.VENUE.replicaAddress(0, site), 1 << 20, this);
         shard.await(link::isOpen);
-        send(frame -> new HelloEncoder()
-                .wrapAndApplyHeader(frame, 0, out)
-                .venueId(TestShard.VENUE.id())
-                .shardCount(1)
-                .shard(0)
-                .limit());
+        send(hello);
     }
 
     static String describe(OpenOrder order) {

@@ -12,6 +12,7 @@ import halyard.orders.Outcome;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.venue.Tuning;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardReplicaTest {
@@ -119,6 +121,29 @@ class ShardReplicaTest {
                         ReplicaSettings.tiny()))
                 .hasMessageContaining("belongs to");
         assertThat(disks.get(0).paths()).isEqualTo(paths);
+    }
+
+    /** The first frames of a gateway of 0.1.0, and of a gateway and a replica of the release after it. */
+    @ParameterizedTest
+    @CsvSource({"2, 0", "2, 2", "3, 4"})
+    void aNodeOfAnotherReleaseIsRefusedByName(int schemaId, int version) {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        var link = new ShardLink(shard, shard.primary(), frame -> {
+            new MessageHeaderEncoder()
+                    .wrap(frame, 0)
+                    .blockLength(26)
+                    .templateId(1)
+                    .schemaId(schemaId)
+                    .version(version);
+            frame.setMemory(8, 26, (byte) 0);
+            frame.putLong(8, TestShard.VENUE.id());
+            frame.putInt(16, 1);
+            return 8 + 26;
+        });
+        world.runFor(100 * MS);
+
+        assertThat(link.refusal).contains("different releases");
+        assertThat(link.closed).isTrue();
     }
 
     /** A control character, a byte above ASCII, a text that ends as a counter does, and a UUID of one byte. */

@@ -17,15 +17,18 @@ final class FillAudit {
     private final @Nullable List<FeedEvent> trades;
     private final @Nullable List<RestingOrder> makers;
     private final @Nullable Ruling ruling;
+    private final RestingOrder.@Nullable Owner replaced;
 
-    /** Each of the last three is null if it isn't known. */
+    /** Each of the last four is null if it isn't known. The last is for a replace: whose order it changes. */
     FillAudit(
             Evidence evidence,
             Step step,
             Sighting survivor,
             @Nullable List<FeedEvent> events,
             @Nullable List<RestingOrder> makers,
-            @Nullable Ruling ruling) {
+            @Nullable Ruling ruling,
+            RestingOrder.@Nullable Owner replaced) {
+        this.replaced = replaced;
         this.evidence = evidence;
         this.step = step;
         this.survivor = survivor;
@@ -48,6 +51,7 @@ final class FillAudit {
             return;
         }
         var takerReports = new BitSet();
+        var ownerReports = new BitSet();
         var makerReports = new BitSet();
         for (SeenFill fill : step.fills) {
             if (fill.index < 0 || fill.index >= count) {
@@ -61,11 +65,19 @@ final class FillAudit {
             if (fault != null) {
                 evidence.findings.report(fill.repeat ? Promise.IDEMPOTENT : Promise.RIGHT, fill, "is wrong: " + fault);
             }
-            if (!fill.repeat) {
-                (fill.maker ? makerReports : takerReports).set(fill.index);
+            if (!fill.repeat && fill.maker) {
+                makerReports.set(fill.index);
+            } else if (!fill.repeat) {
+                if (ack != null && fill.session == ack.session) {
+                    takerReports.set(fill.index);
+                }
+                if (replaced != null && fill.session == replaced.session()) {
+                    ownerReports.set(fill.index);
+                }
             }
         }
         requireReports(takerReports, makerReports);
+        requireOwnersReports(ownerReports);
     }
 
     private @Nullable String faultOf(SeenFill fill) {
@@ -104,13 +116,33 @@ final class FillAudit {
                 && (fill.account != ack.account
                         || fill.orderId != ack.orderId
                         || !fill.clientId.equals(ack.hasRef() ? ack.refId : ack.clientId)
-                        || (!fill.repeat && !ack.repeat && fill.session != ack.session))) {
+                        || (!fill.repeat
+                                && !ack.repeat
+                                && fill.session != ack.session
+                                && !mayOwnReplacedOrder(fill, ack)))) {
             return "it doesn't belong to session " + ack.session + " and " + ack;
         }
         long left = ruling == null
                 ? fill.openQuantity
                 : ruling.trades().get(fill.index).takerLeft();
         return fill.openQuantity == left ? null : "the order had " + left + " left";
+    }
+
+    private boolean mayOwnReplacedOrder(SeenFill fill, SeenAck replace) {
+        return replace.hasRef() && (replaced == null || replaced.session() == fill.session);
+    }
+
+    private void requireOwnersReports(BitSet reports) {
+        int firstMissing = reports.nextClearBit(0);
+        if (ack != null
+                && replaced != null
+                && firstMissing < ack.fillCount
+                && evidence.coverage.covers(replaced.session(), replaced.account(), survivor.stamp)) {
+            evidence.findings.report(
+                    Promise.ORDERED,
+                    ack,
+                    "made an order of session " + replaced.session() + " trade, which never got fill " + firstMissing);
+        }
     }
 
     private void requireReports(BitSet takerReports, BitSet makerReports) {

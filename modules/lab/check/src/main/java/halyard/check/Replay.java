@@ -60,8 +60,15 @@ final class Replay {
                 events = events != null ? events : commonEvents(explanation.rulings);
             }
         }
+        RestingOrder.Owner replaced = ownerOfReplaced(step);
         List<RestingOrder> makers = follow(survivor, events, ruling);
-        new FillAudit(evidence, step, survivor, events, makers, ruling).run();
+        new FillAudit(evidence, step, survivor, events, makers, ruling, replaced).run();
+    }
+
+    private RestingOrder.@Nullable Owner ownerOfReplaced(Step step) {
+        SeenAck ack = step.acked.isEmpty() ? null : step.acked.get(0).ack();
+        RestingOrder order = book == null || ack == null || ack.fillCount == 0 ? null : book.orders.find(ack.orderId);
+        return order == null || KnownBook.isAnonymous(order) ? null : order.owner();
     }
 
     /** A subscriber knew that the instrument was at this sequence number up to a position. */

@@ -62,6 +62,14 @@ final class GroupReader {
         return own;
     }
 
+    /** The same, for the session whose order it is, if the event has an {@link EventReader#owner}. */
+    OwnFill owner() {
+        taker();
+        own.session = event.owner;
+        own.reportNumber = event.ownerReportNumber;
+        return own;
+    }
+
     /** The current fill as the resting order sees it. Valid until {@link #taker} is called. */
     OwnFill maker() {
         Fill fill = event.fill;

@@ -232,8 +232,7 @@ final class ReplicaLink implements LinkHandler {
             }
             case RepeatDecoder.TEMPLATE_ID -> onRepeat(frame);
             case ShardRulesDecoder.TEMPLATE_ID -> onRules(new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, header));
-            case RefusalDecoder.TEMPLATE_ID ->
-                drop(new RefusalDecoder().wrapAndApplyHeader(frame, 0, header).reason());
+            case RefusalDecoder.TEMPLATE_ID -> drop(ReplicaFrames.reasonOfRefusal(frame, header));
             default -> shard.queries.onAnswer(header, frame);
         }
     }

@@ -142,6 +142,11 @@ final class Scan {
                 checkBacklog(reader);
             }
             copy(event.action.session, null);
+        } else if (event.owner != EventReader.NO_OWNER) {
+            // A drop copy gets each side of a trade once, so not the replacer's.
+            sendFill(group.taker());
+            reportFill(group.owner());
+            reportFill(group.maker());
         } else {
             // When both orders are one session's, its reports must still go in the order of their numbers.
             boolean takerFirst = event.reportNumber < event.makerReportNumber;
@@ -151,12 +156,16 @@ final class Scan {
     }
 
     private void reportFill(OwnFill own) {
+        sendFill(own);
+        copy(own.session, own);
+    }
+
+    private void sendFill(OwnFill own) {
         Reader reader = audience.reportsOf(own.session);
         if (reader != null && takes(reader, own.reportNumber)) {
             reader.session.client.onFill(event, own, false);
             checkBacklog(reader);
         }
-        copy(own.session, own);
     }
 
     /** Sends a fill, or else the ack, to the drop copies of the session's firm. */
