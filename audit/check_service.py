@@ -86,14 +86,33 @@ def keeps_trading(evidence: Evidence) -> Violations:
             yield Promise.AVAILABLE, f"shard {shard} acked nothing new for {gap:.2f} s {when}"
 
 
+def _is_in_trouble(evidence: Evidence, start: float, end: float) -> bool:
+    """Whether a stretch meets a fault, or lies near the reject of a good attempt."""
+    return any(begins <= end and start <= ends for _, begins, ends in evidence.spans("fault")) or any(
+        start - LIMIT_S <= good.answer.time <= end + LIMIT_S
+        for good in evidence.every_attempt()
+        if good.answer and isinstance(good.answer.message, Reject) and evidence.is_valid(good.action)
+    )
+
+
+def _is_answered_by_its_lookup(evidence: Evidence, bad: Attempt) -> bool:
+    """FIX looks up the ID of a bad request for the firm's own account. That may find a good one's order, or fail."""
+    is_own = evidence.scope.first_account <= bad.action.account <= evidence.scope.last_account
+    if not (answer := bad.answer) or not is_own or evidence.interface_of(bad) != "fix":
+        return False
+    if isinstance(answer.message, FixReport):
+        namesakes = evidence.attempts[key_of(bad.action)]
+        return any(evidence.is_valid(a.action) and not a.refused and a.sent.time < answer.time for a in namesakes)
+    return isinstance(answer.message, Reject) and _is_in_trouble(evidence, bad.sent.time, answer.time)
+
+
 def refuses_rightly(evidence: Evidence) -> Violations:
     acked_at = {(entry.connection, key_of(ack)): entry.time for entry, ack in reversed(list(evidence.each(Ack)))}
     acked_at |= {(e.connection, told.execution.key): e.time for e, told in reversed(list(evidence.each(FixReport)))}
     for attempt in evidence.every_attempt():
         answer = attempt.answer.message if attempt.answer else None
-        # FIX looks a bad request's ID up before it calls it invalid, and that may find an order or need a retry.
-        looked_up = evidence.interface_of(attempt) == "fix" and isinstance(answer, (FixReport, Reject))
-        if answer and not looked_up and isinstance(answer, Invalid) == evidence.is_valid(attempt.action):
+        misjudged = answer and isinstance(answer, Invalid) == evidence.is_valid(attempt.action)
+        if misjudged and not _is_answered_by_its_lookup(evidence, attempt):
             yield Promise.REFUSED, f"{attempt.sent} got {answer}"
         known = acked_at.get((attempt.sent.connection, key_of(attempt.action)), attempt.sent.time) < attempt.sent.time
         if known and attempt.action.resubmission and isinstance(answer, Reject) and answer.cause == Cause.OVERLOAD:

@@ -20,7 +20,6 @@ _INSTRUMENTS = 2400
 _ACCOUNTS = 1_800_000
 _COMMAND_LIMIT_S = 600
 _WAIT_LIMIT_S = 120
-_HANDOVER_RETRIES = 10
 
 
 class ClusterError(Exception):
@@ -130,19 +129,6 @@ class Cluster:
 
     def has_trimmed_journals(self, site: str) -> bool:
         return not any(self.data(site).glob("shard-*/journal/segment-000000000000"))
-
-    async def hand_over(self, *words: str) -> None:
-        """A successor that is behind for the moment is rightly refused, so it asks again."""
-        for _ in range(_HANDOVER_RETRIES):
-            try:
-                await self.halyard("handover", *words)
-                return
-            except ClusterError as error:
-                if "behind" not in str(error):
-                    raise
-                print(f"          {error}", flush=True)
-                await asyncio.sleep(1)
-        await self.halyard("handover", *words)
 
     async def resume(self, without: str) -> None:
         """Overrides the halt of every shard."""

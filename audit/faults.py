@@ -120,10 +120,10 @@ class Faults:
         """Every site leads every shard, and then they go home."""
         (third,) = set(SITES) - {site, other}
         for leader in (site, other, third):
-            await self._cluster.hand_over(f"--to={leader}")
+            await self._cluster.halyard("handover", f"--to={leader}")
             await self._cluster.await_healthy()
         for shard in range(len((await self._cluster.status())["shards"])):
-            await self._cluster.hand_over(f"--shard={shard}", f"--to={SITES[shard % 2]}")
+            await self._cluster.halyard("handover", f"--shard={shard}", f"--to={SITES[shard % 2]}")
 
     async def _kill_in_backfill(self, site: str) -> None:
         """Empties West, which is the slowest to fetch, and kills a site as soon as West claims to count as a copy."""

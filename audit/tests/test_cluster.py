@@ -1,4 +1,4 @@
-"""How the audit waits for a cluster, against one whose engine is slow to start."""
+"""How the audit drives a cluster, against ones that are slow to start or refuse a handover."""
 
 import asyncio
 import json
@@ -6,6 +6,8 @@ import unittest
 from pathlib import Path
 
 from audit.cluster import Cluster, ClusterError
+from audit.faults import Faults
+from audit.record import Record
 
 
 class SlowCluster(Cluster):
@@ -37,3 +39,26 @@ class HaltedStartTest(unittest.TestCase):
     def test_an_engine_that_exits_fails_it(self) -> None:
         with self.assertRaisesRegex(ClusterError, "exited by itself"):
             asyncio.run(SlowCluster(pid=None).start_halted())
+
+
+class OnceRefusingCluster(Cluster):
+    """It refuses only the first handover."""
+
+    def __init__(self) -> None:
+        super().__init__(Path("unused"))
+        self._refused = False
+
+    async def halyard(self, command: str, *words: str) -> str:
+        if command == "handover" and not self._refused:
+            self._refused = True
+            raise ClusterError("south is down, recovering or behind")
+        return json.dumps({"nodes": [], "shards": []})
+
+
+class HandoverTest(unittest.TestCase):
+    def test_one_refusal_fails_it(self) -> None:
+        async def hand_round() -> None:
+            await Faults(OnceRefusingCluster(), Record(), 1).inflict("handover", "south", "north")
+
+        with self.assertRaisesRegex(ClusterError, "behind"):
+            asyncio.run(hand_round())

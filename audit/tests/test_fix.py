@@ -2,7 +2,7 @@
 
 from audit.evidence import Promise
 from audit.fix import Fix, frame, report_in, take_frames
-from audit.record import Connected, Disconnected, Entry, Execution, FixReport, LoggedOn
+from audit.record import Connected, Disconnected, Entry, Execution, FixReport, LoggedOn, Span
 from audit.wire import Cause, Kind, Logon, Outcome, Reject
 
 from .story import BUY
@@ -54,6 +54,18 @@ class FixTest(StoryTest):
         self.assertEqual(self.broken(), {Promise.ANSWERED})
         self.add(1, Reject(50, 10, Cause.NO_PRIMARY, 3), 9)
         self.assertEqual(self.broken(), set())
+
+    def test_bad_request_is_not_rejected_by_a_venue_that_serves(self) -> None:
+        self.told(9, _NEW, _TRADE)
+        self.add(5, BUY._replace(request=50, quantity=0, client_id="c"), 9)
+        self.add(5.1, Reject(50, 10, Cause.NO_PRIMARY, 3), 9)
+        self.assertEqual(self.broken(), {Promise.REFUSED})
+        self.add(6, Span("fault", "kill-site", 5.05))
+        self.assertEqual(self.broken(), set())
+
+    def test_another_firms_account_needs_no_lookup(self) -> None:
+        self.told(9, _NEW, _TRADE, BUY._replace(request=50, account=1), Reject(50, 10, Cause.NO_PRIMARY, 3))
+        self.assertEqual(self.broken(), {Promise.REFUSED})
 
     def test_drop_copy_needs_every_session(self) -> None:
         self.told(9, _NEW._replace(copy_of=2), _TRADE._replace(copy_of=2))
