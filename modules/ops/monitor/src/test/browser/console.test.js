@@ -7,6 +7,7 @@ import { readFile, readdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { Cluster, launchBrowser } from "./cluster.js";
+import { awaitText } from "./page.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
 
@@ -22,17 +23,8 @@ const requested = new Set();
 /** @type {string[]} */
 const faults = [];
 
-/**
- * @param {string} selector
- * @param {string | RegExp} text
- */
-async function sees(selector, text) {
-  try {
-    await page.locator(selector).filter({ hasText: text }).first().waitFor();
-  } catch {
-    assert.fail(`${selector} never showed ${text}. The page:\n${await page.locator("body").innerText()}`);
-  }
-}
+/** @type {(selector: string, text: string | RegExp) => Promise<void>} */
+const sees = (selector, text) => awaitText(page, selector, text);
 
 async function seesTheBookMove() {
   await sees("#book-note", /^at sequence \d+$/);
@@ -118,7 +110,9 @@ test("halts show without a key, for as long as they last", async () => {
   await instrument("halt", "--all");
   await instrument("cancel-only", "I0002");
   await sees("#halts", /^Halted: (I\d+, ){5}I\d+ and 2,393 more · Cancel-only: I0002$/);
+  await sees("#book-state", "halted");
   await instrument("open", "--all");
+  await sees("#book-state", "open");
   await page.locator("#halts").waitFor({ state: "hidden" });
 });
 
@@ -166,6 +160,7 @@ test("a cut link shows, with the replica that it leaves without a primary", asyn
 test("the book stays live when the site that served the page is cut off", async () => {
   await cluster.halyard("fault", "isolate", "north");
   await sees("#headline", "Every shard serves · North is cut off");
+  await sees("#north-south", "down");
   await sees("#shards .replica", /seeking[1-9].* behind/);
   assert.equal((await fetch(`${monitors["north-gateway-1"]}/readyz`)).status, 503);
   assert.equal((await fetch(`${monitors["north-gateway-1"]}/healthz`)).status, 200);
@@ -177,7 +172,7 @@ test("the page stays live when that site loses power", async () => {
   await sees("#headline", "Every shard serves · North is unreachable · No copy to spare");
   await sees("#shards tr:nth-child(1) .primary", "South");
   await sees("#story", /South leads shard 0, in epoch \d+/);
-  await sees("#north-south", "down");
+  await sees("#north-south", "unknown");
   await sees("#rate .legend", /North –South [1-9]/);
   await sees("#latency .legend", /South .*\(p50 ([7-9]\d|\d{3})\)West/);
   await seesTheBookMove();

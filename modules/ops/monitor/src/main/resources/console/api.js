@@ -12,7 +12,7 @@
  * @typedef {{site: Site, phase: Phase, epoch: number, position: number, lagBytes: number, openOrders: number, note: string}} Replica
  * @typedef {{id: number, epoch: number, primary: Site | null, replicas: Replica[]}} Shard
  * @typedef {{site: Site, shards: Shard[], roundTripMs: Partial<Record<Site, number>>}} View
- * @typedef {{instruments: {instrument: string}[]}} Instruments
+ * @typedef {{instruments: {instrument: string}[], missing_shards: {shard: number}[]}} Instruments
  * @typedef {{statuses: {instrument: string, state: string}[]}} Statuses
  * @typedef {{price: string, quantity: string, orders: number}} Level
  * @typedef {{sequence: string, bids: Level[], asks: Level[]}} Depth
@@ -105,6 +105,11 @@ export class AnyOf {
   }
 }
 
+/** @param {number} ms */
+export function pause(ms) {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}
+
 /**
  * Runs a step about twice a second, never two at once.
  *
@@ -113,6 +118,6 @@ export class AnyOf {
  */
 export async function repeat(step, until) {
   while (!until?.aborted) {
-    await Promise.all([step(), new Promise((resolve) => setTimeout(resolve, PERIOD_MS))]);
+    await Promise.all([step(), pause(PERIOD_MS)]);
   }
 }

@@ -1,13 +1,15 @@
-// The instruments that are not open, in the header.
+// The instruments that are not open, in the header, and the state of the one whose book is shown.
 
-import { AnyOf, get, repeat } from "./api.js";
-import { byId, show } from "./dom.js";
+import { AnyOf, get, pause, repeat } from "./api.js";
+import { byId, html, show } from "./dom.js";
 import { whole } from "./format.js";
+import { Freshness, LIVE_MS } from "./freshness.js";
 
 /** @import { Market, Statuses } from "./api.js" */
 
-/** The answer covers every instrument, so it is asked for less often than a book. */
-const PAUSE_MS = 2000;
+/** Each answer costs a replica a query, and the header's covers every instrument, so they are asked for less often than a book. */
+const PERIOD_OF_ALL_MS = 2000;
+const PERIOD_OF_ONE_MS = 1000;
 const MOST_NAMED = 6;
 const STATES = { halted: "Halted", cancel_only: "Cancel-only" };
 
@@ -15,17 +17,56 @@ const STATES = { halted: "Halted", cancel_only: "Cancel-only" };
 export function showHalts(markets) {
   const gateways = new AnyOf(markets);
   let known = "";
+  const showUnknown = () => show(byId("halts"), [known === "" ? "Halts unknown" : `Halts unknown · Last seen: ${known}`]);
+  const freshness = new Freshness(showUnknown, PERIOD_OF_ALL_MS + LIVE_MS);
+
+  /** @param {Market} market */
+  async function read({ url }) {
+    const askedMs = performance.now();
+    known = describe(await get(`${url}/v1/instruments/status`));
+    show(byId("halts"), known === "" ? [] : [known]);
+    freshness.renew(askedMs);
+  }
+
   void repeat(async () => {
-    if (document.hidden) {
+    if (!document.hidden) {
+      await Promise.all([gateways.ask(read).catch(showUnknown), pause(PERIOD_OF_ALL_MS)]);
+    }
+  });
+}
+
+/**
+ * Asked for by itself, since the header names only a few, and knows none while any shard has no primary.
+ *
+ * @param {Market[]} markets
+ * @param {() => string | undefined} picked
+ */
+export function showState(markets, picked) {
+  const gateways = new AnyOf(markets);
+  /** @type {(text: string, tone: string) => void} */
+  const showPill = (text, tone) => show(byId("book-state"), picked() === undefined ? [] : [html("span", `pill ${tone}`, text)]);
+  const showUnknown = () => showPill("state unknown", "warn");
+  const freshness = new Freshness(showUnknown);
+
+  /** @param {Market} market */
+  async function read({ url }) {
+    const [symbol, askedMs] = [picked(), performance.now()];
+    if (symbol === undefined) {
       return;
     }
-    try {
-      known = describe(await gateways.ask(({ url }) => get(`${url}/v1/instruments/status`)));
-      show(byId("halts"), known === "" ? [] : [known]);
-    } catch {
-      show(byId("halts"), known === "" ? [] : [`${known} (not live)`]);
+    /** @type {Statuses} */
+    const { statuses: [{ state }] } = await get(`${url}/v1/instruments/status?instrument=${encodeURIComponent(symbol)}`);
+    if (symbol === picked()) {
+      showPill(state.replaceAll("_", "-"), state === "open" ? "quiet" : "bad");
+      freshness.renew(askedMs);
     }
-    await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+  }
+
+  byId("symbol").addEventListener("input", showUnknown);
+  void repeat(async () => {
+    if (!document.hidden) {
+      await Promise.all([gateways.ask(read).catch(showUnknown), pause(PERIOD_OF_ONE_MS)]);
+    }
   });
 }
 

@@ -1,4 +1,4 @@
-import { AnyOf, PERIOD_MS, get, isWrongKey } from "./api.js";
+import { AnyOf, PERIOD_MS, get, isWrongKey, pause } from "./api.js";
 import { byId, typedById } from "./dom.js";
 import { showHalts } from "./halts.js";
 import { showMarket } from "./market.js";
@@ -28,7 +28,7 @@ async function awaitAddresses() {
       return answer;
     } catch {
       headline.textContent = "This gateway doesn't answer. Trying again.";
-      await new Promise((resolve) => setTimeout(resolve, PERIOD_MS));
+      await pause(PERIOD_MS);
     }
   }
 }

@@ -2,33 +2,55 @@
 
 import { AnyOf, Refusal, get, repeat, requireReady } from "./api.js";
 import { byId, html, show, typedById } from "./dom.js";
-import { sum, timeOfDay } from "./format.js";
+import { shardNames, sum, timeOfDay } from "./format.js";
+import { Freshness } from "./freshness.js";
+import { showState } from "./halts.js";
 
 /** @import { Depth, Instruments, Level, Market, Trade, Trades } from "./api.js" */
 
 const ROWS = 10;
+const NO_ANSWER = "Not live: no gateway answers.";
 
 /** @param {Market[]} markets */
 export function showMarket(markets) {
   if (markets.length === 0) {
-    showNote("No gateway in the venue file has an 'http' address, which market data needs.");
+    showNoBook("No gateway in the venue file has an 'http' address, which market data needs.");
     return;
   }
   const gateways = new AnyOf(markets);
   const field = typedById("symbol", HTMLInputElement);
   /** @type {string[]} */
   let symbols = [];
+  /** @type {number[]} */
+  let unlistedShards = [];
   let listIsDue = true;
+  const bookFreshness = new Freshness(() => markStale("book", NO_ANSWER));
+  const tradesFreshness = new Freshness(() => markStale("trades", NO_ANSWER));
   field.addEventListener("focus", () => (listIsDue = true));
   // At once, since no gateway may be there to answer about the new symbol.
-  field.addEventListener("input", () => ["bids", "asks", "trades", "trades-note", "book-note"].forEach((id) => show(byId(id), [])));
+  field.addEventListener("input", () => clear("", performance.now()));
+
+  /**
+   * @param {string} why
+   * @param {number} askedMs
+   */
+  function clear(why, askedMs) {
+    showNoBook(why);
+    [bookFreshness, tradesFreshness].forEach((freshness) => freshness.renew(askedMs));
+  }
+
+  function picked() {
+    const typed = field.value.trim();
+    return symbols.includes(typed) ? typed : symbols.find((each) => each.toLowerCase() === typed.toLowerCase());
+  }
 
   /** @param {string} url */
   async function readList(url) {
     /** @type {Instruments} */
-    const { instruments } = await get(`${url}/v1/instruments`);
+    const { instruments, missing_shards: missingShards } = await get(`${url}/v1/instruments`);
     const wasEmpty = symbols.length === 0;
     symbols = instruments.map(({ instrument }) => instrument);
+    unlistedShards = missingShards.map(({ shard }) => shard);
     show(byId("symbols"), symbols.map((symbol) => html("option", "", symbol)));
     if (wasEmpty && field.value === "") {
       field.value = symbols[0] ?? "";
@@ -36,63 +58,99 @@ export function showMarket(markets) {
     listIsDue = false;
   }
 
-  /** @param {string} url */
-  async function readBook(url) {
-    const typed = field.value.trim();
-    const isStillWanted = () => field.value.trim() === typed;
-    const symbol = symbols.includes(typed) ? typed : symbols.find((each) => each.toLowerCase() === typed.toLowerCase());
-    if (symbol === undefined) {
-      showNote(typed === "" ? "Type a symbol." : "There is no such instrument.");
-      return;
+  function whyNoBook() {
+    if (field.value.trim() === "") {
+      return "Type a symbol.";
     }
+    return unlistedShards.length === 0
+      ? "There is no such instrument."
+      : `Unknown: the listings of ${shardNames(unlistedShards)} can't be read now.`;
+  }
+
+  /**
+   * @param {string} url
+   * @param {string} symbol
+   */
+  async function readBook(url, symbol) {
     const query = `?instrument=${encodeURIComponent(symbol)}`;
+    const depthAskedMs = performance.now();
     /** @type {Depth} */
     const depth = await get(`${url}/v1/depth${query}&levels=${ROWS}`);
-    if (!isStillWanted()) {
+    if (symbol !== picked()) {
       return;
     }
     showDepth(depth);
+    bookFreshness.renew(depthAskedMs);
+    const tradesAskedMs = performance.now();
     /** @type {Trades} */
     const { trades } = await get(`${url}/v1/trades${query}&limit=${ROWS}`);
-    if (!isStillWanted()) {
+    if (symbol !== picked()) {
       return;
     }
     show(byId("trades"), trades.map(tradeRow));
-    show(byId("trades-note"), [trades.length === 0 ? `none yet seen in ${symbol}` : `in ${symbol}, newest first`]);
+    markLive("trades", trades.length === 0 ? `none yet seen in ${symbol}` : `in ${symbol}, newest first`);
+    tradesFreshness.renew(tradesAskedMs);
   }
 
+  /** @param {Market} market */
+  async function read({ url, monitor }) {
+    // A gateway that is cut off still answers, with the listings as it last knew them.
+    if (monitor !== null) {
+      await requireReady(monitor);
+    }
+    const askedMs = performance.now();
+    // Only a new list can say that there is no such instrument.
+    if (listIsDue || picked() === undefined) {
+      await readList(url);
+    }
+    const symbol = picked();
+    if (symbol === undefined) {
+      clear(whyNoBook(), askedMs);
+    } else {
+      await readBook(url, symbol);
+    }
+  }
+
+  showState(markets, picked);
   void repeat(async () => {
     // An unseen book is not worth the stream of events that a gateway follows for it.
     if (document.hidden) {
       return;
     }
     try {
-      await gateways.ask(async ({ url, monitor }) => {
-        // A gateway that is cut off still answers, with the book as it last knew it.
-        if (monitor !== null) {
-          await requireReady(monitor);
-        }
-        if (listIsDue) {
-          await readList(url);
-        }
-        await readBook(url);
-      });
-      markStale(false);
+      await gateways.ask(read);
     } catch (error) {
-      showNote(error instanceof Refusal ? "Not live: the gateways can't read this book now." : "Not live: no gateway answers.");
-      markStale(true);
+      const why = error instanceof Refusal ? "Not live: the gateways can't read this book now." : NO_ANSWER;
+      markStale("book", why);
+      markStale("trades", why);
+      listIsDue = true; // It may have been delisted.
     }
   });
 }
 
-/** @param {string} text */
-function showNote(text) {
-  show(byId("book-note"), [text]);
+/** @param {string} why */
+function showNoBook(why) {
+  ["bids", "asks", "trades"].forEach((id) => show(byId(id), []));
+  markLive("book", why);
+  markLive("trades", "");
 }
 
-/** @param {boolean} stale */
-function markStale(stale) {
-  ["book", "trades"].forEach((id) => byId(id).classList.toggle("stale", stale));
+/**
+ * @param {"book" | "trades"} panel
+ * @param {string} note
+ */
+function markLive(panel, note) {
+  byId(panel).classList.remove("stale");
+  show(byId(`${panel}-note`), [note]);
+}
+
+/**
+ * @param {"book" | "trades"} panel
+ * @param {string} note
+ */
+function markStale(panel, note) {
+  byId(panel).classList.add("stale");
+  show(byId(`${panel}-note`), [note]);
 }
 
 /** @param {Depth} depth */
@@ -113,7 +171,7 @@ function showDepth({ sequence, bids, asks }) {
     });
   byId("bids").replaceChildren(...rows(bids, "good"));
   byId("asks").replaceChildren(...rows(asks, "bad"));
-  showNote(`${bids.length + asks.length === 0 ? "empty " : ""}at sequence ${sequence}`);
+  markLive("book", `${bids.length + asks.length === 0 ? "empty " : ""}at sequence ${sequence}`);
 }
 
 /** @param {Level[]} levels */

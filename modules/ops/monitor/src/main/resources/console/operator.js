@@ -1,14 +1,15 @@
 // Keeps the operator's panels live. Each gateway is asked on its own, so a dead one holds nothing up.
 
-import { AnyOf, SITES, get, repeat } from "./api.js";
+import { AnyOf, PERIOD_MS, SITES, get, repeat } from "./api.js";
 import { byId, show } from "./dom.js";
 import { sum, whole } from "./format.js";
+import { LIVE_MS } from "./freshness.js";
 import { Plots } from "./plots.js";
 import { GatewayRates } from "./rates.js";
 import { showShards } from "./shards.js";
 import { showSites } from "./sites.js";
 import { Story, headline } from "./story.js";
-import { describeVenue } from "./venue.js";
+import { Streaks, describeVenue } from "./venue.js";
 
 /** @import { Layout, Site, View } from "./api.js" */
 
@@ -24,12 +25,16 @@ export function showVenue(layout, key, until, onKeyRefused) {
   const views = new Map();
   const plots = new Plots(layout.latencyBoundsMicros);
   const story = new Story();
+  const silentLinks = new Streaks();
 
   gateways.forEach((gateway) => repeat(() => gateway.read(key), until));
   for (const site of SITES) {
     const local = new AnyOf(layout.gateways.filter((gateway) => gateway.site === site));
     void repeat(async () => {
+      // By the wait, and not by the view's age: a hidden tab asks seldom, and its list of changes must stay true.
+      const expiry = setTimeout(() => views.set(site, null), LIVE_MS - PERIOD_MS);
       views.set(site, await local.ask(({ url }) => get(`${url}/api/view`, key)).catch(() => null));
+      clearTimeout(expiry);
     }, until);
   }
 
@@ -43,10 +48,10 @@ export function showVenue(layout, key, until, onKeyRefused) {
     if (gateways.some((gateway) => gateway.state === "unasked") || sitesHeard.some((site) => !views.has(site))) {
       return;
     }
-    const venue = describeVenue(layout, sitesHeard.flatMap((site) => views.get(site) ?? []), gateways);
+    const venue = describeVenue(layout, sitesHeard.flatMap((site) => views.get(site) ?? []), gateways, silentLinks);
     const { text, tone } = headline(venue);
     showHeadline(text, tone);
-    const sessions = whole(sum(answering.map((gateway) => gateway.sessions)));
+    const sessions = answering.length === 0 ? "–" : whole(sum(answering.map((gateway) => gateway.sessions)));
     show(byId("reach"), [`${answering.length} of ${gateways.length} gateways answer · ${sessions} sessions`]);
     showSites(venue);
     showShards(venue, layout);

@@ -35,14 +35,18 @@ function drawLink({ ends, state, roundTripMs }, index) {
 function drawSite({ site, state, leads, gateways, gatewaysUp }) {
   const { x, y } = CENTRES[site];
   const tone = toneOf(state);
-  const led = leads.length === 0 ? "no shard" : leads.length > MOST_SHARDS_NAMED ? `${leads.length} shards` : shardNames(leads);
   return svg(
     "g",
     { id: site, class: tone === "good" ? site : tone, transform: `translate(${x - WIDTH / 2} ${y - HEIGHT / 2})` },
     svg("rect", { width: WIDTH, height: HEIGHT, rx: 8 }),
     svg("text", { class: `name ${site}`, x: 12, y: 24 }, capital(site)),
     svg("text", { class: `state ${tone}`, x: WIDTH - 12, y: 24 }, state),
-    svg("text", { class: "detail plain", x: 12, y: 45 }, `Leads ${led}`),
+    svg("text", { class: "detail plain", x: 12, y: 45 }, `Leads ${leads === undefined ? "–" : nameLed(leads)}`),
     svg("text", { class: "detail quiet", x: 12, y: 62 }, `${gatewaysUp} of ${gateways} gateways answer`),
   );
+}
+
+/** @param {number[]} shards */
+function nameLed(shards) {
+  return shards.length === 0 ? "no shard" : shards.length > MOST_SHARDS_NAMED ? `${shards.length} shards` : shardNames(shards);
 }

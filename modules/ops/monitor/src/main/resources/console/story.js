@@ -2,15 +2,13 @@
 
 import { byId, html } from "./dom.js";
 import { capital, list, shardNames, timeOfDay } from "./format.js";
-import { serves, toneOf } from "./venue.js";
+import { Streaks, serves, toneOf } from "./venue.js";
 
 /** @import { LinkPicture, Picture } from "./venue.js" */
 
 /** @typedef {{text: string, tone: string}} Line */
 
 const MAX_LINES = 200;
-/** A handover leaves a backup without a primary for a moment, and a site's two links are not seen to fail at once. */
-const PICTURES_TO_BE_NEWS = 4;
 
 /**
  * @param {Picture} venue
@@ -18,7 +16,8 @@ const PICTURES_TO_BE_NEWS = 4;
  */
 export function headline(venue) {
   if (venue.shards.length === 0) {
-    return { text: "No gateway answers", tone: "bad" };
+    const someAnswer = venue.sites.some(({ gatewaysUp }) => gatewaysUp > 0);
+    return { text: someAnswer ? "No gateway tells the state of the shards" : "No gateway answers", tone: "bad" };
   }
   const troubles = [
     ...venue.sites.filter(({ state }) => state !== "serving").map(({ site, state }) => `${capital(site)} is ${state}`),
@@ -42,8 +41,7 @@ export function headline(venue) {
 export class Story {
   /** @type {Picture | undefined} */
   #last;
-  /** @type {Map<string, number>} */
-  #picturesInARow = new Map();
+  #troubles = new Streaks();
   /** @type {Set<string>} */
   #linksToldDown = new Set();
 
@@ -52,7 +50,7 @@ export class Story {
     const last = this.#last;
     const sites = seen.sites.map((site, index) => {
       const degraded = site.state === "degraded";
-      return this.#hasLasted(site.site, degraded) || !degraded || !last ? site : last.sites[index];
+      return this.#troubles.hasLasted(site.site, degraded) || !degraded || !last ? site : last.sites[index];
     });
     const venue = { ...seen, sites };
     // The page has just opened, or has just lost or found every gateway.
@@ -70,22 +68,12 @@ export class Story {
   #linkChanges(venue) {
     return venue.links.flatMap((link) => {
       const name = linkName(link);
-      if (this.#hasLasted(name, isCutAlone(link, venue)) && !this.#linksToldDown.has(name)) {
+      if (this.#troubles.hasLasted(name, isCutAlone(link, venue)) && !this.#linksToldDown.has(name)) {
         this.#linksToldDown.add(name);
         return [{ text: `${name} is down`, tone: "bad" }];
       }
       return link.state === "up" && this.#linksToldDown.delete(name) ? [{ text: `${name} is up`, tone: "good" }] : [];
     });
-  }
-
-  /**
-   * @param {string} subject
-   * @param {boolean} isTroubled
-   */
-  #hasLasted(subject, isTroubled) {
-    const count = isTroubled ? (this.#picturesInARow.get(subject) ?? 0) + 1 : 0;
-    this.#picturesInARow.set(subject, count);
-    return count >= PICTURES_TO_BE_NEWS;
   }
 }
 

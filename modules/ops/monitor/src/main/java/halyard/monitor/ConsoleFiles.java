@@ -13,6 +13,7 @@ final class ConsoleFiles {
             "api",
             "dom",
             "format",
+            "freshness",
             "operator",
             "venue",
             "rates",
