@@ -12,8 +12,8 @@ import java.time.Duration;
  * @param memoryBytes how much sorted evidence to keep on the heap; the rest goes to a temporary file beside the record
  */
 public record CheckSettings(Duration answerLimit, boolean wholeHistory, int threads, long memoryBytes) {
-    /** The promised 2 s, and half a second for the links and for a busy client. */
-    public static final Duration ANSWER_LIMIT = Duration.ofMillis(2500);
+    /** As promised. The links and a busy client get nothing on top. */
+    public static final Duration ANSWER_LIMIT = Duration.ofSeconds(2);
     /** For a small record of all that a simulated venue was sent. */
     public static final CheckSettings SIMULATION = new CheckSettings(ANSWER_LIMIT, true, 1, Long.MAX_VALUE);
 

@@ -196,34 +196,34 @@ class PlantedViolationTest {
     @Test
     void aSilentDrop() {
         alice.attempt(order(1, "a1", Side.SELL, 100, 10));
-        venue.nowMicros += 2_400_000;
+        venue.nowMicros += 1_990_000;
         venue.heartbeats();
         assertBroken("1 in doubt");
-        venue.nowMicros += 200_000;
+        venue.nowMicros += 20_000;
         venue.heartbeats();
-        assertBroken("had no answer for 2600 ms, when the record ended", Promise.ANSWERED);
+        assertBroken("had no answer for 2010 ms, when the record ended", Promise.ANSWERED);
     }
 
     @Test
     void aLateAnswer() {
         alice.attempt(order(1, "a1", Side.SELL, 100, 10));
-        venue.nowMicros += 2_600_000;
+        venue.nowMicros += 2_010_000;
         alice.reject();
-        assertBroken("had no answer for 2600 ms, when it was refused", Promise.ANSWERED);
+        assertBroken("had no answer for 2010 ms, when it was refused", Promise.ANSWERED);
     }
 
     @Test
     void aQueueInsideTheClient() {
         Action order = order(1, "a1", Side.SELL, 100, 10);
         venue.submitted(order);
-        venue.nowMicros += 2_600_000;
+        venue.nowMicros += 2_010_000;
         alice.attempt(order);
         alice.reject();
-        assertBroken("had no answer for 2600 ms after submitting", Promise.ANSWERED);
+        assertBroken("had no answer for 2010 ms after submitting", Promise.ANSWERED);
         venue.answered(order, false);
         venue.nowMicros += 1_000_000;
         venue.heartbeats();
-        assertBroken("had no answer for 2600 ms after submitting", Promise.ANSWERED);
+        assertBroken("had no answer for 2010 ms after submitting", Promise.ANSWERED);
     }
 
     @Test
@@ -236,9 +236,10 @@ class PlantedViolationTest {
     void anOrderThatIsSentLateToAQuietShard() {
         Action order = order(1, "a1", Side.SELL, 100, 10);
         venue.submitted(order);
-        venue.nowMicros += 2_100_000;
+        venue.nowMicros += 1_900_000;
+        venue.answered(order, true);
+        venue.nowMicros += 200_000;
         venue.send(alice, order);
-        venue.answered(order, false);
         assertBroken("entered the market over 2 s after its submission", Promise.ANSWERED);
     }
 
@@ -248,9 +249,10 @@ class PlantedViolationTest {
         alice.attempt(order);
         alice.reject();
         venue.submitted(order);
-        venue.nowMicros += 2_100_000;
+        venue.nowMicros += 1_900_000;
+        venue.answered(order, true);
+        venue.nowMicros += 200_000;
         venue.send(alice, order);
-        venue.answered(order, false);
         assertBroken("entered the market over 2 s after its submission", Promise.ANSWERED);
     }
 
@@ -260,6 +262,7 @@ class PlantedViolationTest {
         alice.attempt(order);
         venue.submitted(order);
         venue.nowMicros += 1_900_000;
+        alice.unknown();
         venue.answered(order, true);
         venue.nowMicros += 200_000;
         venue.send(alice, order);
@@ -290,7 +293,7 @@ class PlantedViolationTest {
     @Test
     void aMalformedAttemptMustBeAnsweredToo() {
         alice.attempt(order(1, "a1", Side.SELL, -5, 10));
-        venue.nowMicros += 2_600_000;
+        venue.nowMicros += 2_010_000;
         venue.heartbeats();
         assertBroken("(malformed) had no answer", Promise.ANSWERED);
     }
