@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -43,7 +44,7 @@ final class GarblingLoop implements ForwardingLoop {
     private final Loop loop;
     private final int schemaId;
     private final List<Edit> edits = new ArrayList<>();
-    private final int[] heardByTemplate = new int[FIRST_ANSWER + ANSWERS];
+    private final Int2IntCounterMap heardByTemplate = new Int2IntCounterMap(0);
 
     GarblingLoop(Loop loop, int schemaId, byte[] input) {
         this.loop = loop;
@@ -77,7 +78,7 @@ final class GarblingLoop implements ForwardingLoop {
 
     /** Whether a frame of this kind has come, changed or not. */
     boolean hasHeard(int templateId) {
-        return heardByTemplate[templateId] > 0;
+        return heardByTemplate.get(templateId) > 0;
     }
 
     @Override
@@ -133,7 +134,7 @@ final class GarblingLoop implements ForwardingLoop {
         if (header.schemaId() != schemaId) {
             return List.of(bytes);
         }
-        int ordinal = heardByTemplate[header.templateId()]++;
+        int ordinal = heardByTemplate.getAndIncrement(header.templateId());
         int copies = 1;
         for (Edit edit : edits) {
             if (edit.templateId == header.templateId() && edit.ordinal == ordinal && bytes.length > 0) {
