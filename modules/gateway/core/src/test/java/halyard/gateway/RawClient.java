@@ -68,6 +68,9 @@ final class RawClient implements LinkHandler {
     /** The open quantity of each of instrument 1's orders, by the feed. */
     final Map<Long, Long> book = new TreeMap<>();
 
+    /** The shard of each part of a snapshot. */
+    final List<Integer> snapshotShards = new ArrayList<>();
+
     final List<String> symbols = new ArrayList<>();
     /** What the last heartbeat said of shard 0. */
     Cursor reportCursor = new Cursor(0, -1, 0);
@@ -332,6 +335,7 @@ final class RawClient implements LinkHandler {
     }
 
     private void onSnapshot(SnapshotPartDecoder part) {
+        snapshotShards.add(part.shard());
         if (part.shard() == 0 && part.first() == Bool.YES) {
             book.clear();
             sequences.clear();

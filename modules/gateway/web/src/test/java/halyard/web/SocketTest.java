@@ -20,6 +20,16 @@ class SocketTest extends VenueTest {
     private static final String FROM_START = "'cursors':[{'shard':0,'position':'0'},{'shard':1,'position':'0'}]";
 
     @Test
+    void aCancelMayHaveADeadlineWhichIsIgnored() {
+        north.place(177, "I17", "dated", "buy", "1", "1");
+        try (Stream stream = north.session(177)) {
+            String cancel = "{'type':'cancel','account':177,'instrument':'I17','client_id':'c','ref_id':'dated'}";
+
+            assertHas(stream.ask(Caller.with(cancel, "'deadline_ns':'1'")), "{'outcome':'cancelled'}");
+        }
+    }
+
+    @Test
     void actionsAndQueriesAreAnswered() {
         try (Stream stream = north.stream("'session':1")) {
             JsonNode ack = stream.ask(with(order(101, "ODD", "a", "buy", "0.5", "10.75"), NEW));

@@ -12,10 +12,14 @@ final class SnapshotView extends View {
 
     private final Shard shard;
     private final Reader reader;
+    /** Those of its subscription, itself included. */
+    private final List<SnapshotView> all;
+
     private Place place = Place.after(0);
 
-    SnapshotView(Shard shard, Reader reader) {
+    SnapshotView(Shard shard, Reader reader, List<SnapshotView> all) {
         super(scopeOf(reader.instruments));
+        this.all = all;
         this.shard = shard;
         this.reader = reader;
         shard.streams.expect(reader);
@@ -38,9 +42,14 @@ final class SnapshotView extends View {
         return reader.ended;
     }
 
+    /** One at a time, or a slow reader would leave each without a request for so long that its replica drops it. */
     @Override
     boolean isReady() {
-        return reader.session.hasRoom();
+        return reader.session.hasRoom() && (isUnderWay() || all.stream().noneMatch(SnapshotView::isUnderWay));
+    }
+
+    private boolean isUnderWay() {
+        return state == State.ASKED || state == State.PAUSED;
     }
 
     @Override

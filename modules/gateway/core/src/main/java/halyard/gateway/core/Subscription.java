@@ -1,6 +1,7 @@
 package halyard.gateway.core;
 
 import halyard.orders.Sharding;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,6 +20,7 @@ final class Subscription {
         this.request = request;
         this.shards = shards;
         readers = new Reader[shards.length];
+        var snapshots = new ArrayList<SnapshotView>();
         for (Shard shard : shards) {
             int[] chosen = Arrays.stream(instruments)
                     .filter(instrument -> Sharding.shardOf(instrument, shards.length) == shard.index)
@@ -29,7 +31,9 @@ final class Subscription {
             readers[shard.index] = reader;
             if (snapshot && cursor == null) {
 
-                shard.queries.start(new SnapshotView(shard, reader));
+                var view = new SnapshotView(shard, reader, snapshots);
+                snapshots.add(view);
+                shard.queries.start(view);
             } else {
                 shard.cursors.admit(reader, cursor);
             }

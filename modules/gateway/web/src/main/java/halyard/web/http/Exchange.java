@@ -89,7 +89,8 @@ final class Exchange implements Reply {
         return connection.peer.clockNs() - readNs;
     }
 
-    Peer peer() {
+    @Override
+    public Peer peer() {
         return connection.peer;
     }
 

@@ -2,6 +2,7 @@ package halyard.web.market;
 
 import halyard.adapter.QuietClient;
 import halyard.gateway.core.EndCause;
+import halyard.gateway.core.FairPlaces;
 import halyard.gateway.core.Freshness;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
@@ -32,7 +33,9 @@ abstract class FeedView extends QuietClient {
 
     private final Runnable onClosed;
     private final ArrayDeque<Question> waiting = new ArrayDeque<>();
+    private final FairPlaces places = new FairPlaces(MAX_WAITING);
     private long askedNs;
+    private boolean ended;
     private boolean gaveUp;
 
     FeedView(GatewayCore core, int shard, Runnable onClosed) {
@@ -60,7 +63,7 @@ abstract class FeedView extends QuietClient {
     }
 
     final void ask(Reply reply, Supplier<JsonOut> answer) {
-        if (gaveUp || waiting.size() >= MAX_WAITING) {
+        if (gaveUp || !places.hasRoomFor(reply.peer().firm())) {
             rejectForRoom(reply);
             return;
         }
@@ -68,6 +71,7 @@ abstract class FeedView extends QuietClient {
         prepare();
         var question = new Question(reply, answer);
         waiting.add(question);
+        places.take(question.firm);
         session.queryFresh(shard, question);
     }
 
@@ -96,7 +100,7 @@ abstract class FeedView extends QuietClient {
         }
         while (!waiting.isEmpty() && core.awakeNs() - waiting.element().sinceNs > WAIT_LIMIT_NS) {
             RejectCause cause = core.canReach(shard) ? RejectCause.OVERLOAD : RejectCause.UNREACHABLE;
-            waiting.remove().reply.reject(cause, RETRY_MS, null);
+            takeFirst().reply.reject(cause, RETRY_MS, null);
         }
         if (core.awakeNs() - askedNs > IDLE_LIMIT_NS) {
             close();
@@ -115,27 +119,48 @@ abstract class FeedView extends QuietClient {
 
     final void answerWaiting() {
         while (!waiting.isEmpty() && !gaveUp && isWhole() && position() >= waiting.element().freshPosition) {
-            Question question = waiting.remove();
-            question.reply.answer(question.answer.get());
+            Question question = takeFirst();
+            question.reply.peer().inShare(() -> answer(question));
         }
     }
 
+    /** A deep book takes long to write out, so this may come some turns after the view was whole. */
+    private void answer(Question question) {
+        if (ended || gaveUp) {
+            question.reply.reject(RejectCause.OVERLOAD, RETRY_MS, null);
+        } else if (isWhole()) {
+            question.reply.answer(question.answer.get());
+        } else {
+            waiting.addFirst(question);
+            places.take(question.firm);
+        }
+    }
+
+    private Question takeFirst() {
+        Question first = waiting.remove();
+        places.release(first.firm);
+        return first;
+    }
+
     private void end() {
+        ended = true;
         clear();
         onClosed.run();
         while (!waiting.isEmpty()) {
-            waiting.remove().reply.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
+            takeFirst().reply.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
         }
     }
 
     private final class Question implements Freshness {
         private final Reply reply;
+        private final int firm;
         private final Supplier<JsonOut> answer;
         private final long sinceNs = core.awakeNs();
         private long freshPosition = Long.MAX_VALUE;
 
         Question(Reply reply, Supplier<JsonOut> answer) {
             this.reply = reply;
+            firm = reply.peer().firm();
             this.answer = answer;
         }
 
@@ -148,6 +173,7 @@ abstract class FeedView extends QuietClient {
         @Override
         public void onUnconfirmed(RejectCause cause, @Nullable Site trySite) {
             if (waiting.remove(this)) {
+                places.release(firm);
                 reply.reject(cause, RETRY_MS, trySite);
                 answerWaiting();
             }

@@ -142,10 +142,6 @@ public final class MarketData {
         loop.wake(); // The request may have come from the other core's turn.
     }
 
-    public JsonOut describe(List<Instrument> all) {
-        return describe(all, List.of());
-    }
-
     private JsonOut describe(List<Instrument> all, List<Integer> missingShards) {
         JsonOut out = JsonOut.of("instruments").array("missing_shards");
         missingShards.forEach(shard -> out.object().integer("shard", shard).end());

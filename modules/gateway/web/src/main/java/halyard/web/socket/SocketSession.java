@@ -1,5 +1,7 @@
 package halyard.web.socket;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import halyard.events.EventReader;
 import halyard.gateway.core.Client;
 import halyard.gateway.core.Cursor;
@@ -31,7 +33,9 @@ import halyard.web.json.Reply;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
 import halyard.web.json.Statuses;
+import halyard.web.net.Peer;
 import halyard.web.orders.ChainFollower;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -248,7 +252,7 @@ final class SocketSession implements Client {
             }
             case "instruments" -> {
                 fields.requireAllRead();
-                answer(request, server.market.describe(core.instruments().all()));
+                server.market.instruments(core, new Answer(request), json -> answerEncoded(request, json));
             }
             case "trading_status" -> server.market.tradingStatus(fields, false, new Answer(request));
             case "depth" -> server.market.depth(fields, false, new Answer(request));
@@ -266,7 +270,8 @@ final class SocketSession implements Client {
 
     private void submit(ActionKind kind, long request, Fields fields, long expiresNs) {
         Requests.Attempt attempt = Requests.attempt(kind, fields, core);
-        long deadlineNs = kind.isUrgent() ? expiresNs : fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
+        long askedNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
+        long deadlineNs = kind.isUrgent() ? expiresNs : askedNs;
         fields.requireAllRead();
         actions.submit(request, attempt, expiresNs == Expiry.SHED ? expiresNs : deadlineNs);
     }
@@ -303,6 +308,15 @@ final class SocketSession implements Client {
         return isSeeded ? core.instruments().byId(id) : listed(id);
     }
 
+    /** Adds the request's number to an object that was encoded once for all. */
+    private void answerEncoded(long request, byte[] json) {
+        byte[] tail =
+                (",\"request\":" + (request == NO_REQUEST ? "null" : "\"" + request + "\"") + "}").getBytes(US_ASCII);
+        byte[] message = Arrays.copyOf(json, json.length - 1 + tail.length);
+        System.arraycopy(tail, 0, message, json.length - 1, tail.length);
+        connection.send(message);
+    }
+
     /** Without an instrument's tick there is no right way to write its prices, and leaving them out would be a gap. */
     private @Nullable Instrument listed(int id) {
         Instrument instrument = core.instruments().byId(id);
@@ -321,6 +335,11 @@ final class SocketSession implements Client {
 
         Answer(long request) {
             this.request = request;
+        }
+
+        @Override
+        public Peer peer() {
+            return connection.peer;
         }
 
         @Override
