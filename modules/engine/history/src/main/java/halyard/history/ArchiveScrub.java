@@ -1,23 +1,29 @@
 package halyard.history;
 
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Slowly checks the archive's files, and first any in which a reader met damage. One that is bad or missing is written
+ * Slowly checks the archive's files, and first any in which a reader met damage, or that a roll call misses. One that is bad or missing is written
  * anew, from what is left of it and the peers' blocks. The old one stays until the new one is verified.
  */
 final class ArchiveScrub {
     private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MENDING_STEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long ROLL_CALL_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final Storage storage;
     private final Stubs stubs;
     private final LogRepair repair;
     private final LogReader reader;
     private final Lane lane;
+    private final Lane rollCall;
+    private @Nullable Stub absent;
+    private long rollCallDueNs;
     private @Nullable ArchiveCheck check;
     private @Nullable ArchiveCopy copy;
     private @Nullable UncheckedIOException failure;
@@ -33,6 +39,8 @@ final class ArchiveScrub {
         stubs = segments.stubs;
         reader = LogReader.withArchive(storage, segments, storage.settings.chunkBytes());
         lane = new Lane(storage, "archive-scrub", this::step, this::onStep).onArchive();
+        rollCall = new Lane(storage, "archive-roll-call", this::findAbsent, damage -> onRollCall()).onArchive();
+        rollCallDueNs = storage.loop.nanoTime() + ROLL_CALL_NS;
     }
 
     boolean isFailing() {
@@ -41,7 +49,11 @@ final class ArchiveScrub {
 
     /** Returns the next deadline. */
     long work(long nowNs) {
-        if (lane.isBusy()) {
+        if (lane.isBusy() || rollCall.isBusy()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs >= rollCallDueNs && !failing && stubs.from(0) != null) {
+            rollCall.start();
             return Long.MAX_VALUE;
         }
         Stub suspect = repair.damagedOffset() < 0 ? null : stubs.at(repair.damagedOffset());
@@ -67,6 +79,32 @@ final class ArchiveScrub {
         dueNs = nowNs + (copy == null && suspect == null ? STEP_NS : MENDING_STEP_NS);
         lane.start();
         return dueNs;
+    }
+
+    /** A pass of the checks takes days in a large archive, and a listing next to no time. */
+    private void findAbsent() {
+        long end = stubs.end();
+        Set<String> names;
+        try {
+            names = new HashSet<>(storage.archive().list());
+        } catch (UncheckedIOException e) {
+            names = Set.of(); // The check that follows logs the cause.
+        }
+        Stub stub = stubs.from(0);
+        while (stub != null && stub.start() < end && names.contains(stub.nameInArchive())) {
+            stub = stubs.from(stub.end());
+        }
+        absent = stub != null && stub.start() < end ? stub : null;
+    }
+
+    private void onRollCall() {
+        long nowNs = storage.loop.nanoTime();
+        rollCallDueNs = nowNs + ROLL_CALL_NS;
+        if (absent != null) {
+            scrubbed = check == null ? scrubbed : Math.min(scrubbed, check.stub.start());
+            check = new ArchiveCheck(storage, absent, absent.nameInArchive());
+            dueNs = nowNs;
+        }
     }
 
     private void step() {
@@ -100,6 +138,7 @@ final class ArchiveScrub {
         } else if (complete) {
             if (failing) {
                 storage.loop.log("history: " + stub.nameInArchive() + " is whole in the archive again");
+                rollCallDueNs = storage.loop.nanoTime();
             }
             failing = false;
             check = null;

@@ -13,7 +13,6 @@ final class EventLog {
     final LogWriter writer;
     final LogRepair repair;
     final PageReads pages;
-    final Recalls recalls;
     final Archiver archiver;
     final Backfill backfill;
 
@@ -28,7 +27,6 @@ final class EventLog {
         writer = new LogWriter(storage, segments, tail);
         repair = new LogRepair(storage, segments, tail, writer);
         pages = new PageReads(storage, segments, tail, repair);
-        recalls = new Recalls(storage, segments, repair);
         archiver = new Archiver(storage, segments, repair);
         backfill = new Backfill(storage, segments);
         segmentBytes = storage.settings.segmentBytes();
@@ -59,9 +57,8 @@ final class EventLog {
     /** Returns the next deadline. */
     long work(long nowNs, Runs runs) {
         writer.work(nowNs);
-        pages.work();
+        pages.work(nowNs);
         repair.work(nowNs);
-        recalls.work(nowNs);
         watchArchive(nowNs);
         if (segments.missing().length() > 0) {
             backfill.work(isAheadOfIndexOrArchive(runs));

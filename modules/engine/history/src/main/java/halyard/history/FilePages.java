@@ -6,10 +6,19 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads pages of blocks from the log's files, one at a time, on a thread of its own. */
+/**
+ * Reads pages of blocks from the log's files, one at a time, on a thread of its own. While the archive keeps it waiting,
+ * requests fail, and their blocks are fetched from a peer for the retry.
+ */
 final class FilePages {
+    private static final int MAX_LATE_PAGES = 8;
+
+    /** One that came from the archive after its request had failed. */
+    private record LatePage(Request request, long offset, UnsafeBuffer blocks) {}
+
     private final Storage storage;
     private final LogRepair repair;
     private final @Nullable FilePages forArchive;
@@ -18,7 +27,9 @@ final class FilePages {
     private final Lane lane;
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private final MutableDirectBuffer page = new ExpandableArrayBuffer();
+    private final ArrayDeque<LatePage> late = new ArrayDeque<>();
     private @Nullable Request running;
+    private boolean overdue;
     private long limit;
     private long offset;
     private int length;
@@ -44,12 +55,49 @@ final class FilePages {
     }
 
     /** The files are read only below {@code filesEnd}. */
-    void work(long filesEnd) {
+    void work(long filesEnd, long nowNs) {
+        if (forArchive == null && !overdue && lane.isOverdue()) {
+            overdue = true;
+            fail(Objects.requireNonNull(running));
+        }
+        while (!waiting.isEmpty() && (overdue || nowNs >= waiting.element().expiresNs())) {
+            fail(waiting.remove());
+        }
         if (!lane.isBusy() && !waiting.isEmpty()) {
             running = waiting.remove();
             limit = filesEnd;
             lane.start();
         }
+    }
+
+    /** Takes a request that has met an archived block. */
+    private void takeOver(Request request, long archivedOffset) {
+        storage.loop.wake();
+        for (LatePage each : late) {
+            if (each.request.isForSamePage(request)) {
+                late.remove(each);
+                request.then().onPage(each.offset, each.blocks, each.blocks.capacity());
+                return;
+            }
+        }
+        if (overdue) {
+            repair.report(archivedOffset);
+        }
+        add(request);
+    }
+
+    private void fail(Request request) {
+        storage.loop.wake(); // The caller may already have done its part of this turn.
+        request.then().onPage(request.offset(), new UnsafeBuffer(), -1);
+    }
+
+    private void keepForRetry(Request request) {
+        if (late.size() == MAX_LATE_PAGES) {
+            late.remove();
+        }
+        byte[] blocks = new byte[length];
+        page.getBytes(0, blocks);
+        late.add(new LatePage(request, offset, new UnsafeBuffer(blocks)));
     }
 
     private void read() {
@@ -92,13 +140,17 @@ final class FilePages {
     private void onRead(@Nullable DamageException damage) {
         Request request = Objects.requireNonNull(running);
         if (damage != null && damage.archived && length == 0) {
-            Objects.requireNonNull(forArchive).add(request);
-            storage.loop.wake();
+            Objects.requireNonNull(forArchive).takeOver(request, damage.offset);
             return;
         }
         if (damage != null && !damage.archived) {
             repair.report(damage.offset);
         }
-        request.then().onPage(offset, page, length == 0 ? -1 : length);
+        if (!overdue) {
+            request.then().onPage(offset, page, length == 0 ? -1 : length);
+        } else if (length > 0) {
+            keepForRetry(request);
+        }
+        overdue = false;
     }
 }

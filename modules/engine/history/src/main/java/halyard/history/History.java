@@ -9,8 +9,10 @@ import halyard.runtime.Disk;
 import halyard.runtime.Loop;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's permanent log of event blocks, addressed by byte offset from 0, and the index of client IDs over it.
@@ -171,7 +173,7 @@ public final class History implements AutoCloseable {
 
     /**
      * Says that this ID will soon be looked up. IDs that are announced together share their cache misses, which makes
-     * each lookup several times cheaper. Any disk read that is needed starts by the next lookup or {@link #work}.
+     * each lookup several times cheaper.
      */
     public void prefetch(int account, int instrument, ClientId id) {
         index.prefetch(account, instrument, id);
@@ -191,6 +193,14 @@ public final class History implements AutoCloseable {
     public boolean isCurrent(IdScreen screen) {
         VarHandle.acquireFence();
         return screen.equals(index.screen());
+    }
+
+    /**
+     * Runs a question whose lookups may start no read beyond a limit. It says whether it got its answer. Returns null if
+     * so, and otherwise how far it has to go. What was read for it stays for a while, so a retry goes on from there.
+     */
+    public @Nullable Reach within(Reach limit, BooleanSupplier question) {
+        return index.within(limit, question);
     }
 
     /** Hits are confirmed against the whole ID in the log. */
@@ -228,6 +238,7 @@ public final class History implements AutoCloseable {
     /**
      * Reads verified blocks from a block's offset, and calls back in a later turn. A page has at least one block, even
      * if that is longer than {@code maxLength}, and may be short anywhere. The caller bounds how many reads it starts.
+     * One that would wait long fails instead, and a retry profits from what it began.
      */
     public void read(long offset, int maxLength, PageCallback then) {
         log.pages.read(offset, 0, maxLength, then);

@@ -115,7 +115,7 @@ public record HistorySettings(
         return Math.max(recentBytes / 8, 32L * chunkBytes);
     }
 
-    /** A cancel of an order that ended further back than this waits for a disk read, and its session with it. */
+    /** A cancel of an order that ended further back than this may wait for a disk read. */
     long keptTailBytes() {
         return 5L * batchBytes / 2;
     }

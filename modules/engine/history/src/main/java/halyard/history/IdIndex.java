@@ -2,7 +2,7 @@ package halyard.history;
 
 import halyard.events.EventBlock;
 import halyard.orders.ClientId;
-import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,6 @@ final class IdIndex {
     private final Findings inMemory = new Findings();
     private final Findings nothing = new Findings();
     private final long[] prefetchedHashes = new long[MAX_PREFETCHED];
-    private final IdKey[] prefetched = new IdKey[MAX_PREFETCHED];
     private int prefetchedCount;
     private boolean awaitsEndOfGroup;
     private long groupsAwaited;
@@ -48,7 +47,6 @@ final class IdIndex {
         indexer = new Indexer(storage, log, hasher, publicSeed, runs, recent);
         merger = new Merger(storage, runs, segments.stubs);
         probes = new Probes(storage, log, hasher, runs);
-        Arrays.setAll(prefetched, i -> new IdKey());
         screen = indexer.screen(hasher);
     }
 
@@ -116,12 +114,15 @@ final class IdIndex {
     }
 
     void prefetch(int account, int instrument, ClientId id) {
-        long hash = hasher.hash(account, instrument, id);
-        prefetchedHashes[prefetchedCount] = hash;
-        prefetched[prefetchedCount++].set(account, instrument, id, hash);
+        prefetchedHashes[prefetchedCount++] = hasher.hash(account, instrument, id);
         if (prefetchedCount == MAX_PREFETCHED) {
             finishPrefetches();
         }
+    }
+
+    @Nullable
+    Reach within(Reach limit, BooleanSupplier question) {
+        return probes.within(limit, question);
     }
 
     IdState stateOf(int account, int instrument, ClientId id) {
@@ -144,12 +145,6 @@ final class IdIndex {
         indexer.warm(prefetchedHashes, prefetchedCount);
         recent.warm(prefetchedHashes, prefetchedCount);
         recent.warmEvents(prefetchedHashes, prefetchedCount, landmarks);
-        for (int i = 0; i < prefetchedCount; i++) {
-            IdKey early = prefetched[i];
-            if (indexer.mayHold(early.hash, early.account, early.instrument, early.id)) {
-                find(early.account, early.instrument, early.id, early.hash, false);
-            }
-        }
         prefetchedCount = 0;
     }
 

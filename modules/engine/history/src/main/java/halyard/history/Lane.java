@@ -10,6 +10,8 @@ final class Lane {
         void onDone(@Nullable DamageException damage);
     }
 
+    private static final long ARCHIVE_PATIENCE_NS = 500_000_000;
+
     private final Storage storage;
     private final String name;
     private final Runnable task;
@@ -49,6 +51,11 @@ final class Lane {
 
     boolean isBusySince(long timeNs) {
         return busy && startedNs <= timeNs;
+    }
+
+    /** Whether its task has waited so long for the archive that a peer should be asked instead. */
+    boolean isOverdue() {
+        return busy && isBusySince(storage.loop.nanoTime() - ARCHIVE_PATIENCE_NS);
     }
 
     void start() {

@@ -72,19 +72,6 @@ final class LogReader implements BlockSource {
         return 0;
     }
 
-    /** Puts archived blocks back on the fast disk for a while: the one at an offset, and as many more as one read gives. */
-    void recall(long offset) {
-        windowLength = 0;
-        int end = load(offset);
-        while (end < windowLength && isIntact(end)) {
-            end += EventBlock.length(buffer(), end);
-        }
-        Stub stub = segments.stubs.at(offset);
-        if (stub != null) {
-            segments.stubs.patch(stub, offset, window().range(0, end));
-        }
-    }
-
     private int readArchive(Stub stub, long offset) {
         if (format == null) {
             format = new PackedFile();

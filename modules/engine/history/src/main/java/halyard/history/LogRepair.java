@@ -49,10 +49,6 @@ final class LogRepair {
         return repairs;
     }
 
-    void letReadersRetry() {
-        repairs++;
-    }
-
     boolean hasGaps() {
         return !gaps.isEmpty();
     }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * so the indexer never waits for one that is in the archive.
  */
 final class MarksCatchUp {
+    private static final long RETRY_NS = 1_000_000_000;
+
     private final Storage storage;
     private final EventLog log;
     private final CounterMarks marks;
@@ -19,6 +21,7 @@ final class MarksCatchUp {
     private long pageStart;
     private int pageLength;
     private long stalledAtRepairs = -1;
+    private long retryNs;
 
     MarksCatchUp(Storage storage, EventLog log, IdHasher hasher, CounterMarks marks) {
         this.storage = storage;
@@ -33,7 +36,7 @@ final class MarksCatchUp {
         if (pageLength > 0) {
             return new Scan();
         }
-        if (!reading && stalledAtRepairs != log.repair.repairs()) {
+        if (!reading && (stalledAtRepairs != log.repair.repairs() || storage.loop.nanoTime() >= retryNs)) {
             reading = true;
             log.pages.read(marks.end(), 0, 2 * storage.settings.chunkBytes(), this::onPage);
         }
@@ -44,6 +47,7 @@ final class MarksCatchUp {
         reading = false;
         if (length <= 0) {
             stalledAtRepairs = log.repair.repairs();
+            retryNs = storage.loop.nanoTime() + RETRY_NS;
             return;
         }
         page.putBytes(0, blocks, 0, length);

@@ -9,7 +9,7 @@ public interface PageCallback {
      *
      * @param offset where the first block is in history
      * @param blocks whole blocks from index 0, valid only during the call
-     * @param length 0 at the end of history; -1 if the block is damaged, or if no block starts there
+     * @param length 0 at the end of history; -1 if the block is damaged or slow to come, or if no block starts there
      */
     void onPage(long offset, DirectBuffer blocks, int length);
 }

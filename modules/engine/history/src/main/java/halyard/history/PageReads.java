@@ -8,9 +8,14 @@ import org.agrona.MutableDirectBuffer;
 /** Serves pages of blocks: from the tail in the next turn, or from the files. Those that need the archive wait apart. */
 final class PageReads {
     private static final int MAX_PAGE_BYTES = 1 << 20;
+    private static final long MAX_QUEUED_NS = 1_000_000_000;
 
     /** Asks for the blocks from an offset, or from a position if that is above 0. */
-    record Request(long offset, long position, int maxLength, PageCallback then) {}
+    record Request(long offset, long position, int maxLength, PageCallback then, long expiresNs) {
+        boolean isForSamePage(Request other) {
+            return offset == other.offset && position == other.position && maxLength == other.maxLength;
+        }
+    }
 
     private final Storage storage;
     private final Tail tail;
@@ -29,11 +34,12 @@ final class PageReads {
     }
 
     void read(long offset, long position, int maxLength, PageCallback then) {
-        fresh.add(new Request(offset, position, Math.min(maxLength, MAX_PAGE_BYTES), then));
+        long expiresNs = storage.loop.nanoTime() + MAX_QUEUED_NS;
+        fresh.add(new Request(offset, position, Math.min(maxLength, MAX_PAGE_BYTES), then, expiresNs));
         storage.loop.wake();
     }
 
-    void work() {
+    void work(long nowNs) {
         for (int left = fresh.size(); left > 0; left--) {
             Request request = fresh.remove();
             long offset = request.position > 0 && tail.end() > 0 ? tail.find(request.position) : request.offset;
@@ -44,8 +50,8 @@ final class PageReads {
                 request.then.onPage(offset, memoryPage, copyFromTail(offset, request.maxLength));
             }
         }
-        recent.work(tail.start());
-        archived.work(tail.start());
+        recent.work(tail.start(), nowNs);
+        archived.work(tail.start(), nowNs);
     }
 
     private boolean mayNeedMissing(Request request) {

@@ -52,16 +52,20 @@ final class PlaceReader {
         out.epoch = events.epoch;
         out.timeMicros = events.timeMicros;
         out.length = 0;
-        while (!copyToEndOfGroup(block, start, out)) {
-            offset += EventBlock.length(source.buffer(), block);
-            if (offset >= limit) {
-                return false;
-            }
-            block = source.load(offset);
-            start = block + EventBlock.HEADER_LENGTH;
+        out.nextOffset = offset;
+        return copyToEndOfGroup(block, start, out) || readRestOfGroup(limit, out);
+    }
+
+    /** Goes on with a group whose reading met its limit or threw. */
+    boolean readRestOfGroup(long limit, StoredAction out) {
+        while (out.nextOffset < limit) {
+            int block = source.load(out.nextOffset);
             events.wrapBlock(source.buffer(), block);
+            if (copyToEndOfGroup(block, block + EventBlock.HEADER_LENGTH, out)) {
+                return true;
+            }
         }
-        return true;
+        return false;
     }
 
     private boolean copyToEndOfGroup(int block, int start, StoredAction out) {
@@ -74,6 +78,7 @@ final class PlaceReader {
             } while (!events.endsGroup && events.next());
         }
         out.add(buffer, start, end - start);
+        out.nextOffset += EventBlock.length(buffer, block);
         return endsHere;
     }
 }

@@ -3,43 +3,54 @@ package halyard.history;
 import halyard.events.EventBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A helper thread that takes probes to disk, several at a time. */
+/** A helper thread that carries searches on, several at a time, each to its end or to a block that it can't read. */
 final class ProbeReader {
     private static final int MAX_BATCH = 32;
+    private static final int MAX_ARCHIVE_BATCH = 8;
 
     private final Storage storage;
     private final Runs runs;
     private final IdHasher hasher;
-    private final Consumer<Probe> onRead;
+    private final boolean readsArchive;
+    private final Consumer<Search> onRead;
     private final LogReader files;
     private final PlaceReader reader;
     private final Lane lane;
-    private final List<Probe> batch = new ArrayList<>();
+    private final List<Search> batch = new ArrayList<>();
     private @Nullable RunCursor cursor;
     private @Nullable StretchSearch stretches;
+    private long[] places = new long[4];
     private List<Run> held = List.of();
     private long durableEnd;
 
-    ProbeReader(Storage storage, Segments segments, IdHasher hasher, Runs runs, Consumer<Probe> onRead) {
+    ProbeReader(Storage storage, Segments segments, IdHasher hasher, Runs runs, Reach reach, Consumer<Search> onRead) {
         this.storage = storage;
         this.runs = runs;
         this.hasher = hasher;
         this.onRead = onRead;
-        files = new LogReader(storage, segments, EventBlock.MAX_LENGTH);
+        readsArchive = reach == Reach.ARCHIVE;
+        if (readsArchive) {
+            int stretchBytes = 1 << storage.settings.stretchBits();
+            files = LogReader.withArchive(storage, segments, stretchBytes + EventBlock.MAX_LENGTH);
+            lane = new Lane(storage, "archive-lookups", this::readAll, damage -> finish()).onArchive();
+        } else {
+            files = new LogReader(storage, segments, EventBlock.MAX_LENGTH);
+            lane = new Lane(storage, "probe", this::readAll, damage -> finish()).prompt();
+        }
         reader = new PlaceReader(files);
-        lane = new Lane(storage, "probe", this::readAll, damage -> finish()).prompt();
     }
 
     /** Takes some of the queue, unless it is busy. The runs must be whole. */
-    void offer(ArrayDeque<Probe> queue, long durableEnd) {
+    void offer(ArrayDeque<Search> queue, long durableEnd) {
         if (lane.isBusy() || queue.isEmpty()) {
             return;
         }
-        while (batch.size() < MAX_BATCH && !queue.isEmpty()) {
+        while (batch.size() < (readsArchive ? MAX_ARCHIVE_BATCH : MAX_BATCH) && !queue.isEmpty()) {
             batch.add(queue.remove());
         }
         held = runs.hold(runs.all());
@@ -47,43 +58,86 @@ final class ProbeReader {
         lane.start();
     }
 
+    boolean isOverdue() {
+        return lane.isOverdue();
+    }
+
+    /** Those that it is working on. */
+    List<Search> batch() {
+        return batch;
+    }
+
     private void readAll() {
         for (int i = 0; i < batch.size(); i++) {
-            Probe probe = batch.get(i);
-            probe.damage = null;
+            Search search = batch.get(i);
+            search.damage = null;
             try {
-                if (probe.groupPlace < 0) {
-                    search(probe.key, probe.onDisk);
+                if (search.groupPlace >= 0) {
+                    readGroup(search, search.groupPlace, durableEnd);
                 } else {
-                    var group = new StoredAction();
-                    probe.group = reader.readGroup(probe.groupPlace, durableEnd, group) ? group : null;
+                    searchRuns(search);
                 }
             } catch (DamageException e) {
-                probe.damage = e;
+                search.damage = e;
             }
         }
         files.close();
     }
 
-    /** An order's ending comes after its action, so the search goes back in time and stops at the action. */
-    private void search(IdKey key, Findings findings) {
+    private void readGroup(Search search, long place, long limit) {
+        StoredAction group = search.group == null ? new StoredAction() : search.group;
+        search.group = group;
+        search.isGroupWhole =
+                group.length == 0 ? reader.readGroup(place, limit, group) : reader.readRestOfGroup(limit, group);
+    }
+
+    private void searchRuns(Search search) {
+        for (int i = held.size() - 1; i >= 0 && !search.isComplete; i--) {
+            if (Place.base(held.get(i).start) < search.searchedFrom) {
+                searchRun(search, held.get(i), i == 0 ? 0 : held.get(i - 1).lastInstrument);
+            }
+        }
+        if (readsArchive && !search.findings.lacks(Place.ACTION)) {
+            // Its block is at hand, and most groups end in it. That spares a repeat its second trip to the archive.
+            long place = search.findings.actionPlace();
+            readGroup(search, place, Place.blockOffset(place) + 1);
+        }
+    }
+
+    /** It goes back in time, and nothing about an ID comes before its action, or before a reservation but more of them. */
+    private void searchRun(Search search, Run run, int instrumentBefore) {
+        long start = Place.base(run.start);
+        for (int i = findPlaces(run, search.probe.key) - 1; i >= 0 && !search.isComplete; i--) {
+            long from = Math.max(start, places[i]); // A run may begin inside a stretch.
+            if (from >= search.searchedFrom) {
+                continue;
+            }
+            if (run.thin == null) {
+                reader.confirm(search.probe.key, places[i], search.findings);
+            } else {
+                stretches().search(run, run.thin, places[i], instrumentBefore, search);
+            }
+            search.searchedFrom = from;
+            search.isComplete = !search.findings.lacks(Place.ACTION) || !search.findings.lacks(Place.RESERVATION);
+        }
+        search.searchedFrom = start;
+    }
+
+    /** Puts a run's places for a key's hash in {@link #places}, oldest first, and returns how many there are. */
+    private int findPlaces(Run run, IdKey key) {
         if (cursor == null) {
             cursor = new RunCursor(storage.allocate(storage.settings.pageBytes()));
         }
-        findings.clear();
-        for (int i = held.size() - 1; i >= 0 && findings.lacks(Place.ACTION); i--) {
-            Run run = held.get(i);
-            long hash = run.hasher.hash(key.account, key.instrument, key.id);
-            cursor.seek(run, hash, hash);
-            for (long last = -1; cursor.next(); last = cursor.place) {
-                if (run.thin == null) {
-                    reader.confirm(key, cursor.place, findings);
-                } else if (cursor.place != last) {
-                    int instrumentBefore = i == 0 ? 0 : held.get(i - 1).lastInstrument;
-                    stretches().search(run, run.thin, cursor.place, instrumentBefore, key, findings);
-                }
+        long hash = run.hasher.hash(key.account, key.instrument, key.id);
+        int count = 0;
+        for (cursor.seek(run, hash, hash); cursor.next(); ) {
+            if (count == places.length) {
+                places = Arrays.copyOf(places, 2 * count);
             }
+            places[count++] = cursor.place;
         }
+        Arrays.sort(places, 0, count);
+        return count;
     }
 
     private StretchSearch stretches() {

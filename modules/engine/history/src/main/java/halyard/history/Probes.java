@@ -2,33 +2,37 @@ package halyard.history;
 
 import halyard.events.EventBlock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
-import org.agrona.BitUtil;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The IDs that needed the disk lately: a bounded set of searches under way, and their answers. */
+/**
+ * Takes IDs to disk. A search starts on the fast disk's threads, which must stay free for new orders, and goes on in the
+ * archive's. When the archive fails or hangs, the block counts as damaged, and so comes from a peer.
+ */
 final class Probes {
     private static final int READERS = 4;
-    /** An answer that nobody has taken is safe from eviction for this long. */
-    private static final long RESERVED_NS = TimeUnit.MILLISECONDS.toNanos(20);
-
-    private static final long FORGOTTEN_NS = TimeUnit.SECONDS.toNanos(2);
-    private static final int MAX_FORGOTTEN_PER_TURN = 64;
+    /** Short, so that the caller decides whose turn it is. */
+    private static final int MAX_ARCHIVE_QUEUE = 16;
 
     private final Storage storage;
     private final EventLog log;
     private final Runs runs;
     private final PlaceReader tailReader;
+    private final ProbeTable table;
     private final ProbeReader[] readers = new ProbeReader[READERS];
-    private final @Nullable Probe[] buckets;
-    /** For each bucket, a bit for each of its probes' hashes, so that most appended IDs read no probe. */
-    private final short[] summaries;
+    private final ProbeReader archiveReader;
+    private final ArrayDeque<Search> queue = new ArrayDeque<>();
+    private final ArrayDeque<Search> archiveQueue = new ArrayDeque<>();
+    /** Late from the archive, while their probes were reading a peer's blocks. */
+    private final List<Search> late = new ArrayList<>();
 
-    private final ArrayDeque<Probe> oldestFirst = new ArrayDeque<>();
-    private final ArrayDeque<Probe> free = new ArrayDeque<>();
-    private final ArrayDeque<Probe> queue = new ArrayDeque<>();
+    private Reach allowed = Reach.ARCHIVE;
+    private Reach awaited = Reach.DISK;
     private int reading;
+    private boolean archiveOverdue;
     private boolean turnedAway;
     private long progress;
     private long started;
@@ -38,9 +42,9 @@ final class Probes {
         this.log = log;
         this.runs = runs;
         tailReader = new PlaceReader(log.tail);
-        buckets = new Probe[BitUtil.findNextPositivePowerOfTwo(2 * storage.settings.maxProbes())];
-        summaries = new short[buckets.length];
-        Arrays.setAll(readers, i -> new ProbeReader(storage, log.segments, hasher, runs, this::onRead));
+        table = new ProbeTable(storage.settings.maxProbes());
+        Arrays.setAll(readers, i -> new ProbeReader(storage, log.segments, hasher, runs, Reach.DISK, this::onRead));
+        archiveReader = new ProbeReader(storage, log.segments, hasher, runs, Reach.ARCHIVE, this::onArchiveRead);
     }
 
     long progress() {
@@ -51,11 +55,21 @@ final class Probes {
         return started;
     }
 
+    /** See {@link History#within}. */
+    @Nullable
+    Reach within(Reach limit, BooleanSupplier question) {
+        allowed = limit;
+        awaited = Reach.DISK;
+        boolean answered = question.getAsBoolean();
+        allowed = Reach.ARCHIVE;
+        return answered ? null : awaited;
+    }
+
     /** The key's probe, if it has searched the runs. Otherwise this starts the search, if there is room. */
     @Nullable
     Probe ask(IdKey key, Findings inMemory) {
-        Probe probe = find(key);
-        if (probe == null) {
+        Probe probe = table.find(key);
+        if (probe == null && allowed != Reach.MEMORY) {
             probe = create(key, inMemory);
         }
         if (probe == null) {
@@ -71,7 +85,7 @@ final class Probes {
 
     /** Copies the group of an action that {@link #ask} found, or starts to read it. */
     boolean readGroup(Probe probe, StoredAction out) {
-        StoredAction group = probe.reading ? null : probe.group;
+        StoredAction group = probe.group;
         if (group == null) {
             read(probe, probe.findings.actionPlace());
             return false;
@@ -86,15 +100,12 @@ final class Probes {
 
     /** Tells the probes of the block that was just appended to the tail. */
     void onAppended(EntryScanner entries) {
-        if (oldestFirst.isEmpty()) {
+        if (table.isEmpty()) {
             return;
         }
         for (int i = 0; i < entries.count; i++) {
             long hash = entries.hashes[i];
-            if ((summaries[bucket(hash)] & summaryBit(hash)) == 0) {
-                continue;
-            }
-            for (Probe probe = buckets[bucket(hash)]; probe != null; probe = probe.nextInBucket) {
+            for (Probe probe = table.chainFor(hash); probe != null; probe = probe.nextInBucket) {
                 if (probe.key.hash == hash) {
                     tailReader.confirm(probe.key, entries.places[i], probe.findings);
                 }
@@ -104,138 +115,159 @@ final class Probes {
 
     /** Makes sure that no present probe answers again. For a block that they couldn't be told of. */
     void invalidate() {
-        Arrays.fill(buckets, null);
+        table.invalidate();
     }
 
     long work(long nowNs) {
-        dispatch();
-        for (int i = 0; i < MAX_FORGOTTEN_PER_TURN && isOldestSettledBy(nowNs - FORGOTTEN_NS); i++) {
-            free.push(evictOldest());
+        table.forgetOld(nowNs);
+        long progressBefore = progress;
+        if (!late.isEmpty()) {
+            late.removeIf(this::takeFromArchive);
         }
+        if (!archiveOverdue && archiveReader.isOverdue()) {
+            turnToPeers();
+        }
+        dispatch();
         if (turnedAway && hasRoom(nowNs)) {
             turnedAway = false;
             progress++;
+        }
+        if (progress != progressBefore) {
             return nowNs;
         }
-        return turnedAway ? nowNs + RESERVED_NS / 2 : Long.MAX_VALUE;
-    }
-
-    private @Nullable Probe find(IdKey key) {
-        Probe probe = buckets[bucket(key.hash)];
-        while (probe != null && !probe.key.is(key.account, key.instrument, key.id)) {
-            probe = probe.nextInBucket;
-        }
-        return probe;
+        return turnedAway ? nowNs + ProbeTable.RESERVED_NS / 2 : Long.MAX_VALUE;
     }
 
     private @Nullable Probe create(IdKey key, Findings inMemory) {
-        long nowNs = storage.loop.nanoTime();
-        if (!hasRoom(nowNs)) {
-            if (!turnedAway) {
-                storage.loop.wake();
-            }
-            turnedAway = true;
-            return null;
+        if (hasRoom(storage.loop.nanoTime())) {
+            return table.add(key, inMemory);
         }
-        Probe probe = isFull() ? evictOldest() : free.isEmpty() ? new Probe() : free.pop();
-        probe.key.set(key.account, key.instrument, key.id, key.hash);
-        probe.findings.clear();
-        probe.findings.add(inMemory);
-        probe.searched = false;
-        probe.stalledAtRepairs = -1;
-        probe.nextInBucket = buckets[bucket(key.hash)];
-        buckets[bucket(key.hash)] = probe;
-        summaries[bucket(key.hash)] |= summaryBit(key.hash);
-        oldestFirst.add(probe);
-        return probe;
-    }
-
-    private boolean isFull() {
-        return oldestFirst.size() == storage.settings.maxProbes();
+        if (!turnedAway) {
+            storage.loop.wake();
+        }
+        turnedAway = true;
+        return null;
     }
 
     /** Only a quarter may be reading, so that an answer outlasts the wait for its action's other ID. */
     private boolean hasRoom(long nowNs) {
-        if (reading >= storage.settings.maxProbes() / 4) {
-            return false;
-        }
-        return !isFull() || oldestFirst.element().taken || isOldestSettledBy(nowNs - RESERVED_NS);
-    }
-
-    private boolean isOldestSettledBy(long timeNs) {
-        Probe oldest = oldestFirst.peek();
-        return oldest != null && !oldest.reading && oldest.settledNs <= timeNs;
-    }
-
-    private Probe evictOldest() {
-        Probe oldest = oldestFirst.remove();
-        int bucket = bucket(oldest.key.hash);
-        if (oldest.equals(buckets[bucket])) {
-            buckets[bucket] = oldest.nextInBucket;
-        }
-        summaries[bucket] = 0;
-        for (Probe probe = buckets[bucket]; probe != null; probe = probe.nextInBucket) {
-            summaries[bucket] |= summaryBit(probe.key.hash);
-            if (oldest.equals(probe.nextInBucket)) {
-                probe.nextInBucket = oldest.nextInBucket;
-            }
-        }
-        oldest.group = null;
-        return oldest;
-    }
-
-    private static short summaryBit(long hash) {
-        return (short) (1 << ((hash >>> 16) & 15));
-    }
-
-    private int bucket(long hash) {
-        return (int) (hash ^ hash >>> 22 ^ hash >>> 35) & (buckets.length - 1);
+        return reading < storage.settings.maxProbes() / 4 && table.hasRoom(nowNs);
     }
 
     private void read(Probe probe, long groupPlace) {
-        if (!probe.reading && probe.stalledAtRepairs != log.repair.repairs()) {
+        if (probe.slow) {
+            awaited = Reach.ARCHIVE;
+        }
+        boolean isAllowed = probe.slow ? allowed == Reach.ARCHIVE : allowed != Reach.MEMORY;
+        if (!isAllowed || probe.isBusy()) {
+            return;
+        }
+        if (probe.slow) {
+            table.keep(probe);
+        }
+        if (probe.stalledAtRepairs == log.repair.repairs()) {
+            return;
+        }
+        probe.taken = false;
+        probe.search.groupPlace = groupPlace;
+        probe.search.beganAtRepairs = log.repair.repairs();
+        if (probe.archivedOffset < 0) {
             probe.reading = true;
-            probe.beganAtRepairs = log.repair.repairs();
-            probe.taken = false;
-            probe.groupPlace = groupPlace;
             reading++;
             started++;
-            queue.add(probe);
+            queue.add(probe.search);
+        } else if (archiveOverdue) {
+            awaitRepair(probe, probe.archivedOffset);
+        } else if (archiveQueue.size() < MAX_ARCHIVE_QUEUE) {
+            probe.inArchive = true;
+            archiveQueue.add(probe.search.copy());
         }
     }
 
     /** Once a turn, because waking a thread costs as much as ten actions. */
     private void dispatch() {
-        for (int i = 0; i < READERS && !queue.isEmpty() && runs.isWhole(); i++) {
+        if (!runs.isWhole()) {
+            return;
+        }
+        for (int i = 0; i < READERS && !queue.isEmpty(); i++) {
             readers[i].offer(queue, log.writer.durableEnd());
+        }
+        archiveReader.offer(archiveQueue, log.writer.durableEnd());
+    }
+
+    private void turnToPeers() {
+        archiveOverdue = true;
+        archiveReader.batch().forEach(search -> search.probe.inArchive = false);
+        archiveQueue.forEach(search -> search.probe.inArchive = false);
+        archiveQueue.clear();
+        progress++;
+    }
+
+    private void awaitRepair(Probe probe, long offset) {
+        probe.slow = true;
+        probe.archivedOffset = -1;
+        probe.stalledAtRepairs = log.repair.repairs();
+        log.repair.report(offset);
+    }
+
+    private void onRead(Search search) {
+        search.probe.reading = false;
+        reading--;
+        settle(search);
+    }
+
+    private void onArchiveRead(Search search) {
+        archiveOverdue = false;
+        progress++;
+        if (!takeFromArchive(search)) {
+            late.add(search);
         }
     }
 
-    private void onRead(Probe probe) {
-        DamageException damage = probe.damage;
-        probe.reading = false;
-        reading--;
+    /** Returns false if it must wait for its probe. A late one counts only if it has what the probe still lacks. */
+    private boolean takeFromArchive(Search search) {
+        Probe probe = search.probe;
+        if (probe.reading) {
+            return false;
+        }
+        boolean isLacked = search.groupPlace < 0 ? !probe.searched : probe.group == null;
+        if (isLacked && (probe.inArchive || search.damage == null)) {
+            probe.search = search;
+            probe.stalledAtRepairs = -1;
+            settle(search);
+        }
+        probe.inArchive = false;
+        return true;
+    }
+
+    private void settle(Search search) {
+        Probe probe = search.probe;
+        DamageException damage = search.damage;
         probe.settledNs = storage.loop.nanoTime();
-        if (damage != null && damage.run != null) {
+        probe.archivedOffset = -1;
+        progress++;
+        if (damage == null) {
+            takeResult(probe, search);
+        } else if (damage.run != null) {
             runs.dropDamaged(damage.run);
-            progress++;
-        } else if (damage != null && probe.beganAtRepairs != log.repair.repairs()) {
-            progress++; // What it met may have been mended while it read.
-        } else if (damage != null && damage.archived) {
-            probe.stalledAtRepairs = log.repair.repairs();
-            log.recalls.request(damage.offset);
-        } else if (damage != null) {
-            probe.stalledAtRepairs = log.repair.repairs();
-            log.repair.report(damage.offset);
-        } else if (probe.groupPlace < 0) {
-            probe.findings.add(probe.onDisk);
+        } else if (damage.archived) {
+            probe.slow = true;
+            probe.archivedOffset = damage.offset;
+        } else if (search.beganAtRepairs == log.repair.repairs()) { // Or else it may have been mended meanwhile.
+            awaitRepair(probe, damage.offset);
+        }
+    }
+
+    private void takeResult(Probe probe, Search search) {
+        if (search.groupPlace < 0) {
+            probe.findings.add(search.findings);
             probe.searched = true;
-            progress++;
-        } else if (probe.group != null) {
-            progress++;
-        } else {
+        }
+        if (search.group != null && search.isGroupWhole) {
+            table.onGroupRead(probe, search.group);
+            search.forgetGroup();
+        } else if (search.groupPlace >= 0) {
             log.writer.hurry(log.tail.end()); // The group's end is not on disk yet.
-            progress++;
         }
     }
 }

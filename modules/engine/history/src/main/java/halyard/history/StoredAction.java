@@ -14,10 +14,14 @@ public final class StoredAction {
     public int epoch;
     public long timeMicros;
 
+    /** While only a part has been read: the block with which the group goes on. */
+    long nextOffset;
+
     void set(StoredAction other) {
         length = 0;
         add(other.events, 0, other.length);
         position = other.position;
+        nextOffset = other.nextOffset;
         epoch = other.epoch;
         timeMicros = other.timeMicros;
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log's files that have been archived. Each is left as a header, so a start needs nothing from the archive. Blocks
- * that are wanted again are put back at their old places for a while, as patches. Safe for any thread.
+ * that come from a peer are put back at their old places for a while, as patches. Safe for any thread.
  */
 final class Stubs {
     /** The state in a log file's header. */

@@ -222,6 +222,7 @@ final class ArchiveTest {
         replica.disk.delete(MarksFile.NAME);
         replica.restart();
         replica.loop.setWorkerLatency("archive-pages", 30 * SECOND, 30 * SECOND);
+        replica.repairs = false;
 
         replica.trade(6000);
         replica.sync();
@@ -256,6 +257,7 @@ final class ArchiveTest {
         var replica = new Replica(8, CAPPED);
         replica.trade(30_000);
         replica.await(() -> recentBytes(replica) < 4 * CAP);
+        FakeDisk.setAway(archive(replica), true);
 
         replica.checkSome(2000);
 

@@ -111,12 +111,12 @@ class IdIndexTest {
     }
 
     @Test
-    void aPrefetchedIdIsAnsweredFromMemory() {
+    void anAnswerThatNobodyTookWaitsInMemoryForTheRetry() {
         var replica = new Replica(11);
         replica.trade(2000);
         List<ScopedId> old = replica.market.keys.subList(0, 60);
-        old.forEach(key -> replica.history.prefetch(key.account(), key.instrument(), key.id()));
-        replica.world.runFor(SECOND);
+        old.forEach(replica::tryLookUp);
+        replica.world.runFor(30 * SECOND);
 
         assertThat(old).allMatch(key -> replica.tryLookUp(key) == replica.market.state(key));
     }

@@ -52,6 +52,26 @@ class NoisyReadersTest {
     }
 
     @Test
+    void aPageThatNeverComesIsAskedForOnlyWhileItsReaderIsThere() {
+        venue.restElsewhere(2, "m", 20_000);
+        venue.restartGateway();
+        RawClient reader = venue.logOn(0);
+        venue.run(100);
+        ScriptedReplica replica = venue.shard.in(Site.NORTH);
+        replica.failures = 1000;
+        reader.subscribe(false, List.of(), new Cursor(0, 0, 0));
+        venue.run(300);
+        assertThat(replica.failures).isBetween(980, 995);
+
+        reader.loop.kill();
+        venue.run(100);
+        int left = replica.failures;
+        venue.run(5000);
+
+        assertThat(replica.failures).isEqualTo(left);
+    }
+
+    @Test
     void aFirmsSurplusOfLiveFeedsMissesNothingOfABurst() {
         List<RawClient> crowd = crowd(CROWD);
         crowd.forEach(reader -> reader.subscribe(false, List.of()));

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pages of older history, fetched from a replica for readers that are far behind, and kept while any can use them. A
- * firm may have only as many as places are still free.
+ * firm may have only as many as places are still free. A page that fails gives its place up, so that readers whose
+ * history is slow to come shut nobody out.
  */
 final class Pages {
     private static final int MAX_PAGES = 8;
     // A reader waits for others of its firm that are up to this many positions behind it, and then travels with them.
     private static final long SHARING_DISTANCE = 100_000;
 
+    private final AwakeClock clock;
     private final Queries queries;
     private final Scan live;
     private final Predicate<Reader> wantsPage;
@@ -29,7 +31,8 @@ final class Pages {
     private final ArrayDeque<ExpandableArrayBuffer> spareBuffers = new ArrayDeque<>();
     private int rotation;
 
-    Pages(Queries queries, Scan live, Predicate<Reader> wantsPage, Runnable onArrival) {
+    Pages(AwakeClock clock, Queries queries, Scan live, Predicate<Reader> wantsPage, Runnable onArrival) {
+        this.clock = clock;
         this.queries = queries;
         this.live = live;
         this.wantsPage = wantsPage;
@@ -51,7 +54,7 @@ final class Pages {
     void work(List<Reader> behind) {
         for (int i = pages.size() - 1; i >= 0; i--) {
             Page page = pages.get(i);
-            if (page.stretch != null && !page.isWanted(behind)) {
+            if (page.stretch == null ? page.hasRestedAfterFailing() : !page.isWanted(behind)) {
                 spareBuffers.add(pages.remove(i).buffer);
             }
         }
@@ -124,6 +127,10 @@ final class Pages {
                     && place.isReachedFrom(stretch.start());
         }
 
+        private boolean hasRestedAfterFailing() {
+            return state == State.DONE && clock.nowNs() >= dueNs;
+        }
+
         private boolean isWanted(List<Reader> behind) {
             for (int i = 0; i < behind.size(); i++) {
                 if (serves(behind.get(i)) && wantsPage.test(behind.get(i))) {
@@ -141,7 +148,7 @@ final class Pages {
         @Override
         void onHistoryPage(long historyOffset, DirectBuffer blocks, int first, int end) {
             if (first == end) {
-                retryLater();
+                finish();
                 return;
             }
             boolean continues = EventBlock.continuesGroup(blocks, first);
@@ -162,7 +169,7 @@ final class Pages {
 
         @Override
         void onFailed(RejectCause cause) {
-            retryLater();
+            finish();
         }
     }
 }

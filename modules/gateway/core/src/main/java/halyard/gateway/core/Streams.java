@@ -70,7 +70,7 @@ final class Streams {
         live = new Scan(update, rules, observer, this::fallBehind);
         this.onLateAck = onLateAck;
         catchUp = new Scan(update, rules, this::onCatchUpEvent, reader -> {});
-        pages = new Pages(queries, live, this::wantsPage, () -> nextLookNs = 0);
+        pages = new Pages(clock, queries, live, this::wantsPage, () -> nextLookNs = 0);
     }
 
     boolean isStarted() {
