@@ -28,6 +28,7 @@ firms that have used accounts on both sides of it. What counters can't save is p
 clock's reading, so that the simulator sees the same.
 
 Sweeps of one firm share a scan, and up to 32 scans take turns. With a single scan, a small mass cancel would wait five seconds behind a million.
+Disconnects and blocks are not paced, and the small ones of all firms [share a scan](bugs/disconnect-late-on-large-books.md).
 
 ## Its ID
 

@@ -90,6 +90,11 @@ public final class Books {
         return resting.owners().byFirm();
     }
 
+    /** An upper bound, since sessions share counters. */
+    public int mostOpenOrdersOfSession(int session) {
+        return resting.owners().inSlot(OwnerCounts.slotOf(session));
+    }
+
     public boolean isOpen(int account, int instrument, ClientId id) {
         return find(account, instrument, id) != Slab.NONE;
     }

@@ -14,10 +14,12 @@ final class ScanShare {
     /** After a slice it waits until all waste so far is paid for, so scans take turns whoever is asked first. */
     final class Scan {
         private final OrderView view;
+        private final boolean isPaced;
         private long dueNs = Long.MIN_VALUE;
 
-        private Scan(OrderView view) {
+        private Scan(OrderView view, boolean isPaced) {
             this.view = view;
+            this.isPaced = isPaced;
         }
 
         boolean isDue(long nowNs) {
@@ -28,7 +30,7 @@ final class ScanShare {
         boolean advance(int orders, long nowNs) {
             long before = view.wastedNs();
             boolean ended = view.advance(orders);
-            if (view.wastedNs() > before) {
+            if (isPaced && view.wastedNs() > before) {
                 wholeNs = Math.max(wholeNs, nowNs) + ONE_PART_IN * (view.wastedNs() - before);
                 dueNs = wholeNs - BURST_NS;
             }
@@ -44,7 +46,12 @@ final class ScanShare {
     private long wholeNs = Long.MIN_VALUE;
 
     Scan pace(OrderView view) {
-        return new Scan(view);
+        return new Scan(view, true);
+    }
+
+    /** One that neither waits nor is charged. */
+    Scan exempt(OrderView view) {
+        return new Scan(view, false);
     }
 
     boolean isSpent(long nowNs) {

@@ -55,6 +55,18 @@ final class Sweep {
         return SessionKey.firm(session);
     }
 
+    /** Whether the venue itself is protecting an owner who can't, or may not, trade. */
+    boolean isProtective() {
+        return cause == CancelCause.DISCONNECT || cause == CancelCause.BLOCK;
+    }
+
+    /** No more of its owner's orders rest than this. */
+    int mostOrders(Books books) {
+        return request.scope() == MassCancel.Scope.SESSION
+                ? books.mostOpenOrdersOfSession(request.owner(firm()))
+                : books.firmOrderCounts().of(firm());
+    }
+
     /** Whether one of its owner's orders is on an instrument that it covers, and was there at its start. */
     boolean covers(OpenOrder order) {
         int index = Arrays.binarySearch(instruments, order.instrument);

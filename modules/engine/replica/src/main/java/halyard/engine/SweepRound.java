@@ -2,6 +2,7 @@ package halyard.engine;
 
 import halyard.book.Books;
 import halyard.book.OrderFilter;
+import halyard.book.OrderView;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;
 import halyard.orders.OpenOrder;
@@ -13,8 +14,11 @@ import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** On the primary: one look through the books for some of a firm's sweeps, and the entries that carry them out. */
+/** On the primary: one look through the books for some sweeps, and the entries that carry them out. */
 final class SweepRound {
+    /** In place of a firm: the round of several firms' small protective sweeps. */
+    static final int SHARED = -1;
+
     /** The scan rests while it is this far ahead of the journal. */
     private static final int MAX_FOUND = 1024;
 
@@ -40,7 +44,7 @@ final class SweepRound {
                 case SESSION -> bySession;
                 case FIRM -> byFirm;
             };
-            table.computeIfAbsent(sweep.request.owner(firm), (int owner) -> new ArrayList<>())
+            table.computeIfAbsent(sweep.request.owner(sweep.firm()), (int owner) -> new ArrayList<>())
                     .add(sweep);
         }
         int[] instruments =
@@ -51,12 +55,18 @@ final class SweepRound {
                 ? OrderFilter.DAY_ORDERS
                 : new OrderFilter(
                         byAccount.keySet(), bySession.keySet(), byFirm.keySet(), everywhere ? new int[0] : instruments);
-        view = share.pace(books.view(filter, this::onOrder));
+        OrderView orders = books.view(filter, this::onOrder);
+        view = sweeps.stream().anyMatch(Sweep::isProtective) ? share.exempt(orders) : share.pace(orders);
+    }
+
+    /** False once it has ended, and while it waits for the journal. */
+    boolean isScanning() {
+        return !scanned && found.size() < MAX_FOUND;
     }
 
     /** Returns whether there was anything to do. */
     boolean scan(int orders, long nowNs) {
-        if (scanned || found.size() >= MAX_FOUND || !view.isDue(nowNs)) {
+        if (!isScanning() || !view.isDue(nowNs)) {
             return false;
         }
         scanned = view.advance(orders, nowNs);

@@ -25,6 +25,8 @@ final class Sweeper {
     // Several at once, so that a small sweep doesn't wait for a huge one.
     private static final int MAX_ROUNDS = 32;
     private static final int MAX_ROUNDS_OF_A_FIRM = 4;
+    /** A protective sweep of no more orders than this shares its round, so that many cost one look through the books. */
+    private static final int MAX_ORDERS_TO_SHARE = 16_384;
 
     private final ShardMatcher matcher;
     private final SequencerView sequencer;
@@ -32,6 +34,9 @@ final class Sweeper {
     private final ArrayDeque<SweepRound> rounds = new ArrayDeque<>();
     /** The sweeps that have had a round in this epoch. */
     private final Set<Long> begun = new HashSet<>();
+
+    /** Those that wait for the next shared round. */
+    private final List<Sweep> sharing = new ArrayList<>();
 
     private long seenChanges = -1;
     /** When the allowance of entries would be whole again. */
@@ -53,6 +58,7 @@ final class Sweeper {
         rounds.forEach(SweepRound::close);
         rounds.clear();
         begun.clear();
+        sharing.clear();
         seenChanges = -1;
     }
 
@@ -65,6 +71,9 @@ final class Sweeper {
         if (epoch != 0 && seenChanges != matcher.state().sweeps.changes()) {
             beginRounds();
         }
+        if (!sharing.isEmpty()) {
+            beginSharedRound();
+        }
         if (rounds.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -72,7 +81,7 @@ final class Sweeper {
         boolean more = false;
         int count = rounds.size();
         for (SweepRound round : rounds) {
-            more |= round.scan(SCAN_A_TURN / count, nowNs);
+            more |= round.scan(round.firm == SweepRound.SHARED ? SCAN_A_TURN : SCAN_A_TURN / count, nowNs);
             for (int left = ENTRIES_A_TURN / count; left > 0 && round.hasEntry() && mayAppend(nowNs); left--) {
                 append(round.takeEntry());
             }
@@ -100,6 +109,15 @@ final class Sweeper {
         }
     }
 
+    /** Mass cancels can't take the room for it. */
+    private void beginSharedRound() {
+        if (rounds.size() < 2 * MAX_ROUNDS
+                && rounds.stream().noneMatch(round -> round.firm == SweepRound.SHARED && round.isScanning())) {
+            rounds.add(new SweepRound(SweepRound.SHARED, sharing, matcher.state().books, share));
+            sharing.clear();
+        }
+    }
+
     /** A sweep that finds no free round is looked at again when one is done. */
     private void beginRounds() {
         MatchedState state = matcher.state();
@@ -107,7 +125,13 @@ final class Sweeper {
         begun.removeIf(id -> state.sweeps.find(id) == null);
         var waiting = new LinkedHashMap<Integer, List<Sweep>>();
         for (Sweep sweep : state.sweeps.all()) {
-            if (!begun.contains(sweep.id)) {
+            if (begun.contains(sweep.id)) {
+                continue;
+            }
+            if (sweep.isProtective() && sweep.mostOrders(state.books) <= MAX_ORDERS_TO_SHARE) {
+                sharing.add(sweep);
+                begun.add(sweep.id);
+            } else {
                 waiting.computeIfAbsent(sweep.firm(), firm -> new ArrayList<>()).add(sweep);
             }
         }

@@ -10,6 +10,8 @@ import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.Result;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import java.util.Arrays;
 import java.util.List;
@@ -69,5 +71,31 @@ class ScanShareTest {
         }
 
         assertThat(world.nowNs() - startNs).isGreaterThan(SECOND);
+    }
+
+    @Test
+    void manyFirmsBlocksTakeOneScanAndDoNotWaitForTheAllowanceThatMassCancelsSpent() {
+        var world = new FakeWorld(1);
+        var shard = new TestShard(world, TestShard.emptyDisks(world), ReplicaSettings.tiny());
+        shard.trade(ORDERS);
+        shard.trade(
+                IntStream.rangeClosed(11, 50).mapToObj(ScanShareTest::quoteOf).toList());
+        ShardLink link = shard.connect(shard.primary());
+        for (int i = 0; i < 150; i++) {
+            link.massCancel(9, MassCancel.ofAccount(2, ORDERS.get(0).instrument, ClientId.of("m" + i)));
+        }
+
+        link.change(IntStream.rangeClosed(11, 50)
+                .<Setting>mapToObj(firm -> new Setting.Block(firm, true))
+                .toList());
+        world.runFor(20 * TestShard.MS);
+
+        assertThat(link.openOrders().size()).isEqualTo(DEPTH);
+    }
+
+    private static Action quoteOf(int firm) {
+        Action quote = TestShard.order(firm, "quote", Side.BUY, 1, 100);
+        quote.session = SessionKey.of(firm, 1);
+        return quote;
     }
 }
