@@ -16,10 +16,12 @@ All shards' views asked for a page whenever the client had room. Four pages are 
 
 A subscription reads one shard's snapshot at a time. A shard that is away has no view under way, and so holds up no other.
 
+That alone only moved the rate at which it happens. So a view also lasts as long as its link: the replica closes a silent link, and the gateway ends the view of a client that has gone.
+
 ## Cost
 
-A subscription's snapshots take the sum of their times; not measured. The reader must still take one page within the time that a replica keeps an idle view.
+A subscription's snapshots take the sum of their times; not measured. A slow reader keeps one of its firm's places among the gateway's views. A view is still dropped when 32 MB of its orders change before they are read.
 
 ## Test
 
-`SnapshotsTest`.
+`SnapshotsTest` and `PagedViewTest`.

@@ -89,6 +89,14 @@ public final class Definitions {
         return Collections.unmodifiableList(accounts);
     }
 
+    /** The firm that has an account, or 0. */
+    public int firmOf(int account) {
+        var below = outermost.floorEntry(account);
+        return below != null && account <= below.getValue().last()
+                ? below.getValue().firm()
+                : 0;
+    }
+
     /** Whether the whole range is already that firm's. */
     public boolean covers(Setting.Accounts range) {
         return accountsByFirm.getOrDefault(range.firm(), List.of()).stream()

@@ -79,8 +79,23 @@ final class Admission implements MatcherView.Answers {
         Attempt attempt = held.find(ticket);
         if (attempt != null) {
             attempt.isAsked = false;
-            ids.onAnswer(attempt, own, ref);
-            attempt.isHeld = own != IdState.SEQUENCED && !settleOutOfTurn(attempt, nowNs);
+            held.lineUp(attempt);
+            if (ref == IdState.PENDING) {
+                attempt.isHeld = false;
+                refuseUnanswered(attempt, own, nowNs);
+            } else {
+                ids.onAnswer(attempt, own, ref);
+                attempt.isHeld = own != IdState.SEQUENCED && !settleOutOfTurn(attempt, nowNs);
+            }
+            held.advance(attempt.action.session, settleHeld, nowNs);
+        }
+    }
+
+    @Override
+    public void onSetAside(long ticket, long nowNs) {
+        Attempt attempt = held.find(ticket);
+        if (attempt != null && attempt.isInLine) {
+            attempt.isAside = true;
             held.advance(attempt.action.session, settleHeld, nowNs);
         }
     }
@@ -194,8 +209,10 @@ final class Admission implements MatcherView.Answers {
             return;
         }
         IdState own = ids.ofOwnId(attempt);
-        if (own == IdState.PENDING || (own != IdState.SEQUENCED && stateOfRef(attempt) == IdState.PENDING)) {
+        IdState ref = stateOfRef(attempt);
+        if (own == IdState.PENDING || (own != IdState.SEQUENCED && ref == IdState.PENDING)) {
             attempt.isAsked = true;
+            attempt.refIsSequenced = ref == IdState.SEQUENCED;
             matcher.question(attempt, attempt.ticket, 0, RejectCause.OVERLOAD);
         }
     }
@@ -221,6 +238,15 @@ final class Admission implements MatcherView.Answers {
             lookUp(attempt, cause);
         } else {
             attempt.reject(cause);
+        }
+    }
+
+    /** A resubmission that may have an outcome gets no reject, so that its gateway answers "unknown". */
+    private void refuseUnanswered(Attempt attempt, IdState own, long nowNs) {
+        if (!attempt.resubmission || own != IdState.PENDING) {
+            attempt.reject(RejectCause.OVERLOAD);
+        } else if (!refuseIfDue(attempt, nowNs)) {
+            attempt.onRefused();
         }
     }
 

@@ -44,6 +44,12 @@ final class Attempt {
     boolean isHeld;
     /** The matcher has been asked about its IDs, and has yet to answer. */
     boolean isAsked;
+    /** When it was asked, the ID that it names was known to be sequenced. */
+    boolean refIsSequenced;
+    /** It is a cancel that waits for the disk, and holds up nothing meanwhile. */
+    boolean isAside;
+    /** Whether it is in its session's queue, which one that is aside leaves on reaching the front. */
+    boolean isInLine;
 
     Attempt(RelayedLink from) {
         this.from = from;

@@ -8,7 +8,6 @@ import org.agrona.collections.Int2IntCounterMap;
  */
 final class BookRoom {
     private static final int HELD_FOR_EACH_FREE = 3;
-    private static final int SHORTEST_ORDER_BYTES = 7;
 
     /** Admitted orders that the census may not show yet. Each counts as resting. */
     private static final class Unmatched {
@@ -34,11 +33,9 @@ final class BookRoom {
         this.census = census;
     }
 
-    /** Starts an epoch, in which the journal's unmatched end may hold any orders. */
-    void inherit(long journalEnd) {
+    void restart(long journalEnd) {
         beforeMark.clear();
         sinceMark.clear();
-        beforeMark.total = Math.max(0, journalEnd - census.offset()) / SHORTEST_ORDER_BYTES;
         mark = journalEnd;
     }
 
@@ -64,9 +61,13 @@ final class BookRoom {
                 && census.openOrdersOf(firm) + beforeMark.byFirm.get(firm) + sinceMark.byFirm.get(firm) >= share) {
             return false;
         }
+        count(firm);
+        return true;
+    }
+
+    void count(int firm) {
         sinceMark.total++;
         sinceMark.byFirm.incrementAndGet(firm);
-        return true;
     }
 
     /** Whether so many rest that a firm could be refused. */

@@ -12,12 +12,14 @@ final class Crossing {
     static final int BATCH = 0;
     /** To the matcher: a {@link Question}. */
     static final int QUESTION = 1;
-    /** To the sequencer: a ticket, and the states of an attempt's own ID and of the one that it names. */
+    /** To the sequencer: a ticket, and the states of an attempt's own ID and of the one that it names. If the second is pending, the matcher has given up. */
     static final int ANSWER = 2;
     /** To the sequencer: its {@link Progress}. */
     static final int PROGRESS = 3;
+    /** To the sequencer: the ticket of a cancel that names no open order, and whose answer needs the disk. */
+    static final int SET_ASIDE = 4;
     /** Either way, this tag or a higher one is a {@link RelayedLink}'s, on one of its frames. */
-    static final int FIRST_LINK = 4;
+    static final int FIRST_LINK = 5;
 
     /** Apart from the requests, because matching may have to wait while they go on. */
     final Mailbox batches;

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * On the primary: the few attempts that can't be sequenced as they come, because the matcher must be asked about an ID
- * or the journal is full. Each holds up what its own session sends after it, and no other session.
+ * or the journal is full. Each holds up what its own session sends after it, and no other session, unless it is
+ * {@linkplain Attempt#isAside aside}.
  */
 final class HeldAttempts {
     /** Decides an attempt whose turn it is. */
@@ -63,13 +64,23 @@ final class HeldAttempts {
         attempt.heldNs = nowNs;
         attempt.isHeld = true;
         attempt.isAsked = false;
+        lineUp(attempt);
+        return attempt;
+    }
+
+    /** Has it hold up its session, from its old place if it has not left that yet. */
+    void lineUp(Attempt attempt) {
+        attempt.isAside = false;
+        if (attempt.isInLine) {
+            return;
+        }
+        attempt.isInLine = true;
         ArrayDeque<Attempt> queue = bySession.get(attempt.action.session);
         if (queue == null) {
             queue = spareQueues.isEmpty() ? new ArrayDeque<>() : spareQueues.removeLast();
             bySession.put(attempt.action.session, queue);
         }
         queue.addLast(attempt);
-        return attempt;
     }
 
     /** The attempt with a ticket, unless it has been settled since. */
@@ -82,11 +93,19 @@ final class HeldAttempts {
     /** Settles a session's attempts in order, as far as it can. Those that are no longer held just go. */
     void advance(int session, Judge judge, long nowNs) {
         ArrayDeque<Attempt> queue = bySession.get(session);
-        while (!queue.isEmpty() && (!queue.getFirst().isHeld || judge.settle(queue.getFirst(), nowNs))) {
-            Attempt settled = queue.removeFirst();
-            settled.isHeld = false;
-            settled.ticket += 1L << SLOT_BITS;
-            free.addLast(settled);
+        while (!queue.isEmpty()) {
+            Attempt first = queue.getFirst();
+            if (first.isHeld && !first.isAside) {
+                if (!judge.settle(first, nowNs)) {
+                    break;
+                }
+                first.isHeld = false;
+            }
+            queue.removeFirst().isInLine = false;
+            if (!first.isHeld) {
+                first.ticket += 1L << SLOT_BITS;
+                free.addLast(first);
+            }
         }
         if (queue.isEmpty()) {
             spareQueues.addLast(bySession.remove(session));

@@ -109,7 +109,7 @@ final class KnownIds {
         return state != IdState.ABSENT ? state : attempt.ownInHistory;
     }
 
-    /** Whether an action with the attempt's ID has yet to be matched. */
+    /** Whether an action with the attempt's ID may have yet to be matched. */
     boolean isUnmatched(Attempt attempt) {
         return isAmongLatest(attempt) && latest.found() >= firstUnmatched;
     }
@@ -161,11 +161,15 @@ final class KnownIds {
 
     private void add(Action action, long ownHash, long refHash) {
         latest.add(ownHash, action, action.clientId, false);
-        // Any number of cancels may reserve one ID, and a place for each would make one long search.
-        if (action.reservation
-                && action.kind == ActionKind.CANCEL
-                && latest.find(refHash, action, action.refId) == IdState.ABSENT) {
-            latest.add(refHash, action, action.refId, true);
+        if (action.kind != ActionKind.CANCEL) {
+            return;
+        }
+        // Any number of cancels may name one ID. All but the first then need no lookup, and they share one place.
+        IdState known = latest.find(refHash, action, action.refId);
+        if (known == IdState.ABSENT) {
+            latest.add(refHash, action, action.refId, action.reservation);
+        } else if (known == IdState.SEQUENCED) {
+            latest.keepFound(refHash, action.refId);
         }
     }
 

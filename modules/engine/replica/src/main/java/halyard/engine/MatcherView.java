@@ -25,6 +25,9 @@ final class MatcherView {
     /** Hears the matcher's word on a held attempt. If its own ID was sequenced, the matcher has sent the repeat. */
     interface Answers {
         void onAnswer(long ticket, IdState own, IdState ref, long nowNs);
+
+        /** See {@link Crossing#SET_ASIDE}. The answer follows. */
+        void onSetAside(long ticket, long nowNs);
     }
 
     /** Where a new primary starts from: it learns the rest from the journal. */
@@ -178,6 +181,8 @@ final class MatcherView {
                 progress.read(message);
             } else if (tag == Crossing.ANSWER) {
                 answers.onAnswer(message.getLong(0), STATES[message.getByte(8)], STATES[message.getByte(9)], nowNs);
+            } else if (tag == Crossing.SET_ASIDE) {
+                answers.onSetAside(message.getLong(0), nowNs);
             } else if (links.containsKey(tag)) {
                 links.get(tag).passOn(message);
             }

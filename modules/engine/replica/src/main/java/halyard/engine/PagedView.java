@@ -13,11 +13,13 @@ import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntHashSet;
 
-/** The open orders that one query asked for, as of one position, handed out a page at a time. */
+/**
+ * The open orders that one query asked for, as of one position, handed out a page at a time. It waits as long as its link
+ * lives, since only the gateway can tell a slow reader from one that has stopped.
+ */
 final class PagedView {
     private static final int SCAN_A_TURN = 1024;
     private static final int MAX_UNSENT_PAGES = 256;
-    private static final long MAX_IDLE_NS = 10_000_000_000L;
 
     final long request;
 
@@ -30,7 +32,6 @@ final class PagedView {
     private final ArrayDeque<byte[]> pages = new ArrayDeque<>();
     private int pagesWanted = 1;
     private boolean scanned;
-    private long activeNs;
 
     PagedView(QueryOrdersDecoder query, MatcherParts parts, Replies replies) {
         request = query.request();
@@ -38,7 +39,6 @@ final class PagedView {
         MatchedState state = parts.matcher().state();
         books = state.books;
         pageBytes = parts.settings().chunkBytes();
-        activeNs = parts.loop().nanoTime();
         var wanted = new IntHashSet();
         query.instruments().forEach(each -> wanted.add(each.instrument()));
         int[] instruments = wanted.stream().mapToInt(Integer::intValue).sorted().toArray();
@@ -66,11 +66,10 @@ final class PagedView {
 
     /** Returns true once the view has ended, well or badly. */
     boolean work(long nowNs, Books currentBooks) {
-        if (books != currentBooks || pages.size() > MAX_UNSENT_PAGES || nowNs - activeNs > MAX_IDLE_NS) {
+        if (books != currentBooks || pages.size() > MAX_UNSENT_PAGES) {
             replies.queryFailed(request);
             return true;
         }
-        activeNs = pagesWanted > 0 ? nowNs : activeNs;
         if (!hasWork(nowNs)) {
             return false;
         }

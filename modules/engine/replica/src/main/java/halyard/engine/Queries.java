@@ -8,8 +8,6 @@ import halyard.orders.Rules;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class Queries {
     private static final int MAX_VIEWS = 64;
     private static final int MAX_READS = 64;
-    private static final int MAX_ORDER_QUERIES = 1024;
     private static final int MAX_PAGE = 256 << 10;
-
-    private record OrderQuery(long request, int account, int instrument, ClientId id) {}
 
     private final MatcherParts parts;
     private final Replies replies;
     private final ArrayDeque<PagedView> views = new ArrayDeque<>();
-    private final List<OrderQuery> awaitingDisk = new ArrayList<>();
     private final OpenOrder order = new OpenOrder();
     private final OrderEnding ending = new OrderEnding();
-    private long seenProgress;
+    private boolean closed;
     private int reads;
     private boolean watchesRules;
     private boolean rulesDue;
@@ -77,10 +71,10 @@ final class Queries {
 
     void queryOrder(long request, int account, int instrument, ClientId id) {
         var query = new OrderQuery(request, account, instrument, id);
-        if (awaitingDisk.size() == MAX_ORDER_QUERIES) {
-            replies.queryFailed(request);
-        } else if (!answer(query)) {
-            awaitingDisk.add(query);
+        DiskWaits waits = parts.matcher().diskWaits();
+        if (!waits.tryInMemory(query)) {
+            query.firm = parts.matcher().state().books.rules().definitions().firmOf(account);
+            waits.add(query, parts.loop().nanoTime(), Long.MAX_VALUE);
         }
     }
 
@@ -152,10 +146,6 @@ final class Queries {
 
     /** Moves one view on, so that many can't add up to a long turn. Returns whether more could be done at once. */
     boolean work(long nowNs) {
-        if (!awaitingDisk.isEmpty() && seenProgress != parts.history().progress()) {
-            seenProgress = parts.history().progress();
-            awaitingDisk.removeIf(this::answer);
-        }
         for (int turns = views.size(); turns > 0; turns--) {
             PagedView view = views.removeFirst();
             boolean hadWork = view.hasWork(nowNs);
@@ -174,9 +164,13 @@ final class Queries {
     void close() {
         views.forEach(PagedView::close);
         views.clear();
+        closed = true;
     }
 
     private boolean answer(OrderQuery query) {
+        if (closed) {
+            return true;
+        }
         MatchedState state = parts.matcher().state();
         // A history that is ahead of the books would tell of orders that they don't have yet.
         if (!parts.isServing() || parts.history().end() != state.historyOffset) {
@@ -189,5 +183,31 @@ final class Queries {
             return false;
         }
         return true;
+    }
+
+    private final class OrderQuery extends DiskWait {
+        private final long request;
+        private final int account;
+        private final int instrument;
+        private final ClientId id;
+
+        OrderQuery(long request, int account, int instrument, ClientId id) {
+            this.request = request;
+            this.account = account;
+            this.instrument = instrument;
+            this.id = id;
+        }
+
+        @Override
+        public boolean getAsBoolean() {
+            return answer(this);
+        }
+
+        @Override
+        void giveUp() {
+            if (!closed) {
+                replies.queryFailed(request);
+            }
+        }
     }
 }

@@ -19,7 +19,6 @@ final class Room {
     private final Census census;
     private final BookRoom books;
     private final CancelRoom cancels;
-    private int epoch;
     private boolean disksAreLow;
     private long cancelRoomBytes;
 
@@ -31,14 +30,20 @@ final class Room {
         cancels = new CancelRoom(census);
     }
 
+    /** Starts an epoch. Each action that the matcher lacks must then be {@linkplain #inherit inherited}. */
+    void restart() {
+        books.restart(journal.end());
+    }
+
+    void inherit(Action action) {
+        if (mayRest(action)) {
+            books.count(SessionKey.firm(action.session));
+        }
+    }
+
     /** Call it each turn and before an epoch's first {@link #refusal}, when all that was admitted is in the journal. */
     void refresh() {
         replication.capacities().setOpenOrders(census.openOrders());
-        int led = replication.isPrimary() ? replication.epoch() : 0;
-        if (led != epoch) {
-            epoch = led;
-            books.inherit(journal.end());
-        }
         books.refresh(journal.end(), replication.capacities().ordersOfShard());
         disksAreLow = replication.lacksTwoDisksWithRoom();
         if (disksAreLow) {
@@ -71,7 +76,7 @@ final class Room {
                     ? "rejecting new orders: fewer than two of the shard's disks have room"
                     : "rejecting new orders and cancels: fewer than two of the shard's disks have any room left";
         }
-        if (epoch != 0
+        if (replication.isPrimary()
                 && BookRoom.isNearlyFull(
                         census.openOrders(), replication.capacities().ordersOfShard())) {
             return "rejecting resting orders of the firms that have most: the books nearly fill the memory in "

@@ -9,7 +9,7 @@ import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
 
 /**
- * The latest IDs that this primary has sequenced or reserved. Whole IDs lie in a ring in the order that they came, and
+ * The latest IDs that this primary has sequenced, or that its cancels named. Whole IDs lie in a ring in the order that they came, and
  * are numbered so. An index finds them by hash, with one cache line for a miss. Nothing is ever deleted from the index:
  * a number that has left the ring means a free place.
  */
@@ -134,9 +134,23 @@ final class SequencedIds {
 
     /** Notes that an action has an ID or, for a {@code reservation}, has reserved it. The oldest ID may leave. */
     void add(long hash, Action scope, ClientId id, boolean reservation) {
-        int number = (int) next;
         long use = reservation ? RESERVATION : (scope.kind == ActionKind.NEW ? NEW_ORDER : 0);
-        write(scopeOf(scope) | use, id.word(0), id.word(1), id.word(2));
+        add(hash, scopeOf(scope) | use, id);
+    }
+
+    /** Makes the ID that {@link #find} last called sequenced the newest, if it is half way to leaving. */
+    void keepFound(long hash, ClientId id) {
+        if (next - found > capacity / 2) {
+            long place = placeAt((int) found);
+            long scopeAndUse = UnsafeApi.getLong(place);
+            UnsafeApi.putLong(place, 0);
+            add(hash, scopeAndUse, id);
+        }
+    }
+
+    private void add(long hash, long scopeAndUse, ClientId id) {
+        int number = (int) next;
+        write(scopeAndUse, id.word(0), id.word(1), id.word(2));
         if (id.wordCount() > SHORT_WORDS) {
             write(0, id.word(3), id.word(4), 0);
         }

@@ -24,6 +24,7 @@ final class Sequencer {
     private final Replication replication;
     private final MatcherView matcher;
     private final KnownIds ids;
+    private final Room room;
     private final UnmatchedBatches unmatched = new UnmatchedBatches();
     private final Guards guards = new Guards();
     private final OldBands oldBands = new OldBands();
@@ -57,12 +58,14 @@ final class Sequencer {
             Replication replication,
             MatcherView matcher,
             KnownIds ids,
+            Room room,
             int maxInFlightBytes) {
         this.loop = loop;
         this.journal = journal;
         this.replication = replication;
         this.matcher = matcher;
         this.ids = ids;
+        this.room = room;
         this.maxInFlightBytes = maxInFlightBytes;
         tail = journal.newReader();
         sweepRoom = new SweepRoom(matcher);
@@ -133,6 +136,7 @@ final class Sequencer {
             guards.reset(start.guards());
             oldBands.reset(start.oldBands());
             sweepRoom.clear();
+            room.restart();
         }
         if (state == State.INHERITING) {
             inherit();
@@ -237,6 +241,7 @@ final class Sequencer {
                 } else {
                     inheritedAction.read(inherited);
                     ids.add(inheritedAction);
+                    room.inherit(inheritedAction);
                 }
             }
             idsKnownUpTo += length;

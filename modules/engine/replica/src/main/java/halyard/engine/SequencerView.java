@@ -132,6 +132,11 @@ final class SequencerView {
         news.commit(Crossing.ANSWER, ANSWER_LENGTH);
     }
 
+    void setAside(long ticket) {
+        news.claim(Long.BYTES).putLong(0, ticket);
+        news.commit(Crossing.SET_ASIDE, Long.BYTES);
+    }
+
     void onSweepsChanged(Map<Integer, Integer> byFirm) {
         news.post(() -> otherEnd.onSweepsChanged(byFirm));
     }

@@ -23,15 +23,18 @@ final class ShardMatcher implements BatchMatcher.Sink {
     private final BatchMatcher batches = new BatchMatcher(this);
     private final Dealer dealer = new Dealer();
     private final ScanShare queryScans = new ScanShare();
+    private final DiskWaits diskWaits;
     private MatchedState state;
     private Runnable duringLongGroup = () -> {};
     private int blocksInGroup;
 
-    ShardMatcher(MatchedState state, Crossing crossing, History history, SequencerView sequencer, int markEvery) {
+    ShardMatcher(
+            MatchedState state, Crossing crossing, History history, SequencerView sequencer, ReplicaSettings settings) {
         this.state = state;
         this.history = history;
         this.sequencer = sequencer;
-        this.markEvery = markEvery;
+        markEvery = settings.markEvery();
+        diskWaits = new DiskWaits(history, settings.maxWaiting());
         feed = crossing.batches.receiver;
         historyCheck = new HistoryCheck(history, sequencer);
         census = new Census(state);
@@ -49,6 +52,11 @@ final class ShardMatcher implements BatchMatcher.Sink {
     /** Shared by the queries of all links. */
     ScanShare queryScans() {
         return queryScans;
+    }
+
+    /** Shared by the attempts and queries of all links. {@link Lookups} moves them on. */
+    DiskWaits diskWaits() {
+        return diskWaits;
     }
 
     Dealer dealer() {

@@ -92,7 +92,7 @@ public final class ShardReplica implements Duty {
                     identity.shardMark(),
                     venue.id(),
                     state.historyOffset);
-            var books = new ShardMatcher(state, crossing, history, sequencerView, settings.markEvery());
+            var books = new ShardMatcher(state, crossing, history, sequencerView, settings);
             started.complete(new MatchingStage(
                     new MatcherParts(venue, site, shard, second, disk, settings, history, books, sequencerView),
                     crossing));
@@ -105,8 +105,8 @@ public final class ShardReplica implements Duty {
         var ids = new KnownIds(
                 new SequencedIds(settings.latestIds(), loop.random().nextLong()), matcherParts.history());
         feed = new MatcherFeed(journal, crossing);
-        sequencer = new Sequencer(loop, journal, replication, matcher, ids, settings.maxInFlightBytes());
         room = new Room(journal, replication, census);
+        sequencer = new Sequencer(loop, journal, replication, matcher, ids, room, settings.maxInFlightBytes());
         space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);
         admission = new Admission(replication, sequencer, matcher, room, settings.maxWaiting());
         controls = new Controls(loop, shard, venue.shardCount(), matcher, sequencer, admission);

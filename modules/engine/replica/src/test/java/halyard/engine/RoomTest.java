@@ -60,24 +60,19 @@ class RoomTest {
     @Test
     void aNewPrimaryCountsTheOrdersThatItInherits() {
         var shard = new TestShard(world, disks, TINY.withMaxOpenOrders(40));
-        ShardLink first = shard.connect(Site.NORTH);
-        ShardLink second = shard.connect(Site.SOUTH);
-        ShardReplica south = shard.replicas.get(Site.SOUTH.ordinal());
-        long end = south.journal().end();
-        world.network().setDelay(Site.SOUTH.ordinal(), Site.WEST.ordinal(), 35 * MS, 1);
-        world.network().setDelay(Site.NORTH.ordinal(), Site.WEST.ordinal(), 35 * MS, 1);
-        shard.loops.get(Site.NORTH.ordinal()).setWorkerLatency("sync", 300 * MS, 301 * MS);
-        for (int i = 0; i < 30; i++) {
-            first.submit(order(100 + i, "old"));
-        }
-        world.runFor(10 * MS);
-        shard.loops.get(Site.NORTH.ordinal()).kill();
-        shard.await(() -> south.phase() == Phase.PRIMARY);
-        assertThat(south.matchedOffset()).isLessThanOrEqualTo(end);
+        ShardLink second = takeOverWithUnmatched(shard, i -> order(100 + i, "old"));
 
         taken(second, 100, i -> order(200 + i, "new"));
 
         assertThat(second.openOrders()).hasSizeBetween(31, 40);
+    }
+
+    @Test
+    void aNewPrimaryDoesNotCountInheritedActionsThatCannotRest() {
+        var shard = new TestShard(world, disks, TINY.withMaxOpenOrders(40));
+        ShardLink second = takeOverWithUnmatched(shard, i -> immediate(order(100 + i, "old")));
+
+        assertThat(taken(second, 10, i -> order(HOG, "new" + i))).isEqualTo(10);
     }
 
     @Test
@@ -217,6 +212,25 @@ class RoomTest {
         leaveFree(100 * RESERVE);
         shard.awaitAllServing();
         assertThat(shard.connect(shard.primary()).openOrders()).hasSize(200);
+    }
+
+    /** Returns a link to the new primary, which has inherited 30 actions. */
+    private ShardLink takeOverWithUnmatched(TestShard shard, IntFunction<Action> actions) {
+        ShardLink first = shard.connect(Site.NORTH);
+        ShardLink second = shard.connect(Site.SOUTH);
+        ShardReplica south = shard.replicas.get(Site.SOUTH.ordinal());
+        long end = south.journal().end();
+        world.network().setDelay(Site.SOUTH.ordinal(), Site.WEST.ordinal(), 35 * MS, 1);
+        world.network().setDelay(Site.NORTH.ordinal(), Site.WEST.ordinal(), 35 * MS, 1);
+        shard.loops.get(Site.NORTH.ordinal()).setWorkerLatency("sync", 300 * MS, 301 * MS);
+        for (int i = 0; i < 30; i++) {
+            first.submit(actions.apply(i));
+        }
+        world.runFor(10 * MS);
+        shard.loops.get(Site.NORTH.ordinal()).kill();
+        shard.await(() -> south.phase() == Phase.PRIMARY);
+        assertThat(south.matchedOffset()).isLessThanOrEqualTo(end);
+        return second;
     }
 
     private void leaveFree(long bytes) {

@@ -35,7 +35,10 @@ import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
+import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.PingEncoder;
+import halyard.shardprotocol.sbe.QueryFailedDecoder;
+import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
@@ -69,6 +72,8 @@ final class ShardLink implements LinkHandler {
     String refusal;
 
     boolean closed;
+    int orderStates;
+    int failedQueries;
     int lastUsedInstrument;
     /** How long each attempt from now on seems to have been held up on its way. */
     long delayNs;
@@ -104,6 +109,7 @@ final class ShardLink implements LinkHandler {
     private final List<String> makerIds = new ArrayList<>();
     private final List<String> orders = new ArrayList<>();
     private List<Setting> rules = List.of();
+    private boolean takesPages = true;
     private boolean answered;
     private boolean heardRules;
     private long attempts;
@@ -272,6 +278,53 @@ final class ShardLink implements LinkHandler {
     }
 
     List<String> openOrders() {
+        askForOpenOrders();
+        shard.await(() -> answered);
+        return List.copyOf(orders);
+    }
+
+    /** Lets time pass after the first page, and only shows that it is there. */
+    List<String> openOrdersWithAPause(int seconds) {
+        takesPages = false;
+        askForOpenOrders();
+        idle(seconds);
+        takesPages = true;
+        askForNextPage();
+        shard.await(() -> answered);
+        return List.copyOf(orders);
+    }
+
+    void idle(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            ping();
+            shard.world.runFor(1000 * TestShard.MS);
+        }
+    }
+
+    /** Its answer is counted in {@link #orderStates} or {@link #failedQueries}. */
+    void queryOrder(Action order) {
+        var id = new ExpandableArrayBuffer();
+        var writer = new ByteWriter().wrap(id, 0);
+        order.clientId.write(writer);
+        send(frame -> new QueryOrderEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(0)
+                .account(order.account)
+                .instrument(order.instrument)
+                .putClientId(id, 0, writer.offset())
+                .limit());
+    }
+
+    private void askForNextPage() {
+        if (takesPages) {
+            send(next -> new NextPageEncoder()
+                    .wrapAndApplyHeader(next, 0, out)
+                    .request(0)
+                    .limit());
+        }
+    }
+
+    private void askForOpenOrders() {
         answered = false;
         orders.clear();
         send(frame -> {
@@ -279,8 +332,6 @@ final class ShardLink implements LinkHandler {
             query.request(0).firstAccount(1).lastAccount(Integer.MAX_VALUE).instrumentsCount(0);
             return query.limit();
         });
-        shard.await(() -> answered);
-        return List.copyOf(orders);
     }
 
     @Override
@@ -315,6 +366,8 @@ final class ShardLink implements LinkHandler {
                 new HistoryPageDecoder().wrapAndApplyHeader(frame, 0, in).wrapBlocks(bytes);
                 read(bytes);
             }
+            case OrderStateDecoder.TEMPLATE_ID -> orderStates++;
+            case QueryFailedDecoder.TEMPLATE_ID -> failedQueries++;
             case ViewPageDecoder.TEMPLATE_ID -> {
                 var page = new ViewPageDecoder().wrapAndApplyHeader(frame, 0, in);
                 page.wrapOrders(bytes);
@@ -324,10 +377,7 @@ final class ShardLink implements LinkHandler {
                     orders.add(describe(order));
                 }
                 answered = page.last() == Bool.YES;
-                send(next -> new NextPageEncoder()
-                        .wrapAndApplyHeader(next, 0, out)
-                        .request(0)
-                        .limit());
+                askForNextPage();
             }
             case CommandResultDecoder.TEMPLATE_ID -> {
                 answered = new CommandResultDecoder()
