@@ -14,14 +14,14 @@ Events have neither an order's latest ID nor the value of its fills, and a refus
 
 ## Fix
 
-The gateway asks the venue for an order's terms before a replace, and for its end before it reports a late amendment. A repeat takes its AvgPx from the order's last eight amendments, and another session's amendment from what this gateway has lately seen.
+The gateway asks the venue for an order's terms before a replace, and for its end before it reports a late amendment. At first later reports passed that refusal, which broke the order of their numbers, so they now wait. A repeat takes its AvgPx from the order's last eight amendments, and another session's amendment from what this gateway has lately seen.
 
 **Open:** AvgPx and ClOrdID where another session sent or replaced the order, or it is over 2 million positions old. Nothing indexes an order's fills, so looking them up means reading the shard's history since the order, while the session's later fills wait.
 The owner isn't told of a replace that doesn't trade, so it can't know when to look. The fix is to keep both values in each resting order and its events, which changes the books, checkpoints and history. That was not attempted.
 
 ## Cost
 
-One more round trip for such a replace or refusal, which may come after later reports. Not measured.
+One more round trip for such a replace or refusal, and for the shard's reports behind the refusal. Not measured.
 
 ## Test
 

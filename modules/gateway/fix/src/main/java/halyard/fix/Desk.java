@@ -41,7 +41,7 @@ final class Desk extends QuietClient {
     private final Session session;
     private final Orders orders;
     private final OrderQueries queries;
-    private final LateAmendments lateAmendments;
+    private final HeldReports heldReports;
     private final ReportedIds reportedIds;
     private final RequestReader reader;
     private final InvalidRequests invalidRequests;
@@ -67,7 +67,7 @@ final class Desk extends QuietClient {
         orders = new Orders(seat);
         marks = new Marks(seat, session, orders);
         queries = new OrderQueries(seat, session);
-        lateAmendments = new LateAmendments(seat, orders, marks, queries);
+        heldReports = new HeldReports(seat, orders, marks, queries, this::deliver);
         reportedIds = new ReportedIds(seat);
         requests = new Requests(seat, session, orders, marks, refusals, queries, this::addInvalid);
         invalidRequests = new InvalidRequests(seat, session, requests, refusals);
@@ -159,28 +159,25 @@ final class Desk extends QuietClient {
                 requests.leaveToReplay(event.action, event.position);
             }
         }
-        if (prepare(event, repeat) && isToldOf(event.action.account)) {
-            boolean isSent = writer.delivery != Delivery.NONE;
-            if (isSent && !seat.logon().dropCopy() && lateAmendments.lacksItsOrder(event)) {
-                Delivery delivery = writer.delivery;
-                lateAmendments.add(event, (late, order) -> {
-                    pausesStreams = lateAmendments.isFull();
-                    writer.delivery = delivery;
-                    reports.onRefused(late, Objects.requireNonNullElse(answer(late), late.action.refId), order);
-                });
-                pausesStreams = lateAmendments.isFull();
-                return;
-            }
-            if (isSent && !event.action.hasRef()) {
-                reportedIds.add(event.action.clientId);
-            }
-            reports.onAck(event, repeat, isSent ? answer(event) : null);
+        if (!prepare(event, repeat) || !isToldOf(event.action.account)) {
+            return;
+        }
+        if (heldReports.takes(event, null, writer.delivery)) {
+            requests.onAckHeld(event.action);
+            pausesStreams = heldReports.isFull();
+        } else {
+            deliverAck(event);
         }
     }
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        if (prepare(event, repeat) && isToldOf(own.account)) {
+        if (!prepare(event, repeat) || !isToldOf(own.account)) {
+            return;
+        }
+        if (heldReports.takes(event, own, writer.delivery)) {
+            pausesStreams = heldReports.isFull();
+        } else {
             reports.onFill(event, own, repeat);
         }
     }
@@ -268,6 +265,27 @@ final class Desk extends QuietClient {
 
     private void addInvalid(Request request) {
         invalidRequests.add(request);
+    }
+
+    private void deliver(HeldReports.Held held) {
+        EventReader event = held.event;
+        pausesStreams = heldReports.isFull();
+        writer.delivery = held.delivery;
+        if (held.own != null) {
+            reports.onFill(event, held.own, held.delivery == Delivery.REPEAT);
+        } else if (held.wasQueried) {
+            reports.onRefused(event, Objects.requireNonNullElse(answer(event), event.action.refId), held.order);
+        } else {
+            deliverAck(event);
+        }
+    }
+
+    private void deliverAck(EventReader event) {
+        boolean isSent = writer.delivery != Delivery.NONE;
+        if (isSent && !event.action.hasRef()) {
+            reportedIds.add(event.action.clientId);
+        }
+        reports.onAck(event, writer.delivery == Delivery.REPEAT, isSent ? answer(event) : null);
     }
 
     /** Forgets the request that an ack answers. Returns its OrigClOrdID, if it named the same order. */

@@ -17,16 +17,19 @@ import org.jspecify.annotations.Nullable;
  * follow. FIX says first that the order is new or replaced, then each fill, and last that its rest is cancelled.
  */
 final class Reports {
+    private final Seat seat;
     private final Memory memory;
     private final Orders orders;
     private final ReportWriter writer;
-    /** The order of the repeat that is being sent. A repeat tells of the past, so it changes no open order. */
-    private @Nullable Order repeated;
+    /** By shard, the order of the repeat that is being sent. A repeat tells of the past, so it changes no open order. */
+    private final @Nullable Order[] repeated;
 
     Reports(Seat seat, Orders orders, ReportWriter writer) {
         memory = seat.server().memory;
         this.orders = orders;
         this.writer = writer;
+        this.seat = seat;
+        repeated = new Order[seat.shardCount()];
     }
 
     /** {@code namedId} is the OrigClOrdID of the request that this answers, if that is at hand. */
@@ -80,7 +83,7 @@ final class Reports {
 
     void onFill(EventReader event, OwnFill own, boolean repeat) {
         Name name = memory.name(own.account, event.action.instrument, own.orderName);
-        Order order = repeat ? repeated : orders.open(name);
+        Order order = repeat ? repeated[seat.shardOf(name.instrument)] : orders.open(name);
         if (order == null) {
             order = adopt(name, own.orderId, own.side, event, repeat);
         }
@@ -121,7 +124,7 @@ final class Reports {
     private Order adopt(Name name, long id, Side side, EventReader event, boolean repeat) {
         var order = new Order(memory.name(name.account, name.instrument, name.id.copy()), id, side, event.position);
         if (repeat) {
-            repeated = order;
+            repeated[seat.shardOf(name.instrument)] = order;
         } else {
             orders.add(order);
         }

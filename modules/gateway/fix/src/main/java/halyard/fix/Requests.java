@@ -233,6 +233,13 @@ final class Requests {
         });
     }
 
+    /** The core has no more answers for the requests with an action's ID, and its ack has to wait. */
+    void onAckHeld(Action acked) {
+        for (Request request = byName.get(nameOf(acked, acked.clientId)); request != null; request = request.twin) {
+            delayed.add(request);
+        }
+    }
+
     private void release(ArrayDeque<Request> queue) {
         for (Request request = queue.peek(); request != null; request = queue.peek()) {
             if (request.massCancel == null && mustWait(request)) {

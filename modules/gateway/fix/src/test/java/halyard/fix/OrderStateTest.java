@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.KnownBug;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +121,26 @@ class OrderStateTest extends SharedVenue {
             seller.ask(order("s", 200, symbol, "sell", "2", "5"));
             owner.next().has("39=2");
             other.ask(cancel("c", "a", symbol)).has("35=9|39=2|102=0|37=" + id);
+        }
+    }
+
+    @Test
+    void aRefusalThatWaitsForItsOrdersEndKeepsItsPlaceAmongTheReports() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(SOUTH);
+                var client = venue().trader(NORTH)) {
+            owner.ask(order("gone", 1, symbol, "buy", "1", "5") + "|59=3");
+            client.ask(order("offer", 2, symbol, "sell", "1", "5"));
+
+            client.sendBytes(client.frame(replace("r", "gone", symbol, "6"))
+                    + client.frame(order("bid", 1, symbol, "buy", "1", "5")));
+
+            client.next().has("35=9|11=r|39=4|20004=2");
+            client.next().has("150=0|11=bid|20004=3");
+            assertThat(List.of(client.next(), client.next()))
+                    .allSatisfy(fill -> fill.has("150=F|39=2|31=5.00|32=1.0|6=5.00"))
+                    .map(fill -> fill.get(11))
+                    .containsExactlyInAnyOrder("bid", "offer");
         }
     }
 

@@ -18,4 +18,18 @@ public final class OwnFill {
     public int index;
 
     public long reportNumber;
+
+    public OwnFill copy() {
+        var copy = new OwnFill();
+        copy.maker = maker;
+        copy.session = session;
+        copy.account = account;
+        copy.orderId = orderId;
+        copy.side = side;
+        copy.orderName = orderName.copy();
+        copy.openQuantity = openQuantity;
+        copy.index = index;
+        copy.reportNumber = reportNumber;
+        return copy;
+    }
 }
