@@ -43,7 +43,11 @@ class KeysTest extends VenueTest {
         edit(Firm.digestOf("key-1"), Firm.digestOf("new-1"));
         TestVenue.await(() -> new Caller(west, "new-1").get("/v1/venue").status() != 401);
 
-        new Caller(west, "new-1").get("/v1/venue").ok();
+        // A caller's pooled connection may already count for another firm.
+        try (var fresh = new RawSocket(west)) {
+            String request = get("/v1/venue").replace("key-1", "new-1");
+            assertThat(fresh.write(request).response()).startsWith("HTTP/1.1 200");
+        }
         assertThat(sockets.get(0).write(get("/v1/instruments")).response()).startsWith("HTTP/1.1 401");
         for (RawSocket socket : sockets) {
             socket.close();
