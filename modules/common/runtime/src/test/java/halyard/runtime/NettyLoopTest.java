@@ -133,22 +133,22 @@ class NettyLoopTest {
             });
             byte[] bytes = TestLoop.frames("small", "x".repeat(40_000));
             int rounds = 3000;
-            long garbage = Long.MAX_VALUE;
+            long judgedPasses = 3;
+            long garbage = 0;
             try (Socket socket = test.dial()) {
-                // Compiling loads classes on this thread, now and then. Garbage from the frames would show in every
-                // pass.
-                for (int pass = 0; pass < 4; pass++) {
+                // The first pass warms up. Compiling allocates on this thread too, once, so many rounds are judged.
+                for (int pass = 0; pass <= judgedPasses; pass++) {
                     long before = test.call(threads::getCurrentThreadAllocatedBytes);
                     for (int i = 0; i < rounds; i++) {
                         socket.getOutputStream().write(bytes);
                         socket.getInputStream().readNBytes(bytes, 0, bytes.length);
                         finished.acquire(2);
                     }
-                    garbage = Math.min(garbage, test.call(threads::getCurrentThreadAllocatedBytes) - before);
+                    garbage += pass == 0 ? 0 : test.call(threads::getCurrentThreadAllocatedBytes) - before;
                 }
             }
             // The smallest object has 16 bytes.
-            assertThat(garbage / rounds).isLessThan(8);
+            assertThat(garbage / (judgedPasses * rounds)).isLessThan(8);
         }
     }
 }

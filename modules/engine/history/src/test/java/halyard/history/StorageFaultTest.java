@@ -105,6 +105,27 @@ class StorageFaultTest {
     }
 
     @Test
+    void aLookupWhoseDamageIsMendedWhileItReadsTriesAgain() {
+        Replica replica = settled();
+        replica.repairs = false;
+        ScopedId first = replica.market.keys.get(0);
+        int block = replica.market.blockOffsets.get(1);
+        replica.disk.flipBit(replica.files("events").get(0), FileHeader.LENGTH + block + 40L, 3);
+        replica.await(() -> replica.history.damagedOffset() == block);
+        replica.loop.setWorkerLatency("probe", 10 * SECOND, 10 * SECOND);
+
+        assertThat(replica.tryLookUp(first)).isEqualTo(IdState.PENDING);
+        replica.loop.wake();
+        replica.world.runFor(10 * SECOND - SECOND / 100);
+        replica.history.repair(0, replica.market.log, 0, 5000);
+        replica.await(() -> replica.history.damagedOffset() == -1);
+        replica.world.runFor(SECOND);
+
+        assertThat(replica.history.damagedOffset()).isEqualTo(-1);
+        replica.check(first);
+    }
+
+    @Test
     void theScrubFindsDamageThatNobodyReads() {
         Replica replica = settled();
         replica.repairs = false;

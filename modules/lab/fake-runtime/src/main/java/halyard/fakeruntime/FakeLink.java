@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class FakeLink extends Inlet implements Link {
     private static final byte[] NOTHING = {};
 
+    int readPerTurn;
+
     private final FakeLoop loop;
     private final FakeNetwork network;
     private final Address address;
@@ -67,6 +69,11 @@ final class FakeLink extends Inlet implements Link {
     @Override
     public long inputSinceNs() {
         return inputSinceNs;
+    }
+
+    @Override
+    public void setReadPerTurn(int bytes) {
+        readPerTurn = bytes;
     }
 
     @Override
@@ -223,7 +230,7 @@ final class FakeLink extends Inlet implements Link {
 
     private void receive(Packet packet) {
         if (state == State.CONNECTING || state == State.OPEN) {
-            inputSinceNs = received.isEmpty() ? loop.nanoTime() : inputSinceNs;
+            inputSinceNs = received.isEmpty() && !loop.socketsFilled ? loop.nanoTime() : inputSinceNs;
             received.add(packet);
             loop.post(this);
         }

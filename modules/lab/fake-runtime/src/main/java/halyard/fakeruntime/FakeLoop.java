@@ -34,6 +34,7 @@ public final class FakeLoop implements Loop {
     final List<FakeLink> links = new ArrayList<>();
 
     int sendWindowBytes = Integer.MAX_VALUE;
+    boolean socketsFilled;
 
     /** The loop that was started first in its process, which holds what they all share. */
     private final FakeLoop first;
@@ -160,6 +161,16 @@ public final class FakeLoop implements Loop {
     /** Makes every turn take this many times as long; 1 is normal. */
     public void setSlowness(double factor) {
         slowness = factor;
+    }
+
+    /** While set, no link counts as having been read to its end, as when input comes faster than turns read it. */
+    public void setSocketsFilled(boolean filled) {
+        socketsFilled = filled;
+    }
+
+    /** The most that any of its links has been told to read in a turn, or 0. Here each turn reads all the same. */
+    public int mostReadPerTurn() {
+        return links.stream().mapToInt(link -> link.readPerTurn).max().orElse(0);
     }
 
     /** Narrows the network's window for what this loop sends, so that its frames queue up and arrive one by one. */

@@ -25,7 +25,7 @@ final class BackfillTest extends Scenario {
     void itConfirmsAcksAndLetsWestLeadWhenThePrimaryIsLost() {
         Action old = order();
         Answer first = ack(north, old);
-        emptySouthAndSlowItsBackfill();
+        emptyAndSlowItsBackfill(south);
 
         north.losePower();
         trade(west, 20);
@@ -39,7 +39,7 @@ final class BackfillTest extends Scenario {
     void itIsNoSuccessorUntilItHasAllAndThenKnowsTheOldestId() {
         Action old = order();
         Answer first = ack(north, old);
-        emptySouthAndSlowItsBackfill();
+        emptyAndSlowItsBackfill(south);
         isolate(west);
         trade(north, 300);
         north.replica().handOver();
@@ -54,7 +54,7 @@ final class BackfillTest extends Scenario {
 
     @Test
     void aRestartGoesOnFromTheLastFileThatWasFetched() {
-        emptySouthAndSlowItsBackfill();
+        emptyAndSlowItsBackfill(south);
         runUntilLogged(south, "history: fetched events-0000000000000000");
         south.losePower();
         south.startIfDown();
@@ -73,13 +73,27 @@ final class BackfillTest extends Scenario {
         assertThat(timesLogged(JUMPED_FIRST)).isZero();
     }
 
-    private void emptySouthAndSlowItsBackfill() {
+    @Test
+    void anotherEmptiedReplicaCopiesFromThePeerThatHasAll() {
+        emptyAndSlowItsBackfill(north);
+        restartWith(west, FakeDisk::wipe);
+        west.loop().setSlowness(2000); // So that it hears both peers in one turn, and has a choice.
+        runUntilLogged(west, "copies a checkpoint");
+
+        assertThat(log)
+                .filteredOn(line -> west.wrote(line) && line.text().contains("copies a checkpoint"))
+                .last()
+                .matches(line -> line.text().endsWith("from south"));
+        assertThat(timesLogged(FILLED)).as("North is still fetching").isZero();
+    }
+
+    private void emptyAndSlowItsBackfill(SimulatedReplica replica) {
         trade(north, 1500);
         world.runFor(SECOND);
-        restartWith(south, FakeDisk::wipe);
-        runUntilLogged(south, JUMPED_FIRST);
+        restartWith(replica, FakeDisk::wipe);
+        runUntilLogged(replica, JUMPED_FIRST);
         world.runFor(2 * MS);
-        south.loop().setWorkerLatency("backfill", SECOND, SECOND);
+        replica.loop().setWorkerLatency("backfill", SECOND, SECOND);
         world.runFor(SECOND);
     }
 }
