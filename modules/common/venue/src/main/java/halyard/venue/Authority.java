@@ -66,6 +66,7 @@ public final class Authority {
             VenueFolder folder = VenueFolder.beside(venueFile);
             boolean isFirst = venue.credentials().isEmpty() && !Files.exists(folder.authorityKey());
             Authority authority = isFirst ? create(folder, venue.id()) : open(folder);
+            members.forEach(member -> edit.guardSecret(folder.credentialsOf(member)));
             authority.issue(venue, members, edit::listCredentials);
         });
     }

@@ -3,11 +3,14 @@ package halyard.venue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -27,6 +30,7 @@ final class VenueEdit {
 
     private final Path file;
     private final String newline;
+    private final Map<Path, String> formerSecrets = new HashMap<>();
     private String text;
     private Venue venue;
 
@@ -48,8 +52,17 @@ final class VenueEdit {
                 VenueFolder.keepOwner(file, lock);
             }
             var edit = new VenueEdit(file);
-            changes.accept(edit);
-            VenueFolder.writePublic(file, edit.text);
+            String before = edit.text;
+            try {
+                changes.accept(edit);
+                VenueFolder.writePublic(file, edit.text);
+            } catch (RuntimeException failure) {
+                // The write can also fail after it has taken effect.
+                if (!edit.formerSecrets.isEmpty() && VenueFile.text(file).equals(before)) {
+                    edit.putSecretsBack();
+                }
+                throw failure;
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -57,6 +70,30 @@ final class VenueEdit {
 
     Venue venue() {
         return venue;
+    }
+
+    /** Has a file's text put back if it is changed and the venue file then isn't. */
+    void guardSecret(Path secret) {
+        if (Files.isRegularFile(secret)) {
+            formerSecrets.put(secret, textOf(secret));
+        }
+    }
+
+    private void putSecretsBack() {
+        formerSecrets.forEach((secret, former) -> {
+            if (!textOf(secret).equals(former)) {
+                VenueFolder.writeSecret(secret, former);
+            }
+        });
+    }
+
+    /** Even a damaged file has one, since that is a reason to replace it. */
+    private static String textOf(Path secret) {
+        try {
+            return new String(Files.readAllBytes(secret), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't read " + secret, e);
+        }
     }
 
     /** The name is in lower case. */

@@ -132,6 +132,24 @@ class SecretsTest {
     }
 
     @Test
+    void credentialsThatCannotAllBeWrittenReplaceNone() throws IOException {
+        List<String> members = List.of("north", "south", "west", "gateway");
+        for (String unwritable : members) {
+            Path file = files.folder.credentialsOf(unwritable);
+            Path aside = Files.move(file, root.resolve("aside"));
+            Files.createDirectory(file);
+
+            assertThatThrownBy(() -> Authority.renew(files.file, members)).hasMessageContaining("can't write");
+
+            Files.delete(file);
+            Files.move(aside, file);
+            assertThat(members)
+                    .allSatisfy(member -> assertThat(files.read().credentials().ofNode(member))
+                            .isNotNull());
+        }
+    }
+
+    @Test
     void aVenueFileWithoutCredentialsCanBeGivenThem() throws IOException {
         files.edit(text -> text.replaceFirst("(?s)\\[credentials].*?\n\n", ""));
         Files.delete(files.folder.authorityKey());
