@@ -10,14 +10,10 @@ An action of generated flow leaves 40 to 45 bytes of events and 14 of index.
 **A stub stays in each file's place.** The other way is to list the archive at each start. But then a hung mount stops the start, an unmounted one looks like
 lost history, and the files of an earlier life, perhaps from before an override, look like this one's. A stub names its copy by the checksum of its contents.
 
-**Lookups never read the archive themselves.** Four threads serve the lookups that need a disk, new IDs among them, so four old resubmissions on a hung mount would
-stop new orders. Instead a missing block is brought back by another thread, or by a peer after half a second, through the repair path that was already there.
+**The lookups' threads never read the archive.** Four threads serve the lookups that need a disk, new IDs among them, so four old resubmissions on a hung mount would
+stop new orders. A search that meets an archived block goes on in a thread of its own. After half a second the block counts as damaged, and a peer's copy is put at its old place in the stub.
 
-| where a block comes back to | why not, or why |
-| --- | --- |
-| the whole file | 64 MB of writes beside the journal, for one old ID. |
-| a cache in memory | A group of megabytes must fit at once, and a peer's blocks need a second path. |
-| its old place in the stub | Readers are unchanged, and the archive and a peer are just two sources. |
+At first the archive's blocks came back that way too, and each search began again after each. Long ones [never ended](bugs/archived-sweep-never-answered.md). A search now keeps its place.
 
 **A stub is never given up.** The first idea for a damaged copy was to drop the stub and fetch the file as a missing one. With a wrong mount in all three sites,
 all three would have dropped theirs. Now the old copy and the stub stay until a new copy has been verified.
@@ -30,6 +26,7 @@ Saving them takes 3 s at best, and the indexer does nothing else meanwhile, so a
 after each quarter of it, which wrote more than the events did. A cap of 17 MB was missed, and the least was raised to 64 MB. That only hid the cause: at 200,000 actions a second, a replica with that cap held 171 MB in one run and 214 in another.
 
 The marks only spare reads, so they now catch up after a start through the threads that may wait for the archive. And a pressed archiver syncs every 2 MB, not every 0.5. In two runs at that rate on a busy machine, the most was then 51 MB under a cap of 64, and 55 under 68.
+So the least is [16 MB again](bugs/least-archive-cap.md).
 What can't move is the file being written and the events that have no run yet, which is up to 4.5 eighths of the cap.
 
 Zstandard at level 1, in frames of 64 KB, leaves 60 to 70% of the events. They are compact already, and a quarter of the accounts use random UUIDs.

@@ -303,7 +303,7 @@ final class VenueParser {
                 table.integerOr(defaults.journalSegmentMb(), "journal_segment_mb", 1, 1024),
                 table.integerOr(defaults.warmUpSeconds(), "warm_up_seconds", 0, 600),
                 table.integerOr(defaults.beatMicros(), "beat_micros", 0, 2000),
-                table.integerOr(defaults.recentHistoryMb(), "recent_history_mb", 64, 1 << 30));
+                table.integerOr(defaults.recentHistoryMb(), "recent_history_mb", 16, 1 << 30));
     }
 
     /** Host names have no letter case, and the keys of a routes table lose theirs. */

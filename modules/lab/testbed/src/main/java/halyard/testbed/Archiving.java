@@ -22,7 +22,7 @@ final class Archiving implements Scenario.Script {
     /** Somewhat less than an action leaves in the log. */
     private static final int BYTES_AN_ACTION = 36;
 
-    private static final int LEAST_CAP_MB = 64;
+    private static final int LEAST_CAP_MB = 16;
     private static final int LOOKS = 200;
 
     private final Trial trial;
