@@ -14,7 +14,7 @@ The field was not read for cancels and reduces, and a field that nothing reads i
 
 ## Fix
 
-It is read for every action, and ignored for those two.
+It is read for every action, and ignored for a cancel.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import static halyard.web.Caller.order;
 import static halyard.web.Caller.with;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.orders.Site;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,38 @@ class SessionOrderTest extends VenueTest {
         }
 
         TestVenue.await(() -> statusOf(102, "guarded").equals("cancelled"));
+    }
+
+    @Test
+    void whatAFrozenGatewayHadNotReadIsNotSequencedBehindTheNextConnection() {
+        try (Stream old = south.session(8);
+                Stream next = north.session(8)) {
+            assertHas(old.ask(with(buy(103, "order"), "'type':'new'")), "{'outcome':'rested'}");
+            assertHas(next.next(), "{'client_id':'order'}");
+            venue.freezeServer(Site.SOUTH);
+            try {
+                old.send(with(buy(103, "first"), "'type':'new','request':'1','deadline_ns':'900000000000000000'"));
+                assertHas(next.ask(with(buy(103, "second"), "'type':'new'")), "{'client_id':'second'}");
+            } finally {
+                venue.thaw();
+            }
+
+            assertHas(
+                    old.await(message -> message.has("request")
+                            || message.path("client_id").asText().equals("first")),
+                    "{'type':'reject','cause':'overload'}");
+        }
+    }
+
+    @Test
+    void aCancelIgnoresItsDeadlineAndAReduceObeysIt() {
+        String late = "{'account':104,'instrument':'I3','ref_id':'order','deadline_ns':'1'}";
+        try (Stream stream = north.session(9)) {
+            stream.ask(with(buy(104, "order"), "'type':'new'"));
+
+            assertHas(stream.ask(with(late, "'type':'reduce','client_id':'r','quantity':'1'")), "{'cause':'overload'}");
+            assertHas(stream.ask(with(late, "'type':'cancel','client_id':'c'")), "{'outcome':'cancelled'}");
+        }
     }
 
     private static String buy(int account, String id) {

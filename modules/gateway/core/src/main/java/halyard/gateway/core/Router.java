@@ -86,7 +86,7 @@ final class Router {
         attempt.arrivedNs = context.clock().busyNs();
         attempt.receivedNs = nowNs;
         attempt.expiresNs = urgent && expiresNs == Expiry.SHED ? Expiry.ofInputSince(nowNs) : expiresNs;
-        attempt.isShared = !session.input.hasBegun() && session.graceMs == 0;
+        attempt.isShared = !session.input.hasBegun();
         attempt.turn = holds.nextTurn();
         if (!admitted) {
             turnAway(attempt, withinRate ? ownCause() : RejectCause.RATE_LIMIT);

@@ -160,6 +160,11 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         return peers.nowNs();
     }
 
+    /** What is being read now came no earlier than this. */
+    public long inputSinceNs() {
+        return inputClock.sinceNs();
+    }
+
     /** Until when an order that is being read now may be sequenced. */
     public long expiryNs() {
         long sinceNs = inputClock.sinceNs();

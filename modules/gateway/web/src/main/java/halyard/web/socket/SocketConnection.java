@@ -55,6 +55,7 @@ final class SocketConnection implements Peer.Protocol {
     private @Nullable ByteBuf fragments;
 
     private int controlsBeforeLogon;
+    private long logonSinceNs;
     private @Nullable Logon accepted;
     private @Nullable SocketSession session;
 
@@ -88,6 +89,7 @@ final class SocketConnection implements Peer.Protocol {
     public void onMessage(Object message) {
         if (session != null) {
             peer.markHeard();
+            session.onInput(peer.inputSinceNs());
         }
         if (message instanceof TextWebSocketFrame || message instanceof ContinuationWebSocketFrame) {
             onFragment((WebSocketFrame) message);
@@ -189,6 +191,7 @@ final class SocketConnection implements Peer.Protocol {
             close(Closing.UNAVAILABLE, "this gateway has all the connections that it takes");
         } else {
             accepted = logon;
+            logonSinceNs = peer.inputSinceNs();
             server.cores.usePatiently(this::finishLogon);
         }
     }
@@ -206,6 +209,7 @@ final class SocketConnection implements Peer.Protocol {
                 .wide("clock_ns", peer.clockNs()));
         peer.markHeard();
         session = new SocketSession(server, this, core, login, logon);
+        session.onInput(logonSinceNs);
         for (Early each : early) {
             session.onRequest(each.json, each.expiresNs);
         }

@@ -75,7 +75,12 @@ final class SocketSession implements Client {
         onTick();
     }
 
+    void onInput(long sinceNs) {
+        session.onInput(sinceNs);
+    }
+
     void close() {
+        session.onInputEnded();
         actions.close();
     }
 
@@ -106,12 +111,22 @@ final class SocketSession implements Client {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
+        onAck(event, repeat, false);
+    }
+
+    @Override
+    public void onOriginalAck(EventReader event) {
+        onAck(event, true, true);
+    }
+
+    private void onAck(EventReader event, boolean repeat, boolean original) {
         lateCancels.onAck(event.action);
         actions.onAck(event);
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
-            connection.send(Reports.ack(event, instrument, shardOf(instrument), repeat)
-                    .wide("report_number", repeat ? 0 : event.reportNumber));
+            JsonOut ack = Reports.ack(event, instrument, shardOf(instrument), repeat)
+                    .wide("report_number", repeat ? 0 : event.reportNumber);
+            connection.send(original ? ack.flag("original", true) : ack);
         }
     }
 
@@ -270,8 +285,7 @@ final class SocketSession implements Client {
 
     private void submit(ActionKind kind, long request, Fields fields, long expiresNs) {
         Requests.Attempt attempt = Requests.attempt(kind, fields, core);
-        long askedNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
-        long deadlineNs = kind.isUrgent() ? expiresNs : askedNs;
+        long deadlineNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
         fields.requireAllRead();
         actions.submit(request, attempt, expiresNs == Expiry.SHED ? expiresNs : deadlineNs);
     }
