@@ -12,4 +12,5 @@ A list of each session's orders would spare the scan. It was not tried: it adds 
 
 **Cost.** The scan takes the matcher's spare time, about 20 ms for a million resting orders by estimate. A disconnect may wait for one scan before its own. So past about 3 million orders on a shard, 250 ms may still be missed.
 
-**Test.** `ScanShareTest.manyFirmsBlocksTakeOneScanAndDoNotWaitForTheAllowanceThatMassCancelsSpent`.
+**Test.** `ScanShareTest.manyFirmsBlocksTakeOneScanAndDoNotWaitForTheAllowanceThatMassCancelsSpent`. `aSessionsOneOrderIsFoundWithoutPassingAllOthers` shows what is still open.
+On a very busy machine the find's orders now went after 0.90 s, of which 0.64 passed before the scan.

@@ -6,6 +6,7 @@ import halyard.book.Books;
 import halyard.book.OrderFilter;
 import halyard.book.OrderView;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
@@ -91,6 +92,19 @@ class ScanShareTest {
         world.runFor(20 * TestShard.MS);
 
         assertThat(link.openOrders().size()).isEqualTo(DEPTH);
+    }
+
+    /** So a disconnect's delay still grows with the books. */
+    @Test
+    @KnownBug("disconnect-late-on-large-books")
+    void aSessionsOneOrderIsFoundWithoutPassingAllOthers() {
+        var books = new Books(1);
+        ORDERS.forEach(order -> books.apply(order, new Result(), fill -> {}));
+        Action quote = quoteOf(11);
+        books.apply(quote, new Result(), fill -> {});
+        var ofSession = new OrderFilter(List.of(), List.of(quote.session), List.of(), new int[0]);
+
+        assertThat(books.view(ofSession, order -> {}).advance(DEPTH / 10)).isTrue();
     }
 
     private static Action quoteOf(int firm) {
