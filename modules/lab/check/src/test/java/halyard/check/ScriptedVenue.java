@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -130,6 +131,10 @@ final class ScriptedVenue {
         for (int i = 0; i < entry.fills.size(); i++) {
             int index = i;
             report(session, entry, (client, number) -> client.fill(entry, index, false, number));
+            int owner = action.hasRef() ? Objects.requireNonNull(entries.get(ref)).action.session : session;
+            if (owner != session) {
+                report(owner, entry, (client, number) -> client.fill(entry, index, false, number));
+            }
             report(entry.fills.get(i).makerSession, entry, (client, number) -> client.fill(entry, index, true, number));
         }
         subscribers.forEach(subscriber -> subscriber.update(entry));
