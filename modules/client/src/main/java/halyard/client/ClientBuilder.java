@@ -132,23 +132,38 @@ public final class ClientBuilder {
     }
 
     /**
-     * Logs on, and waits until some gateway has accepted.
+     * Logs on, and waits until some gateway has accepted. {@link #onFill} and {@link #onCancel} hear nothing until this
+     * has returned, and the program has used the client or had half a second to store it.
      *
      * @throws HalyardException if none does in time, or the key or the cursors are refused
      */
     public HalyardClient connect() {
+        return start(create(), false);
+    }
+
+    /** Like {@link #connect()}, but first gives the client to {@code keep}, which stores it for the listeners. */
+    public HalyardClient connect(Consumer<HalyardClient> keep) {
+        HalyardClient client = create();
+        keep.accept(client);
+        return start(client, true);
+    }
+
+    private HalyardClient create() {
         if (graceMs != 0 && session == 0) {
             throw new IllegalArgumentException("cancel-on-disconnect needs a session");
         }
         Site site = home != null
                 ? home
                 : gateways.isEmpty() ? Site.NORTH : gateways.get(0).site();
-        var client = new HalyardClient(
+        return new HalyardClient(
                 new ClientSettings(gateways, site, key, session, window, retries, patienceNs, silenceNs, cursors),
                 this);
+    }
+
+    private HalyardClient start(HalyardClient client, boolean known) {
         failedHandshake = null;
         try {
-            client.start(connectTimeout);
+            client.start(connectTimeout, known);
         } catch (HalyardException e) {
             Failure failure = e.failure();
             throw failedHandshake == null

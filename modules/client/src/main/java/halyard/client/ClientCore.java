@@ -64,7 +64,7 @@ public final class ClientCore implements Duty {
         this.listener = listener;
         submissions = new Submissions(loop, settings, listener, observer, this::hasCursorFor);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
-        queries = new Queries(loop, settings, () -> --lastRequest);
+        queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking());
         finder = new GatewayFinder(loop, settings, reports::cursors, new Session());
     }
 
@@ -95,7 +95,7 @@ public final class ClientCore implements Duty {
     }
 
     /**
-     * Cancels resting orders of the firm, and sends the request again until it is answered or its patience ends.
+     * Cancels resting orders of the firm, and sends the request again until it is answered, its patience ends, or a new order that it would cover has been sent.
      *
      * @throws IllegalArgumentException if it is malformed
      */
@@ -114,6 +114,7 @@ public final class ClientCore implements Duty {
         requireOpen();
         requireNo(settings.session() == 0 ? "session 0 has no orders" : Setting.Guard.problem(graceMs));
         this.graceMs = (int) graceMs;
+        finder.hurry();
         requestGuard();
     }
 

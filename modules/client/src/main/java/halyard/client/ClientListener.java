@@ -25,6 +25,6 @@ public interface ClientListener {
 
     default void onDisconnected(GatewayAddress gateway, Disconnect disconnect) {}
 
-    /** The venue refused the key or the cursors, and the client has closed. */
+    /** The venue refused the key or the cursors, or another client took the session, and the client has closed. */
     default void onRefused(String reason) {}
 }

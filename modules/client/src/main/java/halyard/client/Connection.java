@@ -1,6 +1,5 @@
 package halyard.client;
 
-import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.KindCode;
@@ -43,6 +42,16 @@ final class Connection implements LinkHandler {
         default void onMessage(Connection connection, int templateId, DirectBuffer frame) {}
 
         void onEnded(Connection connection, Disconnect disconnect);
+
+        /** The gateway has sent a close. Returns whether that stops the client. */
+        default boolean isFinal(Connection connection, int closeCode) {
+            return false;
+        }
+
+        /** The logon has had no answer in time. */
+        default void onLogonOverdue(Connection connection, Disconnect disconnect) {
+            connection.end(disconnect.cause(), disconnect.reason());
+        }
     }
 
     private static final int MAX_FRAME_LENGTH = 1 << 20;
@@ -53,16 +62,19 @@ final class Connection implements LinkHandler {
     /** The protocol promises each attempt an answer within this. */
     static final long ANSWER_LIMIT_NS = 2_000_000_000L;
 
+    /** Two clocks drift apart by less than one part in this many. */
+    private static final long DRIFT_PARTS = 1000;
+
     private static final long PING_INTERVAL_NS = 250_000_000;
     /** A silence is believed only after one more look, in case it was this process that stood still. */
     private static final long SECOND_LOOK_NS = 5_000_000;
 
     final GatewayAddress gateway;
+    final long dialledNs;
     final MessageHeaderEncoder header = new MessageHeaderEncoder();
 
     private final Loop loop;
     private final ClientSettings logon;
-    private final Owner owner;
     private final Link link;
     private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
     private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
@@ -70,8 +82,12 @@ final class Connection implements LinkHandler {
     private final SubmitEncoder submit = new SubmitEncoder();
     private final Map<String, Integer> instruments = new LinkedHashMap<>();
     private final Map<String, Listing.Terms> terms = new HashMap<>();
+    private Owner owner;
     private @Nullable Listing listing;
     private int reach = -1;
+    private boolean cutOff;
+    private long heartbeatNs;
+    private boolean sentLogon;
     private boolean ended;
     private boolean heard;
     private boolean suspected;
@@ -82,8 +98,10 @@ final class Connection implements LinkHandler {
 
     private long unheardNs;
     private boolean keepsDeadlines;
-    /** The gateway's clock less the loop's. A reading that came late makes it smaller, and so deadlines earlier. */
+    /** The gateway's clock less the loop's. A reading that came late is too small, so the greatest counts. */
     private long clockOffsetNs;
+
+    private long clockReadNs;
 
     /** Starts to connect, and will log on with the key, session and cursors of {@code logon}. */
     Connection(Loop loop, GatewayAddress gateway, ClientSettings logon, Owner owner) {
@@ -91,6 +109,7 @@ final class Connection implements LinkHandler {
         this.gateway = gateway;
         this.logon = logon;
         this.owner = owner;
+        dialledNs = loop.nanoTime();
         deadlineNs = loop.nanoTime() + Math.max(LOGON_TIMEOUT_NS, logon.silenceNs());
         nextPingNs = loop.nanoTime() + PING_INTERVAL_NS;
         punctualSinceNs = loop.nanoTime();
@@ -104,6 +123,24 @@ final class Connection implements LinkHandler {
     /** How many shards the gateway can send to, as of its last heartbeat, or -1 before the first. */
     int reach() {
         return reach;
+    }
+
+    /** Whether the last heartbeat called a shard unreachable, rather than leaving it out. */
+    boolean isCutOff() {
+        return cutOff;
+    }
+
+    /** When the last heartbeat came. */
+    long heartbeatNs() {
+        return heartbeatNs;
+    }
+
+    boolean awaitsAnswerToLogon() {
+        return sentLogon && listing == null && !ended;
+    }
+
+    void handTo(Owner next) {
+        owner = next;
     }
 
     MutableDirectBuffer claim(int variableLength) {
@@ -157,7 +194,11 @@ final class Connection implements LinkHandler {
             deadlineNs = nowNs + logon.silenceNs();
         } else if (nowNs >= deadlineNs) {
             if (suspected) {
-                end(Disconnect.Cause.SILENT, listing == null ? "no answer to the logon" : "the gateway went silent");
+                if (listing == null) {
+                    owner.onLogonOverdue(this, new Disconnect(Disconnect.Cause.SILENT, "no answer to the logon"));
+                } else {
+                    end(Disconnect.Cause.SILENT, "the gateway went silent");
+                }
                 return nowNs;
             }
             suspected = true;
@@ -211,6 +252,7 @@ final class Connection implements LinkHandler {
                     .seen(cursor.seen());
         }
         commit(out.key(logon.key()).limit());
+        sentLogon = true;
     }
 
     @Override
@@ -280,16 +322,22 @@ final class Connection implements LinkHandler {
 
     private void readHeartbeat(DirectBuffer frame) {
         reach = 0;
+        cutOff = false;
+        heartbeatNs = loop.nanoTime();
         unheardNs = heartbeat.wrapAndApplyHeader(frame, 0, headerIn).silenceMs() * 1_000_000L;
         readClock(heartbeat.clockNs());
         for (var shard : heartbeat.shards()) {
             reach += shard.reachableRaw() != 0 ? 1 : 0;
+            cutOff |= shard.reachableRaw() == 0;
         }
     }
 
     private void readClock(long clockNs) {
         keepsDeadlines = clockNs != HeartbeatDecoder.clockNsNullValue();
-        clockOffsetNs = keepsDeadlines ? clockNs - loop.nanoTime() : 0;
+        long nowNs = loop.nanoTime();
+        long knownNs = listing == null ? Long.MIN_VALUE : clockOffsetNs - (nowNs - clockReadNs) / DRIFT_PARTS;
+        clockOffsetNs = keepsDeadlines ? Math.max(clockNs - nowNs, knownNs) : 0;
+        clockReadNs = nowNs;
     }
 
     /** Never 0, which would mean no deadline. */
@@ -309,8 +357,7 @@ final class Connection implements LinkHandler {
     }
 
     private void onClose(CloseDecoder in) {
-        int code = in.causeRaw();
-        boolean refused = code == CloseCode.BAD_KEY.value() || code == CloseCode.BAD_CURSOR.value();
+        boolean refused = owner.isFinal(this, in.causeRaw());
         end(refused ? Disconnect.Cause.REFUSED : Disconnect.Cause.CLOSED, in.reason());
     }
 }

@@ -12,7 +12,7 @@ public record Disconnect(Cause cause, String reason) {
         MOVED,
         /** The gateway sent a malformed frame, or a stream with a gap. Nothing of it was delivered. */
         FAULTY,
-        /** No gateway would take this key or these cursors. */
+        /** No gateway would take this key or these cursors, or another client has taken the session. */
         REFUSED
     }
 }

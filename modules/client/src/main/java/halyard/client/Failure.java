@@ -23,6 +23,11 @@ public record Failure(Kind kind, @Nullable RejectCause cause, String reason, int
     static final Failure IN_DOUBT =
             new Failure(Kind.UNKNOWN, null, "the action may have been sequenced: resubmit its ID, or cancel it");
 
+    static final Failure OVERTAKEN = new Failure(
+            Kind.UNKNOWN,
+            null,
+            "it may have been sequenced, and a later request about its order was sent, which resubmitting it could undo");
+
     static final Failure NO_GATEWAY = rejected(RejectCause.UNREACHABLE, 0);
 
     public Failure(Kind kind, @Nullable RejectCause cause, String reason) {

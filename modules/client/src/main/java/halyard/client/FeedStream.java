@@ -130,9 +130,10 @@ final class FeedStream {
         shard.snapshot = snapshot;
         if (part.lastRaw() != 0) {
             List<BookSnapshot> books = snapshot.finish();
+            // Cursors that are saved with the statuses must not yet cover the books.
+            listener.onSnapshotStatuses(part.shard(), part.position(), snapshot.statuses());
             shard.restartAt(part.position(), books);
             shard.era = Wire.era(part.era());
-            listener.onSnapshotStatuses(part.shard(), part.position(), snapshot.statuses());
             listener.onSnapshot(part.shard(), part.position(), books);
         }
     }

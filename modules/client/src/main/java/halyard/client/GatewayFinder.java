@@ -1,6 +1,6 @@
 package halyard.client;
 
-import halyard.clientprotocol.sbe.HeartbeatDecoder;
+import halyard.clientprotocol.sbe.CloseCode;
 import halyard.orders.Site;
 import halyard.runtime.Loop;
 import java.util.ArrayList;
@@ -26,7 +26,11 @@ final class GatewayFinder implements Connection.Owner {
     private final Connection.Owner session;
     private final List<Candidate> candidates;
     private final Scout scout;
+    private final StrayLogons strays;
     private @Nullable Connection current;
+    /** Set once a gateway has refused the key at a logon. It may only have an outdated venue file, so the others are asked too. */
+    private @Nullable String keyRefusal;
+
     private long nextDialNs;
     private String lastProblem = "no gateway has answered yet";
 
@@ -38,6 +42,7 @@ final class GatewayFinder implements Connection.Owner {
         List<GatewayAddress> preferred = byPreference(settings);
         candidates = preferred.stream().map(Candidate::new).toList();
         scout = new Scout(loop, settings, preferred);
+        strays = new StrayLogons(loop);
     }
 
     /** Sessions start at different gateways of a site, to share the load. */
@@ -61,17 +66,18 @@ final class GatewayFinder implements Connection.Owner {
         scout.suggest(site);
     }
 
+    /** The session's orders are cancelled if it stays long at a gateway that is cut off. */
+    void hurry() {
+        scout.hurry();
+    }
+
     long work(long nowNs) {
-        Connection connection = current;
-        if (connection == null) {
-            return dial(nowNs);
-        }
-        long dueNs = connection.work(nowNs);
-        return current == null ? nowNs : Math.min(dueNs, scout.work(connection, nowNs));
+        return Math.min(current == null ? dial(nowNs) : watch(current, nowNs), strays.work(nowNs));
     }
 
     void close() {
         abandonDials();
+        strays.close();
         scout.reset();
         if (current != null) {
             current.abandon();
@@ -83,6 +89,8 @@ final class GatewayFinder implements Connection.Owner {
     public void onAccepted(Connection connection) {
         candidateOf(connection.gateway).dial = null;
         abandonDials();
+        keyRefusal = null;
+        candidates.forEach(candidate -> candidate.failed = false);
         current = connection;
         session.onAccepted(connection);
     }
@@ -90,14 +98,24 @@ final class GatewayFinder implements Connection.Owner {
     @Override
     public void onMessage(Connection connection, int templateId, DirectBuffer frame) {
         session.onMessage(connection, templateId, frame);
-        if (templateId == HeartbeatDecoder.TEMPLATE_ID && current != null) {
-            long nowNs = loop.nanoTime();
-            GatewayAddress better = scout.judge(connection, nowNs);
-            if (better != null) {
-                candidateOf(better).startDial(nowNs);
-                connection.end(Disconnect.Cause.MOVED, "moving to " + better);
-            }
+    }
+
+    @Override
+    public boolean isFinal(Connection connection, int closeCode) {
+        boolean badKey = closeCode == CloseCode.BAD_KEY.value();
+        if (connection.equals(current)) {
+            return badKey
+                    || closeCode == CloseCode.BAD_CURSOR.value()
+                    || (closeCode == CloseCode.SUPERSEDED.value() && !strays.mayHaveSuperseded(connection));
         }
+        candidateOf(connection.gateway).refusedKey = badKey;
+        return closeCode == CloseCode.BAD_CURSOR.value();
+    }
+
+    @Override
+    public void onLogonOverdue(Connection connection, Disconnect disconnect) {
+        strays.add(connection);
+        onEnded(connection, disconnect);
     }
 
     @Override
@@ -118,6 +136,36 @@ final class GatewayFinder implements Connection.Owner {
         if (wasCurrent || disconnect.cause() == Disconnect.Cause.REFUSED) {
             session.onEnded(connection, disconnect);
         }
+        if (disconnect.cause() != Disconnect.Cause.REFUSED) {
+            noteFailure(candidate, connection, disconnect);
+        }
+    }
+
+    /** The key is refused once every gateway has been tried since the first said so. */
+    private void noteFailure(Candidate candidate, Connection connection, Disconnect disconnect) {
+        if (candidate.refusedKey) {
+            candidate.refusedKey = false;
+            keyRefusal = disconnect.reason();
+        }
+        String refusal = keyRefusal;
+        if (refusal != null) {
+            candidate.failed = true;
+            if (candidates.stream().allMatch(each -> each.failed)) {
+                session.onEnded(connection, new Disconnect(Disconnect.Cause.REFUSED, refusal));
+            }
+        }
+    }
+
+    private long watch(Connection connection, long nowNs) {
+        long dueNs = connection.work(nowNs);
+        Scout.Probe better = current == null ? null : scout.judge(connection, nowNs);
+        if (better != null) {
+            candidateOf(better.gateway()).startDial(nowNs);
+            // A nearer gateway would win the race, and is likely to share the trouble.
+            nextDialNs += 2 * better.logonNs();
+            connection.end(Disconnect.Cause.MOVED, "moving to " + better.gateway());
+        }
+        return current == null ? nowNs : Math.min(dueNs, scout.work(connection, nowNs));
     }
 
     private long dial(long nowNs) {
@@ -125,7 +173,7 @@ final class GatewayFinder implements Connection.Owner {
         if (nowNs >= nextDialNs) {
             candidates.stream()
                     .filter(candidate -> candidate.dial == null && nowNs >= candidate.restedNs)
-                    .min(Comparator.comparing(candidate -> seemsLost(candidate.gateway.site())))
+                    .min(Comparator.comparing(candidate -> candidate.failed || seemsLost(candidate.gateway.site())))
                     .ifPresent(candidate -> candidate.startDial(nowNs));
         }
         for (Candidate candidate : candidates) {
@@ -146,7 +194,7 @@ final class GatewayFinder implements Connection.Owner {
     private void abandonDials() {
         for (Candidate candidate : candidates) {
             if (candidate.dial != null) {
-                candidate.dial.abandon();
+                strays.add(candidate.dial);
                 candidate.dial = null;
             }
         }
@@ -166,6 +214,9 @@ final class GatewayFinder implements Connection.Owner {
         Connection dial;
 
         long restedNs;
+        boolean refusedKey;
+        /** Since the key was first refused. */
+        boolean failed;
 
         Candidate(GatewayAddress gateway) {
             this.gateway = gateway;

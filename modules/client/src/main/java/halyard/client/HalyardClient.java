@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,6 @@ public final class HalyardClient implements AutoCloseable {
     private static final Failure CLOSED =
             new Failure(Failure.Kind.REJECTED, RejectCause.UNREACHABLE, "the client is closed");
     private static final long CURSOR_WAIT_NS = 1_000_000_000;
-    private static final long POLL_NS = 1_000_000;
 
     private final ClientSettings settings;
     private final @Nullable Consumer<Execution> onFill;
@@ -43,10 +41,15 @@ public final class HalyardClient implements AutoCloseable {
     private final ClientCore core;
     private final Failure windowFull;
     private final CompletableFuture<Boolean> loggedOn = new CompletableFuture<>();
+    private final Handover handover = new Handover();
     private final Map<Long, Call<?>> calls = new ConcurrentHashMap<>();
     private final AtomicInteger callCount = new AtomicInteger();
     private final AtomicLong lastTag = new AtomicLong();
     private volatile @Nullable Listing listing;
+    /** Until a gateway has reached every shard, the listing may lack some symbols. */
+    private volatile boolean wasReady;
+
+    private @Nullable MarketFeed feed;
     private volatile @Nullable Thread thread;
     private volatile @Nullable Failure stopped;
 
@@ -129,8 +132,10 @@ public final class HalyardClient implements AutoCloseable {
     public void subscribe(List<String> symbols, Cursors from, MarketListener listener) {
         var subscription = new Subscription(
                 symbols.stream().map(listing()::instrumentOf).distinct().toList(), true, from);
-        var feed = new MarketFeed(this::listing, subscription, listener);
-        tell(() -> core.subscribe(subscription, feed));
+        tell(() -> {
+            feed = new MarketFeed(this::listing, subscription, listener, onNotice);
+            core.subscribe(subscription, feed);
+        });
     }
 
     public void unsubscribe() {
@@ -142,8 +147,9 @@ public final class HalyardClient implements AutoCloseable {
         return ask(core::reportCursors);
     }
 
+    /** In a listener, they cover what it is hearing, but a shard's snapshot only from its last symbol on. */
     public Cursors feedCursors() {
-        return ask(core::feedCursors);
+        return ask(() -> feed == null ? Cursors.NONE : feed.delivered(core.feedCursors()));
     }
 
     /** The gateway in use, or none while the client looks for one. */
@@ -158,30 +164,51 @@ public final class HalyardClient implements AutoCloseable {
     /** Disconnects and fails whatever is outstanding, as unknown if it was sent. Orders stay, but for cancel-on-disconnect. */
     @Override
     public void close() {
+        handover.onUsed();
         stop(CLOSED);
     }
 
-    void start(Duration timeout) {
+    /** {@code known} says that the program has this client already. */
+    void start(Duration timeout, boolean known) {
         loop.start(started -> {
             thread = Thread.currentThread();
-            return core;
+            return this::work;
         });
         if (!loggedOn.completeOnTimeout(false, TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)
                 .join()) {
+            handover.onFailed();
             String problem = "no gateway accepted the logon in time (" + ask(core::lastProblem) + ")";
             stop(new Failure(Failure.Kind.REJECTED, RejectCause.UNREACHABLE, problem));
-            throw new HalyardException(Objects.requireNonNull(stopped));
         }
         // Orders for a shard are rejected until its cursor has come. One that is down must not hold up the rest.
-        long limitNs = System.nanoTime() + CURSOR_WAIT_NS;
-        while (stopped == null && !ask(core::hasEveryCursor) && System.nanoTime() - limitNs < 0) {
-            LockSupport.parkNanos(POLL_NS);
+        handover.awaitOffer(CURSOR_WAIT_NS);
+        Failure reason = stopped;
+        if (reason != null) {
+            throw new HalyardException(reason);
         }
+        if (known) {
+            handover.onUsed();
+        } else {
+            handover.onReturning();
+        }
+    }
+
+    private long work(long nowNs) {
+        if (!wasReady) {
+            wasReady = core.isReady();
+            if (core.hasEveryCursor()) {
+                handover.offer();
+            }
+        }
+        return core.work(nowNs);
     }
 
     private CompletableFuture<Receipt> submit(Request request, boolean reused) {
         if (settings.session() == 0) {
             throw new IllegalStateException("only a client with a session can submit; set one in the builder");
+        }
+        if (!wasReady && !listing().instrumentsBySymbol().containsKey(request.symbol())) {
+            return CompletableFuture.failedFuture(new HalyardException(Failure.NO_GATEWAY));
         }
         Action action = request.toAction(listing());
         long submittedNs = loop.nanoTime();
@@ -198,6 +225,7 @@ public final class HalyardClient implements AutoCloseable {
 
     /** Counting here bounds the loop's queue too. */
     private <T> CompletableFuture<T> call(int limit, Consumer<Call<T>> start) {
+        handover.onUsed();
         var call = new Call<T>();
         calls.put(call.tag, call);
         boolean fits = callCount.incrementAndGet() <= limit;
@@ -270,6 +298,7 @@ public final class HalyardClient implements AutoCloseable {
                 Failure.Kind.UNKNOWN, null, Objects.requireNonNull(stopped).reason());
         calls.values().forEach(call -> call.onFailure(failure));
         loggedOn.complete(false);
+        handover.offer();
     }
 
     private final class Call<T> implements Reply<T> {
@@ -315,14 +344,14 @@ public final class HalyardClient implements AutoCloseable {
 
         @Override
         public void onFill(FillReport fill) {
-            if (onFill != null) {
+            if (onFill != null && handover.awaitProgram()) {
                 onFill.accept(Execution.of(fill, listing()));
             }
         }
 
         @Override
         public void onReport(Ack ack) {
-            if (ack.cancelCause != CancelCause.NONE) {
+            if (ack.cancelCause != CancelCause.NONE && handover.awaitProgram()) {
                 onCancel.accept(Cancellation.of(ack, listing()));
             }
         }

@@ -5,19 +5,36 @@ import halyard.orders.Sharding;
 import halyard.orders.StatusChange;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Gives a {@link MarketListener} the feed as immutable records, with a snapshot of every instrument it asked for. */
 final class MarketFeed implements FeedListener {
+    private static final int NONE = -1;
+
     private final Supplier<Listing> listings;
     private final List<Integer> asked;
     private final MarketListener listener;
+    private final Consumer<String> onNotice;
+    /** The shard whose snapshot has books that the listener has yet to hear. */
+    private int unfinishedShard = NONE;
 
-    MarketFeed(Supplier<Listing> listings, Subscription subscription, MarketListener listener) {
+    MarketFeed(
+            Supplier<Listing> listings, Subscription subscription, MarketListener listener, Consumer<String> onNotice) {
+        this.onNotice = onNotice;
         this.listings = listings;
         this.listener = listener;
         asked = subscription.instruments();
+    }
+
+    /** Leaves out a shard whose snapshot is only partly delivered, so that a restart gets it again. */
+    Cursors delivered(Cursors read) {
+        return new Cursors(
+                read.venueId(),
+                read.shards().stream()
+                        .filter(cursor -> cursor.shard() != unfinishedShard)
+                        .toList());
     }
 
     @Override
@@ -41,7 +58,10 @@ final class MarketFeed implements FeedListener {
         askedOf(shard, listing)
                 .forEach(instrument -> all.put(instrument, new BookSnapshot(instrument, 0, List.of(), List.of())));
         books.forEach(book -> all.put(book.instrument(), book));
-        all.forEach((instrument, book) -> listener.onSnapshot(listing.symbolOf(instrument), book));
+        all.forEach((instrument, book) -> {
+            unfinishedShard = instrument.equals(all.lastKey()) ? NONE : shard;
+            listener.onSnapshot(listing.symbolOf(instrument), book);
+        });
     }
 
     @Override
@@ -51,6 +71,7 @@ final class MarketFeed implements FeedListener {
 
     @Override
     public void onRefused(String reason) {
+        onNotice.accept("the subscription was refused: " + reason);
         listener.onRefused(reason);
     }
 

@@ -17,8 +17,6 @@ public interface MarketListener {
     /** The instrument's next sequence number. */
     void onUpdate(MarketUpdate update);
 
-    /** The gateway refused the subscription, which has ended. Unless this is overridden, the client then stops. */
-    default void onRefused(String reason) {
-        throw new HalyardException(Failure.invalid("the subscription was refused: " + reason));
-    }
+    /** The gateway refused the subscription, which has ended. The client goes on, and says so to {@code onNotice}. */
+    default void onRefused(String reason) {}
 }

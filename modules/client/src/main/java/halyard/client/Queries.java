@@ -20,8 +20,9 @@ import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Order status, open orders and mass cancels. Each is safe to repeat, so it is simply asked until it is answered. */
+/** Order status, open orders and mass cancels. Each is asked until it is answered, or a mass cancel is {@linkplain Overtaking overtaken}. */
 final class Queries {
+    /** Queries, and as many mass cancels beside them. */
     static final int MAX_OPEN = 1024;
 
     private static final long RETRY_NS = 20_000_000;
@@ -31,28 +32,38 @@ final class Queries {
     private final LongSupplier requests;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final List<Query<?>> open = new ArrayList<>();
+    private final Overtaking overtaking;
     private @Nullable Connection connection;
+    private int openMassCancels;
 
-    Queries(Loop loop, ClientSettings settings, LongSupplier requests) {
+    Queries(Loop loop, ClientSettings settings, LongSupplier requests, Overtaking overtaking) {
+        this.overtaking = overtaking;
         this.loop = loop;
         this.settings = settings;
         this.requests = requests;
     }
 
     void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {
-        start(new StatusQuery(account, instrument, clientId.toString(), reply));
+        ask(new StatusQuery(account, instrument, clientId.toString(), reply));
     }
 
     void openOrders(int account, int instrument, Reply<List<RestingOrder>> reply) {
-        start(new OrdersQuery(account, instrument, reply));
+        ask(new OrdersQuery(account, instrument, reply));
     }
 
     /** It leaves at once, so that it stays ahead of the orders that are submitted after it. */
     void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
+        if (openMassCancels >= MAX_OPEN) {
+            reply.onFailure(tooMany("mass cancels"));
+            return;
+        }
         var query = new MassCancelQuery(cancel, reply);
         query.expiryNs = loop.nanoTime() + settings.patienceNs();
-        if (start(query) && connection != null) {
+        start(query);
+        if (connection != null) {
             send(query, connection);
+        } else {
+            query.setBack();
         }
     }
 
@@ -64,7 +75,7 @@ final class Queries {
         connection = null;
         for (Query<?> query : open) {
             query.inDoubt |= query.request != 0;
-            query.request = 0;
+            query.setBack();
         }
     }
 
@@ -131,7 +142,7 @@ final class Queries {
     void onReject(long request, RejectCause cause, long retryAfterNs) {
         Query<?> query = find(request);
         if (query != null) {
-            query.request = 0;
+            query.setBack();
             query.lastCause = cause;
             query.notBeforeNs = loop.nanoTime()
                     + Math.max(retryAfterNs, RETRY_NS)
@@ -150,7 +161,7 @@ final class Queries {
         long dueNs = Long.MAX_VALUE;
         for (int i = 0; i < open.size(); i++) {
             Query<?> query = open.get(i);
-            if (nowNs >= query.expiryNs) {
+            if (nowNs >= query.expiryNs || (query.request == 0 && query.isOvertaken())) {
                 query.fail(query.unanswered());
                 return nowNs;
             }
@@ -167,7 +178,9 @@ final class Queries {
     }
 
     void failAll() {
-        List.copyOf(open).forEach(query -> query.fail(query.unanswered()));
+        while (!open.isEmpty()) {
+            open.get(0).fail(open.get(0).unanswered());
+        }
     }
 
     private void send(Query<?> query, Connection to) {
@@ -175,15 +188,21 @@ final class Queries {
         query.send(to);
     }
 
-    private boolean start(Query<?> query) {
-        if (open.size() >= MAX_OPEN) {
-            query.fail(
-                    new Failure(Failure.Kind.REJECTED, RejectCause.OVERLOAD, MAX_OPEN + " queries are open already"));
-            return false;
+    private void ask(Query<?> query) {
+        if (open.size() - openMassCancels >= MAX_OPEN) {
+            query.reply.onFailure(tooMany("queries"));
+        } else {
+            start(query);
         }
+    }
+
+    private void start(Query<?> query) {
         open.add(query);
         loop.wake();
-        return true;
+    }
+
+    private static Failure tooMany(String what) {
+        return new Failure(Failure.Kind.REJECTED, RejectCause.OVERLOAD, MAX_OPEN + " " + what + " are open already");
     }
 
     private @Nullable Query<?> find(long request) {
@@ -217,13 +236,25 @@ final class Queries {
             return Failure.rejected(lastCause);
         }
 
-        void answer(T answer) {
+        void setBack() {
+            request = 0;
+        }
+
+        boolean isOvertaken() {
+            return false;
+        }
+
+        void close() {
             open.remove(this);
+        }
+
+        void answer(T answer) {
+            close();
             reply.onAnswer(answer);
         }
 
         void fail(Failure failure) {
-            open.remove(this);
+            close();
             reply.onFailure(failure);
         }
     }
@@ -248,15 +279,36 @@ final class Queries {
     }
 
     private final class MassCancelQuery extends Query<MassCancelResult> {
-        final MassCancel cancel;
+        final Overtaking.Sweep sweep;
 
         MassCancelQuery(MassCancel cancel, Reply<MassCancelResult> reply) {
             super(0, cancel.instrument(), reply);
-            this.cancel = cancel;
+            sweep = overtaking.open(cancel);
+            openMassCancels++;
+        }
+
+        @Override
+        void setBack() {
+            super.setBack();
+            sweep.delayed = true;
+        }
+
+        @Override
+        boolean isOvertaken() {
+            return sweep.overtaken;
+        }
+
+        @Override
+        void close() {
+            super.close();
+            overtaking.close(sweep);
+            openMassCancels--;
         }
 
         @Override
         void send(Connection to) {
+            overtaking.onSent(sweep);
+            MassCancel cancel = sweep.cancel;
             var out = new MassCancelEncoder().wrapAndApplyHeader(to.claim(0), 0, to.header);
             to.commit(out.request(request)
                     .target(cancel.target())
@@ -268,8 +320,9 @@ final class Queries {
 
         @Override
         Failure unanswered() {
+            String advice = sweep.overtaken ? "sending it again could cancel later orders too" : "send it again";
             return inDoubt || request != 0
-                    ? new Failure(Failure.Kind.UNKNOWN, null, "the mass cancel may have been sequenced: send it again")
+                    ? new Failure(Failure.Kind.UNKNOWN, null, "the mass cancel may have been sequenced: " + advice)
                     : super.unanswered();
         }
     }

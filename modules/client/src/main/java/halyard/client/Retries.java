@@ -2,7 +2,7 @@ package halyard.client;
 
 import halyard.orders.ActionKind;
 
-/** Which actions the client sends again by itself, within its patience. It always uses the same ID. */
+/** Which actions the client sends again by itself, within its patience. It always uses the same ID, and sends none behind a later action on its order. */
 public enum Retries {
     /** Those in doubt, and all that were rejected. The caller hears of a reject only when the patience ends. */
     ALL,

@@ -3,21 +3,25 @@ package halyard.client;
 import halyard.orders.Site;
 import halyard.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches one other gateway at a time, over a connection with no session, when the current one can't reach every shard
+ * Watches one other gateway in each site, over a connection with no session, when the current one can't reach every shard
  * or is not at home. The client moves only to a gateway that has been seen to be better for a while, so two sites that
  * name each other can't make it flap.
  */
-final class Scout implements Connection.Owner {
+final class Scout {
     private static final long NEVER = Long.MAX_VALUE;
     /** Longer than a takeover, which no other gateway would get through sooner. */
     private static final long TROUBLE_NS = 500_000_000;
-    /** Covers one more heartbeat, because the first may have been sent before the trouble began. */
-    private static final long CONFIRM_NS = 50_000_000;
+    /** How much sooner one site may learn of a primary's loss, or of its successor, than another. */
+    private static final long SKEW_NS = 50_000_000;
+    /** A client in a hurry keeps its probes open this long, since a gateway that is no better may soon be. */
+    private static final long VIGIL_NS = 2_000_000_000L;
 
     private static final long ROUND_PAUSE_NS = 500_000_000;
     private static final long MIN_TRIAL_NS = 1_000_000_000L;
@@ -27,13 +31,17 @@ final class Scout implements Connection.Owner {
     private final Loop loop;
     private final ClientSettings settings;
     private final List<GatewayAddress> preferred;
-    private final ArrayDeque<GatewayAddress> round = new ArrayDeque<>();
-    private @Nullable Connection probe;
+    /** One for each site, the nearest first. */
+    private final List<Probe> probes = new ArrayList<>();
+
     private @Nullable Site suggested;
+    private boolean hurried;
+    private boolean wasTroubled;
     private long shortSinceNs = NEVER;
-    private long betterSinceNs = NEVER;
     private long nextRoundNs;
-    private long probedNs;
+    /** When the heartbeat came that was last judged. */
+    private long judgedNs;
+
     private int lastReach = Integer.MAX_VALUE;
     /** How long a nearer gateway must work. It grows while returns follow each other closely. */
     private long trialNs = MIN_TRIAL_NS;
@@ -45,15 +53,20 @@ final class Scout implements Connection.Owner {
         this.settings = ClientSettings.of(settings.gateways(), settings.home(), settings.key(), 0)
                 .withSilenceNs(settings.silenceNs());
         this.preferred = preferred;
+        preferred.stream().map(GatewayAddress::site).distinct().forEach(site -> probes.add(new Probe(site)));
     }
 
     void suggest(Site site) {
         suggested = site;
     }
 
+    /** From now on, it doesn't wait to see whether trouble is a takeover. */
+    void hurry() {
+        hurried = true;
+    }
+
     void reset() {
-        dropProbe();
-        round.clear();
+        probes.forEach(Probe::stop);
         suggested = null;
         shortSinceNs = NEVER;
         nextRoundNs = 0;
@@ -61,97 +74,172 @@ final class Scout implements Connection.Owner {
     }
 
     long work(Connection current, long nowNs) {
-        if (probe != null && probe.reach() < 0 && !round.isEmpty() && nowNs - probedNs > TROUBLE_NS) {
-            dropProbe(); // One that is cut off must not keep the client from trying the next.
+        boolean troubled = isTroubled(current, nowNs);
+        boolean content = !troubled && current.gateway.site() == settings.home();
+        long dueNs = NEVER;
+        if (!content && (nowNs >= nextRoundNs || (troubled && !wasTroubled))) {
+            planRound(current.gateway, troubled, nowNs);
         }
-        if (probe == null) {
-            boolean troubled = isTroubled(current, nowNs);
-            if (!troubled && current.gateway.site() == settings.home()) {
-                round.clear();
-                return NEVER;
+        wasTroubled = troubled;
+        for (int i = 0; i < probes.size(); i++) {
+            if (content) {
+                probes.get(i).stop();
             }
-            if (round.isEmpty() && nowNs >= nextRoundNs) {
-                planRound(current.gateway, troubled, nowNs);
-            }
-            if (round.isEmpty()) {
-                return nextRoundNs;
-            }
-            probe = new Connection(loop, round.remove(), settings, this);
-            probedNs = nowNs;
+            dueNs = Math.min(dueNs, probes.get(i).work(nowNs));
         }
-        return probe.work(nowNs);
+        return content ? dueNs : Math.min(dueNs, nextRoundNs);
     }
 
-    /** Called at each heartbeat of the current gateway. Returns the gateway to move to, if it is time. */
+    /** Returns the probe whose gateway to move to, if it is time. */
     @Nullable
-    GatewayAddress judge(Connection current, long nowNs) {
+    Probe judge(Connection current, long nowNs) {
+        if (current.reach() < 0) {
+            return null;
+        }
         if (current.reach() >= current.listing().shardCount()) {
+            suggested = current.heartbeatNs() == judgedNs ? suggested : null;
             shortSinceNs = NEVER;
-            suggested = null;
         } else if (current.reach() < lastReach) {
             // Those that were no better a moment ago may be now.
             shortSinceNs = Math.min(shortSinceNs, nowNs);
-            round.clear();
             nextRoundNs = nowNs;
         }
+        judgedNs = current.heartbeatNs();
         lastReach = current.reach();
-        Connection other = probe;
-        if (other == null || other.reach() < 0) {
-            return null;
+        Probe best = null;
+        for (int i = 0; i < probes.size(); i++) {
+            Probe probe = probes.get(i);
+            if (probe.isProven(current, nowNs) && (best == null || preference().compare(probe, best) > 0)) {
+                best = probe;
+            }
         }
-        boolean rescues = isTroubled(current, nowNs) && other.reach() > current.reach();
-        boolean nearer = isNearer(other.gateway, current.gateway) && other.reach() >= Math.max(1, current.reach());
-        if ((!rescues && !nearer)
-                || other.listing().venueId() != current.listing().venueId()) {
-            dropProbe();
-            return null;
+        if (best != null && !best.rescues(current, nowNs)) {
+            trialNs = Math.min(2 * trialNs, MAX_TRIAL_NS);
+            lastReturnNs = nowNs;
         }
-        betterSinceNs = Math.min(betterSinceNs, nowNs);
-        if (rescues) {
-            return nowNs - betterSinceNs >= CONFIRM_NS ? other.gateway : null;
-        }
-        trialNs = nowNs - lastReturnNs >= FORGIVEN_AFTER_NS ? MIN_TRIAL_NS : trialNs;
-        if (nowNs - betterSinceNs < trialNs) {
-            return null;
-        }
-        trialNs = Math.min(2 * trialNs, MAX_TRIAL_NS);
-        lastReturnNs = nowNs;
-        return other.gateway;
+        return best;
     }
 
-    @Override
-    public boolean isProbe() {
-        return true;
-    }
-
-    @Override
-    public void onEnded(Connection connection, Disconnect disconnect) {
-        dropProbe();
+    /** Among equals, the nearest wins. */
+    private Comparator<Probe> preference() {
+        return Comparator.comparingInt(Probe::reach).thenComparing(probe -> probe.site == suggested);
     }
 
     private boolean isTroubled(Connection current, long nowNs) {
         return shortSinceNs != NEVER
-                && (suggested != null || current.reach() == 0 || nowNs - shortSinceNs >= TROUBLE_NS);
+                && (suggested != null
+                        || current.reach() == 0
+                        || (hurried && current.isCutOff())
+                        || nowNs - shortSinceNs >= TROUBLE_NS);
     }
 
     private boolean isNearer(GatewayAddress gateway, GatewayAddress than) {
         return settings.rankOf(gateway.site()) < settings.rankOf(than.site());
     }
 
-    /** In trouble, the suggested site goes first and the current one, which likely shares the trouble, last. */
     private void planRound(GatewayAddress current, boolean troubled, long nowNs) {
-        preferred.stream()
-                .filter(gateway -> troubled ? !gateway.equals(current) : isNearer(gateway, current))
-                .sorted(Comparator.comparingInt(g -> g.site() == suggested ? 0 : g.site() == current.site() ? 2 : 1))
-                .forEach(round::add);
+        for (Probe probe : probes) {
+            if (probe.connection == null && probe.round.isEmpty()) {
+                preferred.stream()
+                        .filter(gateway -> gateway.site() == probe.site)
+                        .filter(gateway -> troubled ? !gateway.equals(current) : isNearer(gateway, current))
+                        .forEach(probe.round::add);
+            }
+        }
         nextRoundNs = nowNs + ROUND_PAUSE_NS + loop.random().nextLong(ROUND_PAUSE_NS);
     }
 
-    private void dropProbe() {
-        if (probe != null) {
-            probe.abandon();
-            probe = null;
+    /** Tries the gateways of one site in turn. */
+    final class Probe implements Connection.Owner {
+        private final Site site;
+        private final ArrayDeque<GatewayAddress> round = new ArrayDeque<>();
+        private @Nullable Connection connection;
+        private long betterSinceNs = NEVER;
+        private long logonNs;
+
+        private Probe(Site site) {
+            this.site = site;
         }
-        betterSinceNs = NEVER;
+
+        GatewayAddress gateway() {
+            return Objects.requireNonNull(connection).gateway;
+        }
+
+        /** How long its logon took. */
+        long logonNs() {
+            return logonNs;
+        }
+
+        @Override
+        public boolean isProbe() {
+            return true;
+        }
+
+        @Override
+        public void onAccepted(Connection accepted) {
+            logonNs = loop.nanoTime() - accepted.dialledNs;
+        }
+
+        @Override
+        public void onEnded(Connection ended, Disconnect disconnect) {
+            drop();
+        }
+
+        private int reach() {
+            return connection == null ? -1 : connection.reach();
+        }
+
+        private long work(long nowNs) {
+            if (connection != null && reach() < 0 && !round.isEmpty() && nowNs - connection.dialledNs > TROUBLE_NS) {
+                drop(); // One that is cut off must not keep the client from trying the next.
+            }
+            if (connection == null && !round.isEmpty()) {
+                connection = new Connection(loop, round.remove(), settings, this);
+            }
+            return connection == null ? NEVER : connection.work(nowNs);
+        }
+
+        private boolean rescues(Connection current, long nowNs) {
+            return isTroubled(current, nowNs) && reach() > current.reach();
+        }
+
+        /** Whether it has been better for long enough. Drops a gateway that is no better. */
+        private boolean isProven(Connection current, long nowNs) {
+            Connection other = connection;
+            if (other == null || other.reach() < 0) {
+                return false;
+            }
+            boolean rescues = rescues(current, nowNs);
+            boolean nearer = isNearer(other.gateway, current.gateway) && other.reach() >= Math.max(1, current.reach());
+            if ((!rescues && !nearer)
+                    || other.listing().venueId() != current.listing().venueId()) {
+                betterSinceNs = NEVER;
+                if (!hurried || shortSinceNs == NEVER || nowNs - shortSinceNs >= VIGIL_NS) {
+                    drop();
+                }
+                return false;
+            }
+            betterSinceNs = Math.min(betterSinceNs, nowNs);
+            if (rescues) {
+                // Each has spoken since it could have learned what the other knew.
+                return current.heartbeatNs() - betterSinceNs >= SKEW_NS
+                        && other.heartbeatNs() - shortSinceNs >= SKEW_NS;
+            }
+            trialNs = nowNs - lastReturnNs >= FORGIVEN_AFTER_NS ? MIN_TRIAL_NS : trialNs;
+            return nowNs - betterSinceNs >= trialNs;
+        }
+
+        private void stop() {
+            round.clear();
+            drop();
+        }
+
+        private void drop() {
+            if (connection != null) {
+                connection.abandon();
+                connection = null;
+            }
+            betterSinceNs = NEVER;
+        }
     }
 }

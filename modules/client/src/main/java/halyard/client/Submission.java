@@ -25,6 +25,8 @@ final class Submission {
     long serial;
 
     long hash;
+    /** Of its order's name. */
+    long orderHash;
     /** The latest attempt's request number. */
     long request;
 
@@ -44,8 +46,10 @@ final class Submission {
     boolean reused;
     /** No later action of its account and instrument, a cancel apart, may pass it. */
     boolean blocks;
-    /** A later action on its order has been acked, which sending this one again could undo. */
-    boolean superseded;
+    /** A later request about its order has been sent, which sending this one could undo. */
+    boolean overtaken;
+    /** It is queued only to end, should no report have settled it by then. */
+    boolean retired;
     /** Its caller has been told that its fate is unknown. It keeps its place in the window until the gateway answers. */
     boolean overdue;
 

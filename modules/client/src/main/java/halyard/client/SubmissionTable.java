@@ -96,6 +96,10 @@ final class SubmissionTable {
                 : null;
     }
 
+    Submission inSlot(int slot) {
+        return slots.get(slot);
+    }
+
     @Nullable
     Submission oldest() {
         return oldest;

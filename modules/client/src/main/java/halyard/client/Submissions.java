@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each submitted action to one answer within the patience. An action leaves at once or is rejected: the gateway has
- * the only queue. Only what {@link Retries} names is sent again.
+ * the only queue. Only what {@link Retries} names is sent again, and only as {@link Overtaking} allows.
  */
 final class Submissions {
     /** Lets the resumed report stream settle what it can before anything is resubmitted. */
     private static final long RESUME_GRACE_NS = 2_000_000;
+
+    /** A cancel waits for a move to the next gateway. When that takes longer, its caller should know. */
+    private static final long LONGEST_MOVE_NS = 1_000_000_000;
 
     private static final long SWEEP_INTERVAL_NS = 10_000_000;
     private static final long NEVER = Long.MAX_VALUE;
@@ -34,10 +37,13 @@ final class Submissions {
     private final PriorityQueue<Submission> resends =
             new PriorityQueue<>(Comparator.<Submission>comparingLong(submission -> submission.notBeforeNs)
                     .thenComparingLong(submission -> submission.serial));
-    private final Doubted doubted;
+    private final Doubted doubted = new Doubted();
+    private final Overtaking overtaking;
 
     private @Nullable Connection connection;
-    private long serial;
+    /** When a move will have taken too long, if the client is in the middle of one. */
+    private long strandedNs;
+
     private int overdue;
     private long nextSweepNs;
 
@@ -55,7 +61,12 @@ final class Submissions {
         this.hasCursorFor = hasCursorFor;
         long seed = loop.random().nextLong();
         table = new SubmissionTable(seed);
-        doubted = new Doubted(seed);
+        overtaking = new Overtaking(seed, settings.session(), table);
+        strandedNs = loop.nanoTime() + LONGEST_MOVE_NS;
+    }
+
+    Overtaking overtaking() {
+        return overtaking;
     }
 
     /** Those whose callers have had no answer. */
@@ -73,13 +84,17 @@ final class Submissions {
         }
         Submission submission = table.open(action);
         submission.tag = tag;
-        submission.serial = ++serial;
+        overtaking.open(submission);
         submission.submittedNs = submittedNs;
-        submission.deadlineNs = action.kind.isUrgent() ? NEVER : deadlineNs;
+        submission.deadlineNs = switch (action.kind) {
+            case CANCEL -> NEVER;
+            case REDUCE -> submittedNs + settings.orderLifeNs(); // It can't enter the market, so a retry starts afresh.
+            case NEW, REPLACE -> deadlineNs;
+        };
         submission.attempts = 0;
         submission.wasSent = false;
         submission.inDoubt = false;
-        submission.superseded = false;
+        submission.retired = false;
         submission.reused |= reused;
         submission.lastReject = Failure.NO_GATEWAY;
         if (doubted.blocks(action) || !trySend(submission, nowNs)) {
@@ -96,10 +111,12 @@ final class Submissions {
 
     void onConnected(Connection connection) {
         this.connection = connection;
+        strandedNs = NEVER;
     }
 
     void onDisconnected() {
         connection = null;
+        strandedNs = loop.nanoTime() + LONGEST_MOVE_NS;
         long resumeNs = loop.nanoTime() + RESUME_GRACE_NS;
         for (Submission submission : table.all()) {
             if (submission.state == Submission.State.IN_FLIGHT && !dropIfOverdue(submission)) {
@@ -110,11 +127,10 @@ final class Submissions {
 
     /** One ack answers every submission that has been sent with its ID. */
     void onAck(Ack ack) {
-        long lastSerial = serial;
+        long lastSerial = overtaking.lastSerial();
         for (Submission answered = table.answeredBy(ack, lastSerial); answered != null; ) {
             long tag = answered.tag;
             boolean mayHaveTwin = answered.reused;
-            doubted.onAcked(answered);
             if (!dropIfOverdue(answered)) {
                 if (close(answered)) {
                     table.recycle(answered);
@@ -158,7 +174,11 @@ final class Submissions {
                 rejectUnsent(submission, nowNs);
             }
         }
-        long dueNs = Math.min(sweep(nowNs), resend(nowNs));
+        if (nowNs >= strandedNs) {
+            strandedNs = NEVER;
+            returnWaitingCancels();
+        }
+        long dueNs = Math.min(Math.min(sweep(nowNs), resend(nowNs)), strandedNs);
         return unsendable.isEmpty() ? dueNs : nowNs;
     }
 
@@ -169,10 +189,24 @@ final class Submissions {
         }
     }
 
+    private void returnWaitingCancels() {
+        for (Submission waiting : table.all()) {
+            // A callback may have ended it, or put a new submission in its place.
+            if (waiting.state == Submission.State.QUEUED && waiting.attempts > 0 && !isSentAgain(waiting)) {
+                giveUp(waiting);
+            }
+        }
+    }
+
+    private boolean isSentAgain(Submission rejected) {
+        boolean stranded = connection == null && strandedNs == NEVER && settings.retries() != Retries.ALL;
+        return rejected.inDoubt || (!stranded && settings.retries().resendsRejected(rejected.action.kind));
+    }
+
     private boolean trySend(Submission submission, long nowNs) {
         Action action = submission.action;
         Connection to = connection;
-        if (to == null || !hasCursorFor.test(action.instrument)) {
+        if (to == null || !hasCursorFor.test(action.instrument) || overtaking.wouldOvertakeADelayedSweep(submission)) {
             return false;
         }
         boolean resubmission = submission.inDoubt || submission.reused;
@@ -184,6 +218,7 @@ final class Submissions {
         submission.state = Submission.State.IN_FLIGHT;
         submission.sentNs = nowNs;
         submission.wasSent = true;
+        overtaking.onSent(submission);
         observer.onAttempt(submission.tag, action, ++submission.attempts, resubmission);
         return true;
     }
@@ -197,17 +232,24 @@ final class Submissions {
             if (!takeFromQueue(head)) {
                 continue;
             }
-            // A caller who has even rejects sent again has given up their order.
-            boolean keepsOrder = !settings.retries().resendsRejected(head.action.kind);
-            if (keepsOrder && head.superseded) {
-                giveUp(head);
-            } else if (keepsOrder && doubted.wouldFollowALaterOne(head)) {
-                resendAt(head, nowNs + RESUME_GRACE_NS);
+            if (head.overtaken) {
+                retire(head, nowNs);
             } else if (!trySend(head, nowNs)) {
                 rejectUnsent(head, nowNs);
             }
         }
         return NEVER;
+    }
+
+    /** If it was sequenced, the report stream brings its ack. Nothing needs to wait for it meanwhile. */
+    private void retire(Submission overtaken, long nowNs) {
+        if (overtaken.retired || !overtaken.inDoubt) {
+            giveUp(overtaken);
+        } else {
+            overtaken.retired = true;
+            doubted.remove(overtaken);
+            resendAt(overtaken, nowNs + Connection.ANSWER_LIMIT_NS);
+        }
     }
 
     /** Looks at the old ones alone: ends those whose patience is over, and leaves a gateway that owes an answer. */
@@ -222,7 +264,7 @@ final class Submissions {
             return dueNs;
         }
         nextSweepNs = nowNs + SWEEP_INTERVAL_NS;
-        long lastSerial = serial;
+        long lastSerial = overtaking.lastSerial();
         long oldestSentNs = NEVER;
         for (Submission old = oldest, newer;
                 old != null && old.serial <= lastSerial && nowNs - old.submittedNs >= oldAfterNs;
@@ -249,7 +291,7 @@ final class Submissions {
             submission.overdue = true;
             overdue++;
             observer.onUnknown(submission.tag, submission.action, submission.attempts);
-            listener.onFailed(submission.tag, submission.action, Failure.IN_DOUBT);
+            listener.onFailed(submission.tag, submission.action, unknown(submission));
         }
     }
 
@@ -264,6 +306,7 @@ final class Submissions {
         }
         submission.overdue = false;
         overdue--;
+        overtaking.close(submission);
         table.close(submission);
         table.recycle(submission);
         return true;
@@ -281,7 +324,7 @@ final class Submissions {
     private void reject(Submission submission, RejectCause cause, int retryAfterMs) {
         observer.onReject(submission.tag, submission.action, submission.attempts, cause);
         submission.lastReject = rejects.of(cause, retryAfterMs);
-        if (submission.inDoubt || settings.retries().resendsRejected(submission.action.kind)) {
+        if (isSentAgain(submission)) {
             resendAt(submission, loop.nanoTime() + Backoff.afterNs(submission.attempts, retryAfterMs));
         } else {
             giveUp(submission);
@@ -329,7 +372,11 @@ final class Submissions {
     }
 
     private void giveUp(Submission submission) {
-        fail(submission, submission.inDoubt ? Failure.IN_DOUBT : submission.lastReject);
+        fail(submission, submission.inDoubt ? unknown(submission) : submission.lastReject);
+    }
+
+    private static Failure unknown(Submission submission) {
+        return submission.overtaken ? Failure.OVERTAKEN : Failure.IN_DOUBT;
     }
 
     private void fail(Submission submission, Failure failure) {
@@ -344,6 +391,7 @@ final class Submissions {
     private boolean close(Submission submission) {
         boolean queued = submission.state == Submission.State.QUEUED;
         doubted.remove(submission);
+        overtaking.close(submission);
         table.close(submission);
         return !queued;
     }

@@ -115,6 +115,60 @@ class GatewayChoiceTest {
     }
 
     @Test
+    void oneGatewayThatLacksTheKeyDoesNotCloseTheClient() {
+        scene.north.key = "outdated";
+        scene.start().run(5000);
+
+        assertThat(scene.client.isClosed()).isFalse();
+        assertThat(scene.visits).containsExactly(SOUTH);
+    }
+
+    @Test
+    void aRivalStopsTheClient() {
+        scene.start().north.supersede();
+        scene.run(5000);
+
+        assertThat(scene.refusal).isEqualTo("the session has logged on again");
+        assertThat(scene.visits).containsExactly(NORTH);
+    }
+
+    @Test
+    void itsOwnLateLogonDoesNotStopTheClientButARivalAfterItDoes() {
+        scene.north.holdsNextLogon = true;
+        scene.start().run(4000);
+        scene.north.readHeldLogon();
+        scene.run(5000);
+        assertThat(scene.visits).containsExactly(SOUTH, NORTH, SOUTH, NORTH);
+
+        scene.north.supersede();
+        scene.run(10);
+
+        assertThat(scene.client.isClosed()).isTrue();
+    }
+
+    @Test
+    void withCancelOnDisconnectACutOffGatewayIsLeftInTimeForAFarOne() {
+        scene.delay(WEST, 35);
+        scene.start().client.cancelOnDisconnect(1000);
+        scene.north.reachable[1] = false;
+        scene.south.reachable[0] = false;
+        scene.run(600);
+
+        assertThat(scene.visits).containsExactly(NORTH, WEST);
+    }
+
+    @Test
+    void withCancelOnDisconnectATakeoverThatAllSitesSeeMovesNobody() {
+        scene.start().client.cancelOnDisconnect(1000);
+        for (boolean reachable : new boolean[] {false, true}) {
+            List.of(scene.north, scene.south, scene.west).forEach(gateway -> gateway.reachable[0] = reachable);
+            scene.run(700);
+        }
+
+        assertThat(scene.visits).containsExactly(NORTH);
+    }
+
+    @Test
     void aQueryOutlivesARejectAndABrokenConnection() {
         var answers = new ArrayList<String>();
         scene.start().client.openOrders(0, 0, new Reply<>() {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,82 @@ class HalyardClientTest {
                 .map(Execution::price)
                 .containsExactly(99L);
         assertThat(client.reportCursors().shards().get(0).number()).isEqualTo(2);
+    }
+
+    @Test
+    void aMissedFillIsHeardOnlyOnceTheProgramHasItsClient() throws Exception {
+        replayAFillAtLogon();
+        var client = new CompletableFuture<HalyardClient>();
+        var saved = new CompletableFuture<Cursors>();
+        builder.onFill(fill -> saved.complete(client.getNow(null).reportCursors()));
+
+        client.complete(builder.connect());
+
+        assertThat(saved.get(20, TimeUnit.SECONDS).shards().get(0).number()).isEqualTo(1);
+        client.join().close();
+    }
+
+    @Test
+    void aProgramCanBeGivenItsClientBeforeTheLogon() {
+        replayAFillAtLogon();
+        var kept = new CompletableFuture<HalyardClient>();
+        var saved = new CompletableFuture<Cursors>();
+        builder.onFill(fill -> saved.complete(kept.getNow(null).reportCursors()));
+
+        try (HalyardClient client = builder.connect(kept::complete)) {
+            assertThat(saved.join()).isEqualTo(client.reportCursors());
+        }
+    }
+
+    @Test
+    void feedCursorsCoverASnapshotOnlyAtItsLastSymbol() throws InterruptedException {
+        loop.execute(() -> gateway.onSubscribed = () -> gateway.snapshot(9, true, true));
+        BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+        try (HalyardClient client = builder.connect()) {
+            client.subscribe(List.of("AAA", "CCC"), new MarketListener() {
+                @Override
+                public void onSnapshot(String symbol, BookSnapshot book) {
+                    heard.add(symbol + " " + client.feedCursors().shards());
+                }
+
+                @Override
+                public void onUpdate(MarketUpdate update) {}
+            });
+
+            assertThat(List.of(heard.take(), heard.take())).containsExactly("AAA []", "CCC [0:9:0:0:9]");
+        }
+    }
+
+    @Test
+    void aRefusedSubscriptionLeavesTheClientTrading() {
+        loop.execute(() -> {
+            gateway.onSubscribed = () -> gateway.invalid(gateway.subscribeRequest, "a lost cursor");
+            gateway.onAttempt = gateway::ack;
+        });
+        var notices = new LinkedBlockingQueue<String>();
+        try (HalyardClient client = builder.onNotice(notices::add).connect()) {
+            client.subscribe(List.of(), update -> {});
+
+            assertThat(client.submit(order("a-1")).join().clientId()).isEqualTo("a-1");
+            assertThat(notices).contains("the subscription was refused: a lost cursor");
+        }
+    }
+
+    @Test
+    void aSymbolIsNotCalledUnlistedWhileAShardHasNeverBeenReached() {
+        loop.execute(() -> gateway.reachable[1] = false);
+        try (HalyardClient client = builder.connect()) {
+            assertThat(failureOf(client.submit(Request.cancel(1, "ZZZ", "c", "a")))
+                            .kind())
+                    .isEqualTo(Failure.Kind.REJECTED);
+        }
+    }
+
+    private void replayAFillAtLogon() {
+        loop.execute(() -> gateway.onLogon = () -> {
+            gateway.positions[0] = 1;
+            gateway.fill("resting", 99, true, false);
+        });
     }
 
     @Test

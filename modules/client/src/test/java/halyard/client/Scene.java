@@ -66,6 +66,10 @@ final class Scene implements ClientListener {
         world.runFor(ms * 1_000_000);
     }
 
+    void delay(Site site, long ms) {
+        world.network().setDelay(CLIENT_ZONE, site.ordinal(), ms * 1_000_000, 0);
+    }
+
     void silence(Site site) {
         world.network().cut(CLIENT_ZONE, site.ordinal());
     }

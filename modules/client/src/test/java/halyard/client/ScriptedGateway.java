@@ -15,6 +15,7 @@ import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
+import halyard.clientprotocol.sbe.MassCancelDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OpenOrdersEncoder;
@@ -69,6 +70,7 @@ final class ScriptedGateway implements Duty {
 
     final List<List<String>> subscriptions = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
+    final List<Long> massCancels = new ArrayList<>();
     final boolean[] reachable = {true, true};
     /** -1 leaves the shard out of heartbeats. */
     final long[] positions = {0, 0};
@@ -78,7 +80,13 @@ final class ScriptedGateway implements Duty {
     Consumer<Attempt> onAttempt = attempt -> {};
     Runnable onSubscribed = () -> {};
     LongConsumer onQuery = request -> {};
+    Runnable onLogon = () -> {};
+    String key = KEY;
+    /** How old a heartbeat's clock is by the time that the client reads it. */
+    long staleNs;
+
     boolean confirmsSubscriptions = true;
+    boolean holdsNextLogon;
     long subscribeRequest;
 
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -86,6 +94,7 @@ final class ScriptedGateway implements Duty {
     private final List<Link> links = new ArrayList<>();
     private Loop loop;
     private Link session;
+    private Runnable heldLogon;
     private long nextHeartbeatNs;
 
     ScriptedGateway listen(Loop loop, Address address) {
@@ -118,6 +127,27 @@ final class ScriptedGateway implements Duty {
     void drop() {
         links.remove(session);
         session.close();
+    }
+
+    void supersede() {
+        close(session, CloseCode.SUPERSEDED, "the session has logged on again");
+    }
+
+    private void close(Link link, CloseCode cause, String reason) {
+        loop.wake();
+        link.commit(new CloseEncoder()
+                .wrapAndApplyHeader(link.claim(256), 0, header)
+                .cause(cause)
+                .reason(reason)
+                .limit());
+        links.remove(link);
+        link.close();
+    }
+
+    /** Answers the logon that {@link #holdsNextLogon} kept waiting, which ends the session's newer connection. */
+    void readHeldLogon() {
+        supersede();
+        heldLogon.run();
     }
 
     /** Acks an attempt at the next position, which is also its sequence number. Fills must follow. */
@@ -312,7 +342,7 @@ final class ScriptedGateway implements Duty {
         var out = new HeartbeatEncoder()
                 .wrapAndApplyHeader(link.claim(256), 0, header)
                 .silenceMs(0)
-                .clockNs(loop.nanoTime());
+                .clockNs(loop.nanoTime() - staleNs);
         var shards = out.shardsCount(
                 (int) Arrays.stream(positions).filter(position -> position >= 0).count());
         for (int shard = 0; shard < SHARDS; shard++) {
@@ -358,6 +388,10 @@ final class ScriptedGateway implements Duty {
                     onQuery(new OpenOrdersRequestDecoder()
                             .wrapAndApplyHeader(frame, 0, headerIn)
                             .request());
+                case MassCancelDecoder.TEMPLATE_ID ->
+                    massCancels.add(new MassCancelDecoder()
+                            .wrapAndApplyHeader(frame, 0, headerIn)
+                            .request());
                 default -> {}
             }
         }
@@ -390,16 +424,19 @@ final class ScriptedGateway implements Duty {
                 cursors.add(cursor.shard() + ":" + cursor.position() + ":" + cursor.reportNumber());
                 reportNumbers[cursor.shard()] = cursor.reportNumber();
             }
-            if (!in.key().equals(KEY)) {
-                link.commit(new CloseEncoder()
-                        .wrapAndApplyHeader(link.claim(256), 0, header)
-                        .cause(CloseCode.BAD_KEY)
-                        .reason("no firm has this key")
-                        .limit());
-                link.close();
-                return;
+            boolean isProbe = in.session() == 0;
+            if (!in.key().equals(key)) {
+                close(link, CloseCode.BAD_KEY, "no firm has this key");
+            } else if (holdsNextLogon) {
+                holdsNextLogon = false;
+                heldLogon = () -> accept(link, isProbe, cursors);
+            } else {
+                accept(link, isProbe, cursors);
             }
-            if (in.session() != 0) {
+        }
+
+        private void accept(Link link, boolean isProbe, List<String> cursors) {
+            if (!isProbe) {
                 session = link;
                 logons.add(cursors);
             }
@@ -426,6 +463,7 @@ final class ScriptedGateway implements Duty {
                     .limit());
             links.add(link);
             heartbeat(link);
+            onLogon.run();
         }
     }
 }

@@ -143,14 +143,10 @@ class SubmissionTest {
         List.copyOf(north.attempts).forEach(north::unknown);
         north.attempts.clear();
         scene.run(100);
-        assertThat(north.attemptedIds()).containsExactly("first", "second");
-
-        north.reject(north.attempts.get(0));
-        scene.run(200);
         north.ack(north.last());
         scene.run(2000);
 
-        assertThat(north.attemptedIds()).containsExactly("first", "second");
+        assertThat(north.attemptedIds()).containsExactly("second");
         assertThat(scene.answers).hasSize(2).last().isEqualTo("1 first UNKNOWN");
     }
 
@@ -195,6 +191,32 @@ class SubmissionTest {
 
         assertThat(Stream.of(north, scene.south, scene.west).flatMap(gateway -> gateway.attemptedIds().stream()))
                 .containsExactly("cancel");
+    }
+
+    @Test
+    void aCancelWaitsForAGatewayNoLongerThanAMoveTakes() {
+        scene.start();
+        Arrays.stream(Site.values()).forEach(scene::silence);
+        scene.run(400);
+        scene.submit(action(ActionKind.CANCEL, 1, 1, "early"));
+        scene.run(1000);
+        assertThat(scene.answers).containsExactly("1 early REJECTED");
+
+        scene.submit(action(ActionKind.CANCEL, 1, 1, "late"));
+        scene.run(1);
+
+        assertThat(scene.answers).endsWith("2 late REJECTED");
+    }
+
+    @Test
+    void heartbeatsThatAreReadLateDoNotShortenDeadlines() {
+        scene.start().run(2000);
+        north.staleNs = 1_600_000_000;
+        scene.run(200);
+        scene.order("a");
+        scene.run(1);
+
+        assertThat(north.last().deadlineNs() - north.last().atNs()).isBetween(1_490_000_000L, 1_500_000_000L);
     }
 
     @Test
@@ -392,14 +414,21 @@ class SubmissionTest {
             };
         }
         scene.start(settings -> settings.withRetries(Retries.ALL).withPatienceNs(ClientSettings.FOREVER));
+        var kinds = new ArrayList<ActionKind>();
         for (int i = 0; i < 20_000; i++) {
             ActionKind kind = ActionKind.values()[random.nextInt(4)];
+            kinds.add(kind);
             scene.submit(action(kind, 1 + random.nextInt(20), 1 + random.nextInt(3), "id" + random.nextInt(300)));
             scene.world.runFor(200_000);
         }
         scene.run(20_000);
 
-        assertThat(scene.answers).hasSize(20_000).allMatch(answer -> answer.matches(".* (acked|repeat)"));
+        assertThat(scene.answers)
+                .hasSize(20_000)
+                .filteredOn(answer -> !answer.matches(".* (acked|repeat)"))
+                .as("only changes can be overtaken, since all are to one order that is not among the new ones")
+                .map(answer -> kinds.get(Integer.parseInt(answer.split(" ", -1)[0]) - 1))
+                .containsOnly(ActionKind.REDUCE, ActionKind.REPLACE);
         assertThat(scene.answers.stream()
                         .map(answer -> answer.split(" ", -1)[0])
                         .distinct())

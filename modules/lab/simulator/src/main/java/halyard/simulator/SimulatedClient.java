@@ -71,6 +71,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     private final Retries retries;
     private final CallerNotes notes;
     private final SendOrderAudit sendOrder;
+    private final ResendAudit resends = new ResendAudit();
     private final ClientCore core;
     private @Nullable Listing listing;
     private long nextTag;
@@ -112,6 +113,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     }
 
     private void send(long tag, Call call) {
+        resends.onSubmit(tag, call.action);
         if (!(call.idWasUsed ? core.resubmit(call.action, tag) : core.submit(call.action, tag))) {
             throw new SimulationFailure("a client's window is full");
         }
@@ -233,6 +235,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     @Override
     public void onAttempt(long tag, Action action, int attempt, boolean resubmission) {
         sendOrder.onAttempt(tag, action);
+        resends.onAttempt(tag, action);
     }
 
     @Override
