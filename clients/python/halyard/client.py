@@ -11,7 +11,7 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Literal, TypeVar
 
-from .errors import Invalid, Refused, Unanswered
+from .errors import Invalid, Refused, Rejected, Unanswered
 from .messages import (
     Ack,
     Depth,
@@ -31,7 +31,7 @@ from .messages import (
 )
 from .session import Session
 from .streams import Cursor, Feed
-from .submission import Submission
+from .submission import Submission, mass_cancel
 from .websocket import Endpoint
 
 # Not float, which can't hold most prices.
@@ -70,6 +70,7 @@ class Client:
         self._query_patience_s = query_patience_s
         self._retry_rejected = retry_rejected
         self._listing: dict[str, Instrument] = {}
+        self._listing_is_whole = False
         if resume_from:
             saved = json.loads(resume_from)
             self._session.logon["venue_id"] = saved["venue_id"]
@@ -82,6 +83,7 @@ class Client:
         except BaseException:
             await self.__aexit__()
             raise
+        self._session.hand_over()
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -139,7 +141,11 @@ class Client:
 
     async def open_orders(self, account: int | None = None, instrument: str | None = None) -> list[OpenOrder]:
         parts = await self._ask("open_orders", account=account, instrument=instrument)
-        return [decode(OpenOrder, order) for part in parts for order in part["orders"]]
+        orders: list[OpenOrder] = []
+        for part in parts:
+            orders += [decode(OpenOrder, order) for order in part.pop("orders")]
+            await asyncio.sleep(0)  # A long list must not hold up the pings.
+        return orders
 
     async def depth(self, instrument: str, levels: int = 10) -> Depth:
         return decode(Depth, (await self._ask("depth", instrument=instrument, levels=levels))[0])
@@ -149,16 +155,14 @@ class Client:
         return [decode(Trade, trade) for trade in parts[0]["trades"]]
 
     async def instruments(self) -> list[Instrument]:
-        listed = [decode(Instrument, entry) for entry in (await self._ask("instruments"))[0]["instruments"]]
+        answer = (await self._ask("instruments"))[0]
+        listed = [decode(Instrument, entry) for entry in answer["instruments"]]
+        self._listing_is_whole = not answer.get("missing_shards")
         self._listing.update((entry.instrument.upper(), entry) for entry in listed)
         return listed
 
     async def instrument(self, symbol: str) -> Instrument:
-        if symbol.upper() not in self._listing:
-            await self.instruments()  # It may have been listed since.
-        if symbol.upper() not in self._listing:
-            raise Invalid(f"there is no instrument {symbol!r}")
-        return self._listing[symbol.upper()]
+        return await self._look_up(symbol, "")
 
     async def trading_status(self, instrument: str | None = None) -> list[TradingStatus]:
         """The state and limits of one instrument, or of all."""
@@ -192,23 +196,34 @@ class Client:
                 async with asyncio.timeout(_CURSOR_WAIT_S):
                     await self._session.wait_until(lambda: shards <= self._session.reports.cursors.keys())
 
+    async def _look_up(self, symbol: str, client_id: str) -> Instrument:
+        if symbol.upper() not in self._listing:
+            await self.instruments()  # It may have been listed since.
+        if symbol.upper() in self._listing:
+            return self._listing[symbol.upper()]
+        if self._listing_is_whole:
+            raise Invalid(f"there is no instrument {symbol!r}")
+        raise Rejected("unreachable", client_id)
+
     async def _act(self, kind: str, account: int, symbol: str, client_id: str | None, terms: Json) -> Ack:
         if not self._session.logon["session"]:
             raise Invalid("only a client with a session can send actions")
-        request = {"type": kind, "account": account, "instrument": symbol, "client_id": _id_or_fresh(client_id)}
-        submission = Submission(self._session, request | terms, self._patience_s, self._retry_rejected)
-        try:
-            async with asyncio.timeout(self._patience_s):
-                return await submission.run((await self.instrument(symbol)).shard)
-        except TimeoutError:
-            raise submission.failure() from None
+        request = terms | dict(type=kind, account=account, instrument=symbol, client_id=_id_or_fresh(client_id))
+        with self._session.overtaking.place_for(request) as place:
+            submission = Submission(self._session, request, place, self._patience_s, self._retry_rejected)
+            try:
+                async with asyncio.timeout(self._patience_s):
+                    return await submission.run((await self._look_up(symbol, place.client_id)).shard)
+            except TimeoutError:
+                raise submission.failure() from None
 
     async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:
         client_id = str(fields["client_id"]) if kind == "mass_cancel" else None
         patience_s = self._patience_s if client_id else self._query_patience_s
         try:
             async with asyncio.timeout(patience_s):
-                return await self._session.ask({"type": kind, **fields})
+                request: Json = {"type": kind, **fields}
+                return await (mass_cancel(self._session, request) if client_id else self._session.ask(request))
         except TimeoutError:
             raise Unanswered(f"no answer in {patience_s} s ({self._session.last_problem})", client_id) from None
 

@@ -1,7 +1,9 @@
 """The venue's answers, with the fields of /openapi.json. Prices and quantities are exact decimals."""
 
+import functools
 import types
 import typing
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, Literal, TypeVar
@@ -181,15 +183,23 @@ class Update:
 
 def decode(kind: type[_T], message: Json) -> _T:
     """Builds one of the classes above, and ignores the fields that it doesn't have."""
-    return kind(**{name: _convert(hint, message.get(name)) for name, hint in kind.__annotations__.items()})
+    fields = _fields_of(typing.cast(Hashable, kind))
+    values = [None if (value := message.get(name)) is None else convert(value) for name, convert in fields]
+    return kind(*values)
 
 
-def _convert(hint: Any, value: Any) -> Any:
+@functools.cache
+def _fields_of(kind: Any) -> list[tuple[str, Callable[[Any], Any]]]:
+    return [(name, _converter(hint)) for name, hint in kind.__annotations__.items()]
+
+
+def _converter(hint: Any) -> Callable[[Any], Any]:
     origin = typing.get_origin(hint)
-    if value is None or origin is Literal:
-        return value
+    if origin is Literal:
+        return str
     if origin is tuple:
-        return tuple(decode(typing.get_args(hint)[0], item) for item in value)
+        item_kind = typing.get_args(hint)[0]
+        return lambda items: tuple(decode(item_kind, item) for item in items)
     if origin in (typing.Union, types.UnionType):
-        return _convert(typing.get_args(hint)[0], value)
-    return hint(value)
+        return _converter(typing.get_args(hint)[0])
+    return typing.cast(Callable[[Any], Any], hint)

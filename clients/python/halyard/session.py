@@ -2,28 +2,33 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import json
-import logging
+import math
 import random
 import ssl
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from .errors import Invalid, Refused
+from .finder import Finder, Moving, log
 from .messages import Ack, Fill, Json
+from .overtaking import Overtaking
+from .scout import Scout
 from .streams import Feed, Reports
-from .websocket import Endpoint, WebSocket
+from .websocket import Endpoint, WebSocket, require_sendable
 
-_log = logging.getLogger("halyard")
-
-_LOGON_LIMIT_S = 2.0
 _PING_INTERVAL_S = 0.25
+# Two clocks drift apart by less than one part in this many.
+_DRIFT_PARTS = 1000
+_HELD_REPORTS_AT_A_TIME = 256
+_RESUBSCRIBE_S = 1.0
 # Longer than a takeover, which no other gateway would get through sooner.
 _CUT_OFF_LIMIT_S = 1.0
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.01, 0.25
-_FINAL_CAUSES = ("bad_key", "bad_cursor", "superseded", "malformed")
 
 # Account, instrument in upper case, and client ID.
 ActionName = tuple[int, str, str]
@@ -50,6 +55,8 @@ def pauses() -> Iterator[float]:
 class _Attempt:
     parts: list[Json] = field(default_factory=list)
     outcome: asyncio.Future[Answer | Setback] = field(default_factory=asyncio.Future)
+    # It may come after a setback, before the caller has run again.
+    ack: Ack | None = None
 
     def settle(self, outcome: Answer | Setback | Exception) -> None:
         if self.outcome.done():
@@ -71,9 +78,13 @@ class Session:
     ) -> None:
         self.reports = Reports(self._on_ack, on_report)
         self.logon = logon
-        self.last_problem = "no gateway has answered"
-        self._gateways = gateways
-        self._tls = tls
+        self.overtaking = Overtaking(logon["session"])
+        self._finder = Finder(gateways, tls)
+        self._scout = Scout(gateways, tls, logon)
+        self._dialled_at = self._lost_at = time.monotonic()
+        # What the report stream brings before the program has its client, which on_report needs for the cursors.
+        self._held: deque[Json] | None = deque()
+        self._handed_over = False
         self._silence_s = silence_s
         self._socket: WebSocket | None = None
         self._changed = asyncio.Event()
@@ -84,27 +95,44 @@ class Session:
         self._feed: Feed | None = None
         self._feed_request = ""
         self._feed_started = False
+        self._resubscribe_at = math.inf
         self._reached_at = 0.0
         self._clock_offset_ns: int | None = None  # The gateway's clock less this machine's.
+        self._clock_read_ns = 0
+
+    @property
+    def last_problem(self) -> str:
+        return self._finder.last_problem
+
+    def hand_over(self) -> None:
+        """Reports are delivered from the next message on."""
+        self._handed_over = True
+
+    def away_for_s(self) -> float:
+        """How long it has had no gateway. It is 0 only while it has one."""
+        return 0 if self._socket else max(time.monotonic() - self._lost_at, 1e-9)
 
     async def run(self) -> None:
         """Ends when it is cancelled or refused, or when a listener raises."""
         try:
-            for tried, gateway in enumerate(itertools.cycle(self._gateways), 1):
+            while True:
+                gateway, socket = await self._finder.connect()
                 try:
-                    await self._visit(gateway)
+                    await self._visit(gateway, socket)
                 except OSError as problem:
-                    self.last_problem = f"{gateway}: {str(problem) or 'it went silent'}"
-                    _log.info("left %s", self.last_problem)
-                if tried % len(self._gateways) == 0:
-                    await asyncio.sleep(random.uniform(0.05, 0.15))
+                    self._finder.on_left(gateway, problem, self._scout.live_gateways())
+                if time.monotonic() - self._dialled_at < _LONGEST_PAUSE_S:
+                    await asyncio.sleep(random.uniform(0.02, 0.06))
         except Refused as refusal:
             self._failure = refusal
         except Exception as problem:
             self._failure = Refused(f"the client stopped on {problem!r}")
-            _log.exception("stopped")
+            log.exception("stopped")
         finally:
+            self._finder.close()
+            self._scout.close()
             self._failure = self._failure or Refused("the client is closed")
+            self._wake_those_in_doubt()
             self._announce()
 
     async def wait_until(self, condition: Callable[[], bool]) -> WebSocket:
@@ -136,13 +164,15 @@ class Session:
             await asyncio.sleep(max(outcome.retry_after_s, next(pause)))
 
     async def await_ack(self, name: ActionName, limit_s: float | None) -> Ack | None:
-        """Sends nothing. The report stream may bring the ack of an attempt in doubt."""
+        """Sends nothing. The report stream may bring the ack of an attempt in doubt. A logon ends the wait too."""
+        if self._failure:
+            raise self._failure
         with self._listening(name) as attempt:
             await asyncio.wait([attempt.outcome], timeout=limit_s)
-            outcome = attempt.outcome.result() if attempt.outcome.done() else None
-            return outcome if isinstance(outcome, Ack) else None
+            return attempt.ack
 
     def follow(self, feed: Feed) -> None:
+        require_sendable(json.dumps(feed.restart()))
         self._feed = feed
         self._subscribe()
 
@@ -152,7 +182,8 @@ class Session:
             self._attempts[number] = attempt
             try:
                 socket.send(json.dumps({**request, "request": number}))
-                return await attempt.outcome
+                outcome = await attempt.outcome
+                return attempt.ack or outcome
             finally:
                 del self._attempts[number]
 
@@ -169,34 +200,64 @@ class Session:
                 if not self._by_name[name]:
                     del self._by_name[name]
 
-    async def _visit(self, gateway: Endpoint) -> None:
-        async with asyncio.timeout(_LOGON_LIMIT_S):
-            socket = await WebSocket.connect(gateway, "/v1/stream", self._tls)
+    async def _visit(self, gateway: Endpoint, socket: WebSocket) -> None:
+        self._dialled_at = time.monotonic()
+        pinging = asyncio.create_task(self._ping())
+        leave: Callable[[], None] = socket.close
         try:
             socket.send(json.dumps({**self.logon, "cursors": self.reports.cursors.to_json()}))
-            pinged_at = 0.0
             while True:
-                async with asyncio.timeout(self._silence_s if self._socket else _LOGON_LIMIT_S):
-                    message = json.loads(await socket.receive())
+                message = _parse(await socket.receive())
                 if "clock_ns" in message:
-                    self._clock_offset_ns = int(message["clock_ns"]) - time.monotonic_ns()
+                    self._read_clock(int(message["clock_ns"]))
+                if self._handed_over and self._held is not None:
+                    await self._deliver_held(self._held)
                 if message["type"] == "logon_accepted":
-                    _log.info("connected to %s in %s", gateway, message["site"])
-                    self._on_accepted(socket, message)
+                    self._on_accepted(gateway, socket, message)
                 else:
                     self._on_message(message)
-                if time.monotonic() - pinged_at > _PING_INTERVAL_S:
-                    pinged_at = time.monotonic()
-                    socket.send('{"type":"ping"}')
+        except TimeoutError:
+            if not self._socket:
+                leave = functools.partial(self._finder.abandon_logon, socket)
+            raise
         finally:
-            socket.close()
-            self._socket = self._clock_offset_ns = None
-            for attempt in self._attempts.values():
-                attempt.settle(Setback())
+            pinging.cancel()
+            leave()
+            self._on_left()
 
-    def _on_accepted(self, socket: WebSocket, message: Json) -> None:
+    async def _ping(self) -> None:
+        while True:
+            await asyncio.sleep(_PING_INTERVAL_S)
+            if self._socket:
+                self._socket.send('{"type":"ping"}')
+            if time.monotonic() >= self._resubscribe_at:
+                self._subscribe()
+
+    def _read_clock(self, clock_ns: int) -> None:
+        """A reading that waited behind other messages is too small, so the greatest counts."""
+        now_ns = time.monotonic_ns()
+        offset_ns = clock_ns - now_ns
+        if self._clock_offset_ns is not None:
+            offset_ns = max(offset_ns, self._clock_offset_ns - (now_ns - self._clock_read_ns) // _DRIFT_PARTS)
+        self._clock_offset_ns, self._clock_read_ns = offset_ns, now_ns
+
+    def _on_left(self) -> None:
+        if self._socket:
+            self._lost_at = time.monotonic()
+        self._socket = self._clock_offset_ns = None
+        if self._held:
+            self._held.clear()  # The cursors don't cover them, so they come again.
+        for attempt in self._attempts.values():
+            attempt.settle(Setback())
+
+    def _on_accepted(self, gateway: Endpoint, socket: WebSocket, message: Json) -> None:
+        log.info("connected to %s in %s", gateway, message["site"])
         self.logon["venue_id"] = message["venue_id"]
+        self._finder.on_accepted()
+        self._scout.on_accepted(gateway, message)
+        socket.silence_s = self._silence_s
         self._socket = socket
+        self._wake_those_in_doubt()
         self._reached_at = time.monotonic()
         self._subscribe()
         self._announce()
@@ -205,8 +266,9 @@ class Session:
         feed = self._feed if self._feed_started else None
         match message["type"]:
             case "ack" | "fill":
-                self.reports.on_message(message)
+                self._take_report(message)
             case "heartbeat":
+                self._take_report(message)
                 self._on_heartbeat(message["shards"], feed)
             case "snapshot" if feed:
                 feed.on_snapshot(message)
@@ -217,18 +279,50 @@ class Session:
             case "update" if feed:
                 feed.on_update(message)
             case "close":
-                raise (Refused if message["cause"] in _FINAL_CAUSES else ConnectionError)(message["reason"])
+                raise (Refused if self._is_final(message) else ConnectionError)(message["reason"])
             case _ if self._feed and message.get("request") == self._feed_request:
                 self._on_feed_answer(self._feed, message)
             case _ if message.get("request") in self._attempts:
                 self._on_answer(self._attempts[message["request"]], message)
 
+    def _is_final(self, close: Json) -> bool:
+        match close["cause"]:
+            case "bad_key" if not self._socket:
+                self._finder.on_key_refused(close["reason"])
+                return False
+            case "superseded":
+                return not self._finder.may_have_superseded_itself(self._dialled_at)
+            case "malformed":
+                return not self._handed_over  # Only the logon's own settings can be at fault for good.
+        return close["cause"] in ("bad_key", "bad_cursor")
+
+    def _take_report(self, message: Json) -> None:
+        if self._held is not None and (self._held or message["type"] != "heartbeat"):
+            self._held.append(message)
+        else:
+            self._deliver(message)
+
+    async def _deliver_held(self, held: deque[Json]) -> None:
+        while held:
+            self._deliver(held.popleft())
+            if len(held) % _HELD_REPORTS_AT_A_TIME == 1:
+                await asyncio.sleep(0)
+        self._held = None
+
+    def _deliver(self, message: Json) -> None:
+        if message["type"] == "heartbeat":
+            for shard in message["shards"]:
+                self.reports.on_heartbeat(shard)
+        else:
+            self.reports.on_message(message)
+
     def _on_heartbeat(self, shards: list[Json], feed: Feed | None) -> None:
-        for shard in shards:
-            self.reports.on_heartbeat(shard)
-            if feed:
+        if feed:
+            for shard in shards:
                 feed.on_heartbeat(shard)
         self._announce()
+        if better := self._scout.judge(shards):
+            raise Moving(f"{better} reaches more shards")
         if any(shard["reachable"] for shard in shards):
             self._reached_at = time.monotonic()
         elif time.monotonic() - self._reached_at > _CUT_OFF_LIMIT_S:
@@ -239,11 +333,11 @@ class Session:
             case "invalid":
                 attempt.settle(Invalid(message["reason"]))
             case "reject" | "unknown":
-                self.last_problem = message.get("cause", "no answer from the primary")
+                self._finder.last_problem = message.get("cause", "no answer from the primary")
                 cause = message["cause"] if message["type"] == "reject" else None
                 attempt.settle(Setback(cause, message.get("retry_after_ms", 0) / 1000))
                 if message.get("try_site"):
-                    raise ConnectionError(f"it is cut off from a primary that {message['try_site']} can reach")
+                    self._scout.on_other_site_suggested()
             case _:
                 attempt.parts.append(message)
                 if message.get("last", True):
@@ -251,6 +345,7 @@ class Session:
 
     def _on_ack(self, ack: Ack) -> None:
         for attempt in self._by_name.get((ack.account, ack.instrument.upper(), ack.client_id or ""), []):
+            attempt.ack = attempt.ack or ack
             attempt.settle(ack)
 
     def _on_feed_answer(self, feed: Feed, message: Json) -> None:
@@ -261,14 +356,29 @@ class Session:
         elif feed.forget():
             self._subscribe()
         else:
-            raise Refused(message["reason"])
+            log.warning("the subscription was refused, and is tried again: %s", message["reason"])
+            self._resubscribe_at = time.monotonic() + _RESUBSCRIBE_S
 
     def _subscribe(self) -> None:
-        self._feed_started = False
+        self._feed_started, self._resubscribe_at = False, math.inf
         if self._feed and self._socket:
             self._feed_request = str(next(self._numbers))
             self._socket.send(json.dumps({**self._feed.restart(), "request": self._feed_request}))
 
+    def _wake_those_in_doubt(self) -> None:
+        """In the order that they began to wait in."""
+        for attempts in self._by_name.values():
+            for attempt in attempts:
+                attempt.settle(Setback())
+
     def _announce(self) -> None:
         self._changed.set()
         self._changed = asyncio.Event()
+
+
+def _parse(text: str) -> Json:
+    try:
+        message: Json = json.loads(text)
+    except ValueError:
+        raise ConnectionError("it sent a message that is not JSON") from None
+    return message

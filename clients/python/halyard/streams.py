@@ -1,9 +1,9 @@
 """The private reports and the public feed, carried from one connection to the next with no gap or repeat."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 
-from .messages import Ack, Fill, Json, Snapshot, StatusChange, Update, decode
+from .messages import Ack, BookOrder, Fill, Json, Snapshot, StatusChange, Update, decode
 
 
 @dataclass
@@ -75,7 +75,7 @@ class Feed:
         self._on_status = on_status
         self._cursors = Cursors()
         self._sequences: dict[str, int] = {}
-        self._orders: dict[int, list[Json]] = {}
+        self._orders: dict[int, list[BookOrder]] = {}
         self._statuses: dict[int, list[Json]] = {}
         self._events: dict[int, list[Json]] = {}
 
@@ -100,11 +100,12 @@ class Feed:
         if part["first"]:
             self._orders[part["shard"]] = []
             self._statuses[part["shard"]] = []
-        self._orders[part["shard"]] += part["orders"]
+        # Decoding a whole snapshot at once would hold the event loop for seconds.
+        self._orders[part["shard"]] += [decode(BookOrder, order) for order in part["orders"]]
         if part["last"]:
             self._cursors.advance(part, int(part["position"]))
-            whole = {**part, "orders": self._orders.pop(part["shard"]), "statuses": self._statuses.pop(part["shard"])}
-            self._listener(decode(Snapshot, whole))
+            rest = decode(Snapshot, {**part, "orders": [], "statuses": self._statuses.pop(part["shard"])})
+            self._listener(replace(rest, orders=tuple(self._orders.pop(part["shard"]))))
 
     def on_snapshot_statuses(self, part: Json) -> None:
         self._statuses[part["shard"]] += part["statuses"]

@@ -1,25 +1,32 @@
-"""One action, from the call to an ack, a reject or "unknown". Only the gateway queues it."""
+"""One action or mass cancel, from the call to an ack, a reject or "unknown". Only the gateway queues it."""
 
 import asyncio
+import contextlib
 import time
 
 from .errors import Invalid, Rejected, Unanswered
 from .messages import Ack, Json
+from .overtaking import Place
 from .session import ActionName, Session, Setback, pauses
 
 # What an order that is sequenced at its deadline may need for its ack.
 _LAST_LEG_S = 0.4
 # About 20,000 actions. Cancels may take as much again.
 _MAX_UNSENT_BYTES = 4 << 20
+# A cancel waits for a move to the next gateway. When that takes longer, its caller should know.
+_LONGEST_MOVE_S = 1.0
+# Whatever the patience, the ack of an action that is not sent again is awaited no longer.
+_ANSWER_LIMIT_S = 2.0
 
 
 class Submission:
-    def __init__(self, session: Session, request: Json, patience_s: float, retry_rejected: bool) -> None:
+    def __init__(self, session: Session, request: Json, place: Place, patience_s: float, retry_rejected: bool) -> None:
+        self._place = place
         self._session = session
         self._request = request
         self._name: ActionName = (int(request["account"]), request["instrument"].upper(), request["client_id"])
         self._is_cancel = request["type"] == "cancel"
-        self._retries_rejected = retry_rejected or self._is_cancel
+        self._retry_rejected = retry_rejected
         life_ns = int((patience_s - min(_LAST_LEG_S, patience_s / 4)) * 1e9)
         self._deadline_ns = time.monotonic_ns() + life_ns if request["type"] in ("new", "replace") else None
         # A later attempt might get no answer in time, and turn a clean reject into a doubt.
@@ -30,8 +37,11 @@ class Submission:
 
     async def run(self, shard: int) -> Ack:
         """Goes on until it is cancelled, if the action is in doubt or is one that is retried."""
-        pause = pauses()
+        pause, overtaking = pauses(), self._session.overtaking
         while self._deadline_ns is None or time.monotonic_ns() < self._deadline_ns:
+            if overtaking.is_overtaken(self._place):
+                overtaking.set_delayed(self._place, False)
+                return await self._listen(_ANSWER_LIMIT_S)
             outcome = await self._attempt(shard)
             if isinstance(outcome, Ack):
                 return outcome
@@ -39,29 +49,39 @@ class Submission:
                 self._last_reject = outcome
             else:
                 self._in_doubt = True
+                overtaking.set_delayed(self._place, True)
             wait_s = max(outcome.retry_after_s, next(pause))
-            if not self._in_doubt and (not self._retries_rejected or time.monotonic() + wait_s > self._last_retry_s):
+            if self._in_doubt:
+                # Without a gateway it waits for the logon, so that the resends keep their order.
+                if ack := await self._session.await_ack(self._name, None if self._session.away_for_s() else wait_s):
+                    return ack
+            elif self._retries_rejected() and time.monotonic() + wait_s <= self._last_retry_s:
+                await asyncio.sleep(wait_s)
+            else:
                 break
-            if ack := await self._wait(wait_s):
-                return ack
-        if self._in_doubt and (ack := await self._wait(None)):
-            return ack
-        raise self.failure()
+        return await self._listen(None)
 
     def failure(self) -> Rejected | Unanswered:
         """What is true of it if it ends now."""
         if self._in_doubt or self._in_flight:
+            if self._session.overtaking.is_overtaken(self._place):
+                reason = "it may have been sequenced, and sending it again could undo a later call on its order"
+                return Unanswered(reason, self._name[2])
             return Unanswered(f"it may have been sequenced ({self._session.last_problem})", self._name[2])
         return Rejected(str(self._last_reject.cause), self._name[2], self._last_reject.retry_after_s)
 
+    def _retries_rejected(self) -> bool:
+        return self._retry_rejected or (self._is_cancel and self._session.away_for_s() < _LONGEST_MOVE_S)
+
     async def _attempt(self, shard: int) -> Ack | Setback:
         socket = self._session.socket_for(shard)
-        if not socket:
+        if not socket or self._session.overtaking.would_pass_a_resend(self._place):
             return Setback("unreachable")
         if socket.unsent_bytes() > _MAX_UNSENT_BYTES * (2 if self._is_cancel else 1):
             return Setback("overload")
         deadline = {} if self._deadline_ns is None else self._session.deadline_fields(self._deadline_ns)
         self._in_flight = True
+        self._session.overtaking.on_sent(self._place)
         try:
             outcome = await self._session.attempt(socket, self._request | deadline, self._name)
         except Invalid as invalid:
@@ -72,8 +92,28 @@ class Submission:
         assert not isinstance(outcome, list)
         return outcome
 
-    async def _wait(self, limit_s: float | None) -> Ack | None:
-        if self._in_doubt:
-            return await self._session.await_ack(self._name, limit_s)
-        await asyncio.sleep(limit_s or 0)
-        return None
+    async def _listen(self, limit_s: float | None) -> Ack:
+        """Sends no more. Only the report stream can still settle it."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(limit_s):
+                while self._in_doubt:
+                    if ack := await self._session.await_ack(self._name, None):
+                        return ack
+        raise self.failure()
+
+
+async def mass_cancel(session: Session, request: Json) -> list[Json]:
+    """Sends it until it is answered, or would cancel an order that was sent after it."""
+    pause, overtaking = pauses(), session.overtaking
+    with overtaking.place_for(request) as place:
+        overtaking.set_delayed(place, bool(session.away_for_s()))
+        while (socket := await session.wait_until(lambda: True)) and not overtaking.is_overtaken(place):
+            overtaking.on_sent(place)
+            outcome = await session.attempt(socket, request)
+            if isinstance(outcome, list):
+                return outcome
+            assert isinstance(outcome, Setback)
+            overtaking.set_delayed(place, True)
+            if not session.away_for_s() and not overtaking.is_overtaken(place):
+                await asyncio.sleep(max(outcome.retry_after_s, next(pause)))
+    raise Unanswered("it may have been sequenced, and sending it again could cancel later orders", place.client_id)

@@ -1,6 +1,7 @@
 """A WebSocket client. wsproto leaves the I/O to us, so sending never waits and unsent bytes can be counted."""
 
 import asyncio
+import contextlib
 import ipaddress
 import ssl
 from collections import deque
@@ -15,6 +16,8 @@ from wsproto.utilities import RemoteProtocolError
 _MAX_REQUEST_BYTES = 0xFFFF
 _MAX_MESSAGE_LENGTH = 1 << 27
 _READ_BYTES = 1 << 16
+# A silence is believed only after one more look, in case it was this process that stood still.
+_SECOND_LOOK_S = 0.01
 
 
 @dataclass(frozen=True)
@@ -40,6 +43,8 @@ class WebSocket:
     """Every failure is an OSError."""
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        # How long receive waits for the next byte, however long the message is.
+        self.silence_s: float | None = None
         self._reader = reader
         self._writer = writer
         self._protocol = WSConnection(ConnectionType.CLIENT)
@@ -57,8 +62,7 @@ class WebSocket:
         return socket
 
     def send(self, text: str) -> None:
-        if len(text.encode()) > _MAX_REQUEST_BYTES:
-            raise ValueError("a request may have at most 65,535 bytes")
+        require_sendable(text)
         self._write(TextMessage(text))
 
     def unsent_bytes(self) -> int:
@@ -94,16 +98,28 @@ class WebSocket:
 
     async def _next_event(self) -> Event:
         while not self._events:
-            data = await self._reader.read(_READ_BYTES)
+            data = await self._read()
             if not data:
                 raise ConnectionError("the gateway closed the connection")
             self._protocol.receive_data(data)
             self._events.extend(self._protocol.events())
         return self._events.popleft()
 
+    async def _read(self) -> bytes:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self.silence_s):
+                return await self._reader.read(_READ_BYTES)
+        async with asyncio.timeout(_SECOND_LOOK_S):
+            return await self._reader.read(_READ_BYTES)
+
     def _write(self, event: Event) -> None:
         if self._protocol.state is ConnectionState.OPEN and not self._writer.is_closing():
             self._writer.write(self._protocol.send(event))
+
+
+def require_sendable(text: str) -> None:
+    if len(text.encode()) > _MAX_REQUEST_BYTES:
+        raise ValueError("a request may have at most 65,535 bytes")
 
 
 def _is_loopback(host: str) -> bool:

@@ -1,0 +1,126 @@
+"""Finds a gateway that answers, and tells a refusal that is final from one that isn't."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+import ssl
+import time
+from collections.abc import Sequence
+
+from .errors import Refused
+from .websocket import Endpoint, WebSocket
+
+log = logging.getLogger("halyard")
+
+LOGON_LIMIT_S = 2.0
+# A session stays where it lands, so a gateway that is preferred for a reason gets longer.
+_HEAD_START_S, _PREFERRED_HEAD_START_S = 0.1, 0.5
+_LINGER_S = 20
+# How long the network may still deliver the bytes of a closed connection.
+_RETRANSMISSION_S = 100
+# A late logon's answer and the close that it causes travel on different connections.
+_SKEW_S = 2
+
+
+async def dial(gateway: Endpoint, tls: ssl.SSLContext) -> WebSocket:
+    async with asyncio.timeout(LOGON_LIMIT_S):
+        socket = await WebSocket.connect(gateway, "/v1/stream", tls)
+    socket.silence_s = LOGON_LIMIT_S
+    return socket
+
+
+class Finder:
+    def __init__(self, gateways: Sequence[Endpoint], tls: ssl.SSLContext) -> None:
+        self.last_problem = "no gateway has answered"
+        self._gateways = list(dict.fromkeys(gateways))
+        self._tls = tls
+        self._order = self._gateways
+        self._head_start_s = _PREFERRED_HEAD_START_S
+        self._key_refusal: str | None = None
+        self._failed_since_refusal: set[Endpoint] = set()
+        self._strays: set[asyncio.Task[None]] = set()
+        self._strays_read_by = -math.inf
+
+    async def connect(self) -> tuple[Endpoint, WebSocket]:
+        """Dials in order without waiting for the slow ones. Only the winner gets a logon."""
+        waiting = [gateway for gateway in self._order if gateway not in self._failed_since_refusal]
+        dials: dict[asyncio.Task[WebSocket], Endpoint] = {}
+        try:
+            while True:
+                if waiting:
+                    gateway = waiting.pop(0)
+                    dials[asyncio.create_task(dial(gateway, self._tls))] = gateway
+                limit_s = self._head_start_s if waiting else None
+                done, _ = await asyncio.wait(dials, timeout=limit_s, return_when=asyncio.FIRST_COMPLETED)
+                for task in [task for task in dials if task in done]:
+                    gateway = dials.pop(task)
+                    try:
+                        return gateway, task.result()
+                    except OSError as problem:
+                        self._note(gateway, problem)
+                        dials[asyncio.create_task(self._dial_again(gateway))] = gateway
+        finally:
+            for task in dials:
+                task.cancel()
+                task.add_done_callback(_close_loser)
+
+    def on_accepted(self) -> None:
+        self._key_refusal = None
+        self._failed_since_refusal.clear()
+
+    def on_key_refused(self, reason: str) -> None:
+        """That gateway may only have an outdated venue file, so the others are asked too."""
+        self._key_refusal = reason
+
+    def on_left(self, gateway: Endpoint, problem: OSError, preferred: Sequence[Endpoint]) -> None:
+        after = self._gateways.index(gateway) + 1
+        self._order = list(dict.fromkeys([*preferred, *self._gateways[after:], *self._gateways[:after]]))
+        self._head_start_s = _PREFERRED_HEAD_START_S if isinstance(problem, Moving) else _HEAD_START_S
+        self._note(gateway, problem)
+
+    def abandon_logon(self, socket: WebSocket) -> None:
+        """A gateway that reads it late takes it for the session's newest. Its answer shows when that was."""
+        stray = asyncio.create_task(self._await_answer(socket))
+        self._strays.add(stray)
+        stray.add_done_callback(self._strays.discard)
+        stray.add_done_callback(lambda _: socket.close())
+
+    def may_have_superseded_itself(self, dialled_at: float) -> bool:
+        return bool(self._strays) or self._strays_read_by >= max(dialled_at, time.monotonic() - _SKEW_S)
+
+    def close(self) -> None:
+        for stray in self._strays:
+            stray.cancel()
+
+    async def _await_answer(self, socket: WebSocket) -> None:
+        socket.silence_s = _LINGER_S
+        later_s = 0
+        with contextlib.suppress(OSError):
+            try:
+                await socket.receive()
+            except TimeoutError:
+                later_s = _RETRANSMISSION_S
+        self._strays_read_by = max(self._strays_read_by, time.monotonic() + later_s)
+
+    async def _dial_again(self, gateway: Endpoint) -> WebSocket:
+        await asyncio.sleep(random.uniform(0.05, 0.15))
+        return await dial(gateway, self._tls)
+
+    def _note(self, gateway: Endpoint, problem: OSError) -> None:
+        self.last_problem = f"{gateway}: {str(problem) or 'it went silent'}"
+        log.info("left %s", self.last_problem)
+        if self._key_refusal is not None:
+            self._failed_since_refusal.add(gateway)
+            if len(self._failed_since_refusal) == len(self._gateways):
+                raise Refused(self._key_refusal)
+
+
+class Moving(ConnectionError):
+    """The client has found a better gateway."""
+
+
+def _close_loser(dialling: asyncio.Task[WebSocket]) -> None:
+    if not dialling.cancelled() and not dialling.exception():
+        dialling.result().close()

@@ -1,0 +1,127 @@
+"""Watches other gateways, over connections with no session, for one that reaches more shards."""
+
+import asyncio
+import contextlib
+import json
+import math
+import random
+import ssl
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from .finder import dial
+from .messages import Json
+from .websocket import Endpoint
+
+# Longer than a takeover, which no other gateway would get through sooner.
+_TROUBLE_S = 0.5
+# How much sooner one site may learn of a primary's loss, or of its successor, than another.
+_SKEW_S = 0.05
+_FRESH_S = 0.3
+_PING_INTERVAL_S = 1
+
+
+@dataclass
+class _Sighting:
+    reach: int = 0
+    heard_at: float = -math.inf
+    better_since: float = math.inf
+
+
+class Scout:
+    """With cancel-on-disconnect it always watches a gateway in each other site: waking an idle one takes too long."""
+
+    def __init__(self, gateways: Sequence[Endpoint], tls: ssl.SSLContext, logon: Json) -> None:
+        self._gateways = gateways
+        self._tls = tls
+        self._key = logon["key"]
+        self._hurried = bool(logon.get("cancel_on_disconnect_ms"))
+        self._current = gateways[0]
+        self._accepted: Json = {}
+        self._sites: dict[Endpoint, str] = {}
+        self._watches: dict[Endpoint, asyncio.Task[None]] = {}
+        self._sightings: dict[Endpoint, _Sighting] = {}
+        self._short_since = math.inf
+        self._suggested = self._troubled = False
+
+    def on_accepted(self, gateway: Endpoint, accepted: Json) -> None:
+        self._current, self._accepted = gateway, accepted
+        self._sites[gateway] = accepted["site"]
+        self._short_since = math.inf
+        self._suggested = self._troubled = False
+
+    def on_other_site_suggested(self) -> None:
+        self._suggested = True
+
+    def judge(self, shards: list[Json]) -> Endpoint | None:
+        """Takes each heartbeat of the current gateway. Returns the gateway to move to, if it is time."""
+        now, reach = time.monotonic(), _reach(shards)
+        if reach >= self._accepted.get("shard_count", len(shards)):
+            self._short_since, self._suggested = math.inf, False
+        else:
+            self._short_since = min(self._short_since, now)
+        cut_off = reach < len(shards) and (self._hurried or self._suggested)
+        self._troubled = cut_off or now - self._short_since >= _TROUBLE_S
+        for gateway in self._gateways:
+            if gateway not in self._watches and self._is_wanted(gateway):
+                self._watches[gateway] = asyncio.create_task(self._watch(gateway))
+        for sighting in self._sightings.values():
+            is_better = self._troubled and sighting.reach > reach
+            sighting.better_since = min(sighting.better_since, now) if is_better else math.inf
+        for gateway in self.live_gateways():
+            # Each has spoken since it could have learned what the other knew.
+            sighting = self._sightings[gateway]
+            if min(now - sighting.better_since, sighting.heard_at - self._short_since) >= _SKEW_S:
+                return gateway
+        return None
+
+    def live_gateways(self) -> list[Endpoint]:
+        """Those that reach most come first, and among equals the nearest."""
+        fresh_from = time.monotonic() - _FRESH_S
+        reaches = {other: seen.reach for other, seen in self._sightings.items() if seen.heard_at > fresh_from}
+        live = [gateway for gateway in self._gateways if reaches.get(gateway) and gateway != self._current]
+        return sorted(live, key=lambda gateway: -reaches[gateway])
+
+    def close(self) -> None:
+        for watch in self._watches.values():
+            watch.cancel()
+
+    def _is_wanted(self, gateway: Endpoint) -> bool:
+        if gateway == self._current or not (self._troubled or self._hurried):
+            return False
+        watched_sites = {self._sites[other] for other in (self._current, *self._sightings) if other != gateway}
+        return self._troubled or self._sites.get(gateway) not in watched_sites
+
+    async def _watch(self, gateway: Endpoint) -> None:
+        try:
+            with contextlib.suppress(OSError, ValueError):
+                return await self._follow(gateway)
+            await asyncio.sleep(random.uniform(0.5, 1))
+        finally:
+            del self._watches[gateway]
+
+    async def _follow(self, gateway: Endpoint) -> None:
+        socket = await dial(gateway, self._tls)
+        try:
+            socket.send(json.dumps({"type": "logon", "key": self._key, "session": 0}))
+            accepted = json.loads(await socket.receive())
+            if accepted["type"] != "logon_accepted" or accepted["venue_id"] != self._accepted["venue_id"]:
+                raise ConnectionError("it would not take the session")
+            self._sites[gateway] = accepted["site"]
+            sighting = self._sightings[gateway] = _Sighting()
+            pinged_at = time.monotonic()
+            while self._is_wanted(gateway):
+                message = json.loads(await socket.receive())
+                if message["type"] == "heartbeat":
+                    sighting.reach, sighting.heard_at = _reach(message["shards"]), time.monotonic()
+                if time.monotonic() - pinged_at > _PING_INTERVAL_S:
+                    pinged_at = time.monotonic()
+                    socket.send('{"type":"ping"}')
+        finally:
+            self._sightings.pop(gateway, None)
+            socket.close()
+
+
+def _reach(shards: list[Json]) -> int:
+    return sum(shard["reachable"] for shard in shards)

@@ -1,0 +1,120 @@
+"""Gateways that are real WebSocket servers, and say what a test tells them to."""
+
+import asyncio
+import contextlib
+import json
+import time
+from collections.abc import Callable
+
+from wsproto import ConnectionType, WSConnection
+from wsproto.events import AcceptConnection, Request, TextMessage
+
+from halyard.messages import Json
+
+LISTING = [{"instrument": "X", "id": 1, "shard": 0, "tick": "1", "lot": "1"}]
+
+
+async def until(condition: Callable[[], object], limit_s: float = 10) -> None:
+    async with asyncio.timeout(limit_s):
+        while not condition():
+            await asyncio.sleep(0.005)
+
+
+class Peer:
+    def __init__(self, writer: asyncio.StreamWriter) -> None:
+        self.writer = writer
+        self.protocol = WSConnection(ConnectionType.SERVER)
+        self.is_probe = self.accepted = self.muted = False
+
+    def encode(self, message: Json) -> bytes:
+        return self.protocol.send(TextMessage(json.dumps(message)))
+
+    def send(self, message: Json) -> None:
+        if not self.writer.is_closing() and not self.muted:
+            self.writer.write(self.encode(message))
+
+
+class ScriptedGateway:
+    def __init__(self, site: str) -> None:
+        self.site = site
+        self.requests: list[Json] = []
+        self.sessions: list[Peer] = []
+        self.reachable = [True, True]
+        self.missing_shards: list[Json] = []
+        self.stale_ns = 0
+        self.frozen = False
+        self.on_logon: Callable[[Peer], object] = self.accept
+        self._peers: list[Peer] = []
+        self._reports = 0
+
+    async def __aenter__(self) -> "ScriptedGateway":
+        self._server = await asyncio.start_server(self._serve, "127.0.0.1", 0)
+        self.url = f"http://127.0.0.1:{self._server.sockets[0].getsockname()[1]}"
+        self._beating = asyncio.create_task(self._beat())
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self._beating.cancel()
+        self._server.close()
+        for peer in self._peers:
+            peer.writer.close()
+        await asyncio.sleep(0.01)
+
+    def ids(self) -> list[str]:
+        return [request["client_id"] for request in self.requests]
+
+    def accept(self, peer: Peer) -> None:
+        peer.send({"type": "logon_accepted", "site": self.site, "venue_id": "1", "shard_count": 2})
+        peer.accepted = True
+        if not peer.is_probe:
+            self.sessions.append(peer)
+        self._heartbeat(peer)
+
+    def send(self, message: Json) -> None:
+        self.sessions[-1].send(message)
+
+    def report(self, kind: str, **fields: object) -> None:
+        self._reports += 1
+        place: Json = {"shard": 0, "era": 0, "position": self._reports, "report_number": self._reports}
+        self.send({"type": kind, "account": 1, "instrument": "X", "repeat": False, **place, **fields})
+
+    def ack(self, client_id: str) -> None:
+        self.report("ack", client_id=client_id, fill_count=0)
+
+    def drop(self) -> None:
+        self.sessions[-1].writer.close()
+
+    def _heartbeat(self, peer: Peer) -> None:
+        place = {"era": 0, "report_position": "0", "feed_position": None}
+        shards = [{"shard": shard, "reachable": reachable, **place} for shard, reachable in enumerate(self.reachable)]
+        peer.send({"type": "heartbeat", "shards": shards, "clock_ns": str(time.monotonic_ns() - self.stale_ns)})
+
+    async def _beat(self) -> None:
+        while True:
+            await asyncio.sleep(0.1)
+            for peer in self._peers:
+                if peer.accepted and not self.frozen:
+                    self._heartbeat(peer)
+
+    async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        peer = Peer(writer)
+        self._peers.append(peer)
+        with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
+            while data := await reader.read(1 << 16):
+                if self.frozen:
+                    continue
+                peer.protocol.receive_data(data)
+                for event in peer.protocol.events():
+                    if isinstance(event, Request):
+                        writer.write(peer.protocol.send(AcceptConnection()))
+                    elif isinstance(event, TextMessage):
+                        self._on_request(peer, json.loads(event.data))
+
+    def _on_request(self, peer: Peer, request: Json) -> None:
+        if request["type"] == "logon":
+            peer.is_probe = not request["session"]
+            self.on_logon(peer)
+        elif request["type"] == "instruments":
+            peer.send({**request, "instruments": LISTING, "missing_shards": self.missing_shards})
+        elif request["type"] != "ping":
+            self.requests.append(request)

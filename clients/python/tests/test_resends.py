@@ -1,0 +1,79 @@
+"""Nothing is sent again behind a later request about its order."""
+
+import asyncio
+import unittest
+from collections.abc import Coroutine
+from typing import Any
+
+from halyard import Ack, Client, Rejected, Unanswered
+
+from .scripted import Peer, ScriptedGateway, until
+
+
+class ResendTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        self.gateway = await self.enterAsyncContext(ScriptedGateway("north"))
+        self.client = await self.enterAsyncContext(Client([self.gateway.url], "key", 1, patience_s=4, silence_s=9))
+
+    async def send(self, *calls: Coroutine[Any, Any, object]) -> asyncio.Future[list[Any]]:
+        count = len(self.gateway.requests) + len(calls)
+        ends = asyncio.gather(*calls, return_exceptions=True)
+        await until(lambda: len(self.gateway.requests) == count)
+        return ends
+
+    async def break_and_ack(self, last_resend: str) -> list[str]:
+        self.gateway.requests.clear()
+        self.gateway.drop()
+        await until(lambda: last_resend in self.gateway.ids())
+        await asyncio.sleep(0.1)
+        for client_id in self.gateway.ids():
+            self.gateway.ack(client_id)
+        return self.gateway.ids()
+
+    def new(self, client_id: str, account: int = 1) -> Coroutine[Any, Any, Ack]:
+        return self.client.new(account, "X", "buy", 1, 1, client_id=client_id)
+
+    def replace(self, ref_id: str, client_id: str) -> Coroutine[Any, Any, Ack]:
+        return self.client.replace(1, "X", ref_id, 1, 1, client_id=client_id)
+
+    async def test_only_the_last_of_a_chain_goes_again_and_reports_settle_the_rest(self) -> None:
+        ends = await self.send(self.new("a"), self.replace("a", "a1"), self.replace("a1", "a2"))
+
+        def replay(peer: Peer) -> None:
+            self.gateway.accept(peer)
+            self.gateway.ack("a")
+
+        self.gateway.on_logon = replay
+
+        self.assertEqual(await self.break_and_ack("a2"), ["a2"])
+        self.assertEqual([type(end) for end in await ends], [Ack, Unanswered, Ack])
+
+    async def test_other_orders_go_again_in_their_order(self) -> None:
+        ids = [f"o{n}" for n in range(20)]
+        ends = await self.send(*map(self.new, ids))
+
+        self.assertEqual(await self.break_and_ack(ids[-1]), ids)
+        self.assertEqual([end.client_id for end in await ends], ids)
+
+    async def test_ids_from_an_earlier_program_may_name_one_order(self) -> None:
+        ends = await self.send(self.replace("old", "first"), self.replace("older", "second"))
+
+        self.assertEqual(await self.break_and_ack("second"), ["second"])
+        self.assertEqual([type(end) for end in await ends], [Unanswered, Ack])
+
+    async def test_a_mass_cancel_and_the_orders_that_it_covers_do_not_pass_each_other(self) -> None:
+        pull = self.client.mass_cancel("account", account=1, client_id="pull")
+        ends = await self.send(self.new("before"), pull, self.new("after"))
+
+        self.assertEqual(await self.break_and_ack("after"), ["after"])
+        self.assertEqual([type(end) for end in await ends], [Unanswered, Unanswered, Ack])
+
+    async def test_a_new_order_is_rejected_while_its_mass_cancel_awaits_a_resend(self) -> None:
+        ends = await self.send(self.client.mass_cancel("firm"))
+        self.gateway.send({**self.gateway.requests[0], "type": "reject", "cause": "overload"})
+        await until(lambda: len(self.gateway.requests) == 2)
+
+        with self.assertRaises(Rejected):
+            await self.new("a")
+        self.gateway.send({**self.gateway.requests[1], "type": "mass_cancelled", "cancelled": 3})
+        self.assertEqual(await ends, [3])

@@ -1,0 +1,145 @@
+"""When the client moves, when it stops, and when it does neither."""
+
+import asyncio
+import json
+import time
+import unittest
+from typing import Any
+from unittest import mock
+
+from halyard import Client, Invalid, Refused, Rejected, Snapshot, Update, messages
+from halyard.streams import Feed
+
+from .scripted import Peer, ScriptedGateway, until
+
+SUPERSEDED = {"type": "close", "cause": "superseded", "reason": "the session has logged on again"}
+BAD_KEY = {"type": "close", "cause": "bad_key", "reason": "no firm has this key"}
+
+
+class SessionTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        asyncio.get_running_loop().set_debug(False)
+        sites = ("north", "north", "north", "south", "west")
+        self.gateways = [await self.enterAsyncContext(ScriptedGateway(site)) for site in sites]
+        self.north, self.south, self.west = self.gateways[0], self.gateways[3], self.gateways[4]
+        self.urls = [gateway.url for gateway in self.gateways]
+
+    async def connect(self, urls: list[str] | None = None, **options: Any) -> Client:
+        return await self.enterAsyncContext(Client(urls or self.urls, "key", 1, **options))
+
+    async def test_a_missed_fill_is_heard_only_once_the_program_has_its_client(self) -> None:
+        def replay(peer: Peer) -> None:
+            self.north.accept(peer)
+            self.north.report("fill", maker=True)
+
+        self.north.on_logon = replay
+        saved: list[str] = []
+        async with Client(self.urls, "key", 1, on_report=lambda fill: saved.append(client.cursors())) as client:
+            await until(lambda: saved)
+
+        self.assertEqual([json.loads(text)["cursors"][0]["report_number"] for text in saved], [1])
+
+    async def test_the_gateways_of_a_silent_site_are_not_waited_for_in_turn(self) -> None:
+        await self.connect()
+        for gateway in self.gateways[:3]:
+            gateway.frozen = True
+
+        await until(lambda: self.south.sessions, 2.4)
+
+    async def test_it_leaves_a_gateway_that_is_cut_off_from_one_shard(self) -> None:
+        await self.connect(cancel_on_disconnect_ms=1000)
+        for gateway in self.gateways[:4]:
+            gateway.reachable[gateway is self.south] = False
+
+        await until(lambda: self.west.sessions, 1)
+
+        self.assertEqual([len(gateway.sessions) for gateway in self.gateways], [1, 0, 0, 0, 1])
+
+    async def test_a_slow_message_is_no_silence(self) -> None:
+        client = await self.connect()
+        asked = asyncio.ensure_future(client.trades("X"))
+        await until(lambda: self.north.requests)
+        peer = self.north.sessions[0]
+        peer.muted = True
+        for byte in peer.encode({"type": "trades", "request": self.north.requests[0]["request"], "trades": []}):
+            peer.writer.write(bytes([byte]))
+            await asyncio.sleep(0.02)
+
+        self.assertEqual(await asyncio.wait_for(asked, 1), [])
+        self.assertEqual(sum(len(gateway.sessions) for gateway in self.gateways), 1)
+
+    async def test_its_own_late_logon_does_not_stop_it_but_a_rival_does(self) -> None:
+        client = await self.connect([self.north.url])
+        held: list[Peer] = []
+        self.north.on_logon = lambda peer: self.north.accept(peer) if held else held.append(peer)
+        self.north.drop()
+        await until(lambda: len(self.north.sessions) == 2)
+        self.north.send(SUPERSEDED)
+        self.north.accept(held[0])
+        await until(lambda: len(self.north.sessions) == 4)
+
+        self.north.send(SUPERSEDED)
+
+        with self.assertRaisesRegex(Refused, "logged on again"):
+            await asyncio.wait_for(client.wait_until_stopped(), 5)
+
+    async def test_a_key_is_refused_only_if_no_gateway_takes_it(self) -> None:
+        for gateway in self.gateways[:4]:
+            gateway.on_logon = lambda peer: peer.send(BAD_KEY)
+        await self.connect()
+        self.assertTrue(self.west.sessions)
+
+        with self.assertRaisesRegex(Refused, "no firm"):
+            await self.connect(self.urls[:4])
+
+    async def test_a_symbol_is_invalid_only_if_every_shard_was_heard(self) -> None:
+        self.north.missing_shards = [{"shard": 1}]
+        client = await self.connect()
+        with self.assertRaises(Rejected) as raised:
+            await client.new(1, "Y", "buy", 1, 1, client_id="a")
+        self.assertEqual(raised.exception.client_id, "a")
+
+        self.north.missing_shards = []
+        with self.assertRaises(Invalid):
+            await client.new(1, "Y", "buy", 1, 1)
+
+    async def test_heartbeats_that_are_read_late_do_not_shorten_deadlines(self) -> None:
+        client = await self.connect()
+        self.north.stale_ns = 5_000_000_000
+        await asyncio.sleep(0.3)
+        start_ns = time.monotonic_ns()
+        order = asyncio.ensure_future(client.new(1, "X", "buy", 1, 1, client_id="a"))
+        await until(lambda: self.north.requests)
+        self.north.ack("a")
+        await order
+
+        self.assertAlmostEqual((int(self.north.requests[0]["deadline_ns"]) - start_ns) / 1e9, 1.5, delta=0.5)
+
+    async def test_a_cancel_waits_for_a_gateway_no_longer_than_a_move_takes(self) -> None:
+        client = await self.connect([self.north.url], patience_s=30)
+        self.north.frozen = True
+        await asyncio.sleep(1)
+
+        with self.assertRaises(Rejected):
+            await asyncio.wait_for(client.cancel(1, "X", "a"), 3)
+
+    async def test_a_refused_subscription_is_tried_again_and_stops_nothing(self) -> None:
+        client = await self.connect()
+        await client.subscribe(["X"], lambda message: None)
+        await until(lambda: self.north.requests)
+
+        with self.assertLogs("halyard", "WARNING"):
+            self.north.send({**self.north.requests[0], "type": "invalid", "reason": "no"})
+            await until(lambda: len(self.north.requests) == 2, 3)
+
+    def test_a_snapshot_is_decoded_part_by_part(self) -> None:
+        heard: list[Snapshot | Update] = []
+        feed = Feed([], heard.append)
+        part = {"shard": 0, "era": 0, "position": "1", "orders": [{"price": "1"}] * 100}
+        feed.on_snapshot({**part, "first": True, "last": False})
+
+        with mock.patch.object(messages.BookOrder, "__init__", return_value=None) as made:
+            feed.on_snapshot({**part, "first": False, "last": True})
+
+        self.assertEqual(made.call_count, 100)
+        self.assertEqual([len(snapshot.orders) for snapshot in heard if isinstance(snapshot, Snapshot)], [200])
