@@ -23,6 +23,20 @@ Resending it can be what puts it in the market. So every attempt carries the fir
 lookup. `load` uses that to settle its doubts. A resend could also undo a later replace, so while one waits, later actions of that account and
 instrument are rejected.
 
+## One rule for resends
+
+Three patches each asked what had been *heard* of a later action, and each left a hole: an action in doubt may have been sequenced whatever is heard. So both libraries ask only
+what was *sent*. Once a later request about an order has been sent, no earlier one is sent again. A mass cancel is about every order that it covers.
+
+| option | against it |
+| --- | --- |
+| Hold a resend while a later action is in flight | That one may be queued in doubt, yet sequenced. |
+| Look the later action up first | A miss and a reject are the same answer. |
+| Hold a change until its order's last action is answered | It is a queue, and other orders' actions would pass it. |
+| Resend a mass cancel after a broken connection, ahead of all else | Its reject may have been lost with the connection, and a later order sequenced. |
+
+The cost: of several actions on one order that a lost gateway swallowed, only the last is sent again. If the first was the new order, the last finds no order.
+
 ## Proving that an order was late
 
 An ack's time is the primary's, and a submission's is the client's. The checker compares neither. If an order stands in the journal behind an

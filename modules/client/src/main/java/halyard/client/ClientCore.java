@@ -242,6 +242,7 @@ public final class ClientCore implements Duty {
         if (graceMs != 0 && connection != null) {
             var out = new CancelOnDisconnectEncoder().wrapAndApplyHeader(connection.claim(0), 0, connection.header);
             connection.commit(out.graceMs(graceMs).limit());
+            connection.flush(); // The period is running, and a replay may keep this turn from ending.
         }
     }
 

@@ -151,6 +151,10 @@ final class Connection implements LinkHandler {
         link.commit(length);
     }
 
+    void flush() {
+        link.flush();
+    }
+
     /** Whether the gateway's version of the protocol has them. */
     boolean keepsDeadlines() {
         return keepsDeadlines;

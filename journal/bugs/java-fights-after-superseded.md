@@ -1,0 +1,26 @@
+# Two Java clients of one session threw each other off for ever
+
+## Found by
+
+The model tester of the clients.
+
+## How it showed
+
+The loser went to another site, and came home again.
+
+## Cause
+
+SUPERSEDED was an ordinary close.
+
+## Fix
+
+A logon that is given up stays open for up to 20 s, until its answer shows when the gateway read it. SUPERSEDED stops the client unless such a logon can explain it.
+Counting abandoned logons instead would excuse a real rival long after any slow start.
+
+## Cost
+
+For 100 s after a logon that got no answer in 20 s, a rival is taken for that logon. The client then logs on again, and may stop the rival.
+
+## Test
+
+`GatewayChoiceTest.aRivalStopsTheClient` and `itsOwnLateLogonDoesNotStopTheClientButARivalAfterItDoes`.
