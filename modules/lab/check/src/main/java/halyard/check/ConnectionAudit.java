@@ -70,6 +70,7 @@ final class ConnectionAudit {
     private final List<ReportAudit.Cursor> cursors = new ArrayList<>();
     private final Map<Long, FeedAudit.Request> subscriptions = new HashMap<>();
     private boolean hasSubscribed;
+    private boolean awaitsStreams;
     private int session;
     private int shardCount = 1;
     private int firstAccount;
@@ -97,6 +98,7 @@ final class ConnectionAudit {
     void onAck(long reportNumber, SeenAck ack) {
         ack.session = session;
         answers.onAck(ack);
+        beginStreams();
         if (client.reports != null && client.reporting == this) {
             client.reports.onAck(shardOf(ack), reportNumber, ack);
         }
@@ -104,6 +106,7 @@ final class ConnectionAudit {
 
     void onFill(long reportNumber, SeenFill fill) {
         fill.session = session;
+        beginStreams();
         if (client.reports != null && client.reporting == this) {
             client.reports.onFill(shardOf(fill), reportNumber, fill);
         }
@@ -228,10 +231,16 @@ final class ConnectionAudit {
         shardCount = Math.max(1, accepted.shardCount());
         firstAccount = accepted.firstAccount();
         lastAccount = accepted.lastAccount();
-        if (session == 0) {
+        awaitsStreams = session != 0;
+    }
+
+    /** Not at the logon's answer: a client awaits that of a dial that it has given up, and only then closes it. */
+    private void beginStreams() {
+        if (!awaitsStreams) {
             return;
         }
-        var name = new Coverage.Session(session, accepted.firstAccount(), accepted.lastAccount(), shardCount);
+        awaitsStreams = false;
+        var name = new Coverage.Session(session, firstAccount, lastAccount, shardCount);
         if (client.reports != null && !client.reports.session.equals(name)) {
             client.reports.finish();
             client.reports = null;
@@ -244,6 +253,7 @@ final class ConnectionAudit {
     }
 
     private void onHeartbeat(HeartbeatDecoder heartbeat, long now) {
+        beginStreams();
         for (var shard : heartbeat.shards()) {
             if (client.reports != null && client.reporting == this) {
                 client.reports.onHeartbeat(shard.shard(), shard.reportPosition(), shard.reportNumber(), now);
