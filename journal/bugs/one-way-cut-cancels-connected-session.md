@@ -9,7 +9,7 @@ and cancel-on-disconnect took a connected client's orders before the client had 
 
 **Fix.** Each status says how long the replica has not heard the link, and a gateway pings three times in a takeover timeout. A link
 counts as lost 1.5 timeouts after the last status that had heard it, so about 260 ms into the cut. That time is on the gateway's waking
-clock, so its own pause doesn't count. How soon a client then moves is the libraries' part.
+clock, so its own pause doesn't count. How soon a client then moves is [the libraries' part](cut-cancels-before-java-moves.md).
 
 **Cost.** Up to 25 pings a second on each link, in place of 2, and a field in the shard protocol. Speed was not measured.
 

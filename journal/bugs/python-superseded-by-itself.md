@@ -15,11 +15,11 @@ Every `superseded` was final.
 ## Fix
 
 A logon that is given up stays open for up to 20 s, until its answer shows when the gateway read it. SUPERSEDED stops the client unless such a logon can explain it.
-Counting abandoned logons instead would excuse a real rival long after any slow start.
+Counting abandoned logons instead would excuse a real rival long after any slow start. Taking a broken connection for an answer failed in the simulator, which delivered its logon later.
 
 ## Cost
 
-For 100 s after a logon that got no answer in 20 s, a rival is taken for that logon. The client then logs on again, and may stop the rival.
+For 100 s after a logon that got no answer in 20 s, or whose connection broke, a rival is taken for that logon. The client then logs on again, and may stop the rival.
 
 ## Test
 

@@ -1,7 +1,6 @@
 """Finds a gateway that answers, and tells a refusal that is final from one that isn't."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import random
@@ -96,12 +95,11 @@ class Finder:
 
     async def _await_answer(self, socket: WebSocket) -> None:
         socket.silence_s = _LINGER_S
-        later_s = 0
-        with contextlib.suppress(OSError):
-            try:
-                await socket.receive()
-            except TimeoutError:
-                later_s = _RETRANSMISSION_S
+        try:
+            await socket.receive()
+            later_s = 0
+        except OSError:
+            later_s = _RETRANSMISSION_S  # A connection that broke may deliver its logon all the same.
         self._strays_read_by = max(self._strays_read_by, time.monotonic() + later_s)
 
     async def _dial_again(self, gateway: Endpoint) -> WebSocket:

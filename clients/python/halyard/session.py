@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import itertools
 import json
 import math
@@ -203,11 +202,12 @@ class Session:
     async def _visit(self, gateway: Endpoint, socket: WebSocket) -> None:
         self._dialled_at = time.monotonic()
         pinging = asyncio.create_task(self._ping())
-        leave: Callable[[], None] = socket.close
+        answered = False
         try:
             socket.send(json.dumps({**self.logon, "cursors": self.reports.cursors.to_json()}))
             while True:
                 message = _parse(await socket.receive())
+                answered = True
                 if "clock_ns" in message:
                     self._read_clock(int(message["clock_ns"]))
                 if self._handed_over and self._held is not None:
@@ -216,13 +216,12 @@ class Session:
                     self._on_accepted(gateway, socket, message)
                 else:
                     self._on_message(message)
-        except TimeoutError:
-            if not self._socket:
-                leave = functools.partial(self._finder.abandon_logon, socket)
-            raise
         finally:
             pinging.cancel()
-            leave()
+            if answered:
+                socket.close()
+            else:
+                self._finder.abandon_logon(socket)
             self._on_left()
 
     async def _ping(self) -> None:

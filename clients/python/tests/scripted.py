@@ -76,7 +76,7 @@ class ScriptedGateway:
     def report(self, kind: str, **fields: object) -> None:
         self._reports += 1
         place: Json = {"shard": 0, "era": 0, "position": self._reports, "report_number": self._reports}
-        self.send({"type": kind, "account": 1, "instrument": "X", "repeat": False, **place, **fields})
+        self.send(place | {"type": kind, "account": 1, "instrument": "X", "repeat": False} | fields)
 
     def ack(self, client_id: str) -> None:
         self.report("ack", client_id=client_id, fill_count=0)
@@ -85,7 +85,7 @@ class ScriptedGateway:
         self.sessions[-1].writer.close()
 
     def _heartbeat(self, peer: Peer) -> None:
-        place = {"era": 0, "report_position": "0", "feed_position": None}
+        place: Json = {"era": 0, "report_position": "0", "feed_position": None}
         shards = [{"shard": shard, "reachable": reachable, **place} for shard, reachable in enumerate(self.reachable)]
         peer.send({"type": "heartbeat", "shards": shards, "clock_ns": str(time.monotonic_ns() - self.stale_ns)})
 

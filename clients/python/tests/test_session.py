@@ -83,6 +83,23 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(Refused, "logged on again"):
             await asyncio.wait_for(client.wait_until_stopped(), 5)
 
+    async def test_a_logon_whose_connection_broke_may_be_the_one_that_supersedes_it(self) -> None:
+        await self.connect([self.north.url])
+        broken: list[Peer] = []
+
+        def break_the_first(peer: Peer) -> None:
+            broken.append(peer)
+            peer.writer.close()
+            self.north.on_logon = self.north.accept
+
+        self.north.on_logon = break_the_first
+        self.north.drop()
+        await until(lambda: len(self.north.sessions) == 2)
+        self.north.send(SUPERSEDED)
+
+        await until(lambda: len(self.north.sessions) == 3)
+        self.assertEqual(len(broken), 1)
+
     async def test_a_key_is_refused_only_if_no_gateway_takes_it(self) -> None:
         for gateway in self.gateways[:4]:
             gateway.on_logon = lambda peer: peer.send(BAD_KEY)

@@ -87,7 +87,7 @@ final class Connection implements LinkHandler {
     private int reach = -1;
     private boolean cutOff;
     private long heartbeatNs;
-    private boolean sentLogon;
+    private boolean logonUnanswered;
     private boolean ended;
     private boolean heard;
     private boolean suspected;
@@ -135,8 +135,9 @@ final class Connection implements LinkHandler {
         return heartbeatNs;
     }
 
-    boolean awaitsAnswerToLogon() {
-        return sentLogon && listing == null && !ended;
+    /** It has been sent, and neither accepted nor refused. */
+    boolean isLogonUnanswered() {
+        return logonUnanswered;
     }
 
     void handTo(Owner next) {
@@ -256,7 +257,7 @@ final class Connection implements LinkHandler {
                     .seen(cursor.seen());
         }
         commit(out.key(logon.key()).limit());
-        sentLogon = true;
+        logonUnanswered = true;
     }
 
     @Override
@@ -351,6 +352,7 @@ final class Connection implements LinkHandler {
     }
 
     private void onAccepted(LogonAcceptedDecoder in) {
+        logonUnanswered = false;
         readClock(in.clockNs());
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");
@@ -361,6 +363,7 @@ final class Connection implements LinkHandler {
     }
 
     private void onClose(CloseDecoder in) {
+        logonUnanswered = false;
         boolean refused = owner.isFinal(this, in.causeRaw());
         end(refused ? Disconnect.Cause.REFUSED : Disconnect.Cause.CLOSED, in.reason());
     }

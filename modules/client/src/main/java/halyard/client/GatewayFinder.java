@@ -115,11 +115,16 @@ final class GatewayFinder implements Connection.Owner {
     @Override
     public void onLogonOverdue(Connection connection, Disconnect disconnect) {
         strays.add(connection);
-        onEnded(connection, disconnect);
+        leave(connection, disconnect);
     }
 
     @Override
     public void onEnded(Connection connection, Disconnect disconnect) {
+        strays.addBroken(connection);
+        leave(connection, disconnect);
+    }
+
+    private void leave(Connection connection, Disconnect disconnect) {
         long nowNs = loop.nanoTime();
         Candidate candidate = candidateOf(connection.gateway);
         boolean wasCurrent = candidate.dial == null;

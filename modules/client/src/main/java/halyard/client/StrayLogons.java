@@ -24,12 +24,21 @@ final class StrayLogons {
     }
 
     void add(Connection dial) {
-        if (dial.awaitsAnswerToLogon()) {
+        if (dial.isLogonUnanswered()) {
             var stray = new Stray(dial);
             strays.add(stray);
             dial.handTo(stray);
         } else {
             dial.abandon();
+        }
+    }
+
+    /** A dial that broke may deliver its logon all the same. */
+    void addBroken(Connection dial) {
+        if (dial.isLogonUnanswered()) {
+            var stray = new Stray(dial);
+            strays.add(stray);
+            stray.settle();
         }
     }
 
@@ -77,12 +86,12 @@ final class StrayLogons {
 
         @Override
         public void onAccepted(Connection connection) {
-            onAnswered();
+            settle();
         }
 
         @Override
         public void onEnded(Connection connection, Disconnect disconnect) {
-            onAnswered();
+            settle();
         }
 
         void close() {
@@ -92,8 +101,8 @@ final class StrayLogons {
             }
         }
 
-        private void onAnswered() {
-            readByNs = loop.nanoTime();
+        private void settle() {
+            readByNs = loop.nanoTime() + (dial.isLogonUnanswered() ? RETRANSMISSION_NS : 0);
             close();
         }
     }
