@@ -28,7 +28,7 @@ class Submission:
         self._is_cancel = request["type"] == "cancel"
         self._retry_rejected = retry_rejected
         life_ns = int((patience_s - min(_LAST_LEG_S, patience_s / 4)) * 1e9)
-        self._deadline_ns = time.monotonic_ns() + life_ns if request["type"] in ("new", "replace") else None
+        self._deadline_ns = None if self._is_cancel else time.monotonic_ns() + life_ns
         # A later attempt might get no answer in time, and turn a clean reject into a doubt.
         self._last_retry_s = time.monotonic() + patience_s - min(_LAST_LEG_S, patience_s / 4) / 4
         self._last_reject = Setback("unreachable")

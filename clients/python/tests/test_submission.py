@@ -85,6 +85,12 @@ class SubmissionTest(unittest.IsolatedAsyncioTestCase):
         for attempt in self.gateway.actions:
             self.assertAlmostEqual((int(attempt["deadline_ns"]) - start_ns) / 1e9, 1.5, delta=0.1)
 
+    async def test_a_reduce_has_a_deadline(self) -> None:
+        self.gateway.answer = lambda: REJECT
+        with self.assertRaises(Rejected):
+            await self.client.reduce(1, "X", "a", 1)
+        self.assertIn("deadline_ns", self.gateway.actions[0])
+
     async def test_silence_ends_as_unknown_within_two_seconds(self) -> None:
         with self.assertRaises(Unanswered):
             async with asyncio.timeout(2):
