@@ -88,7 +88,7 @@ final class FilePages {
 
     private void fail(Request request) {
         storage.loop.wake(); // The caller may already have done its part of this turn.
-        request.then().onPage(request.offset(), new UnsafeBuffer(), -1);
+        request.then().onPage(request.offset(), new UnsafeBuffer(), PageCallback.UNAVAILABLE);
     }
 
     private void keepForRetry(Request request) {
@@ -147,7 +147,8 @@ final class FilePages {
             repair.report(damage.offset);
         }
         if (!overdue) {
-            request.then().onPage(offset, page, length == 0 ? -1 : length);
+            int failure = damage == null ? PageCallback.NO_BLOCK : PageCallback.UNAVAILABLE;
+            request.then().onPage(offset, page, length == 0 ? failure : length);
         } else if (length > 0) {
             keepForRetry(request);
         }

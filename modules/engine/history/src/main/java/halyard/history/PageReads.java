@@ -47,7 +47,9 @@ final class PageReads {
                 recent.add(request);
             } else {
                 storage.loop.wake(); // The caller may already have done its part of this turn.
-                request.then.onPage(offset, memoryPage, copyFromTail(offset, request.maxLength));
+                int length = copyFromTail(offset, request.maxLength);
+                int failure = mayNeedMissing(request) ? PageCallback.UNAVAILABLE : PageCallback.NO_BLOCK;
+                request.then.onPage(offset, memoryPage, length < 0 ? failure : length);
             }
         }
         recent.work(tail.start(), nowNs);

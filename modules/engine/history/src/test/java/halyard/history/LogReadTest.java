@@ -48,7 +48,7 @@ class LogReadTest {
         fill();
         replica.repairs = false;
         for (long offset : new long[] {-1, 1, market.blockOffsets.get(100) + 7, market.length - 1, market.length + 1}) {
-            assertThat(read(offset, 1000).length()).isEqualTo(-1);
+            assertThat(read(offset, 1000).length()).isEqualTo(PageCallback.NO_BLOCK);
         }
         assertThat(replica.history.damagedOffset()).isEqualTo(-1);
     }

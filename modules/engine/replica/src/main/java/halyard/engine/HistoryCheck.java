@@ -2,6 +2,7 @@ package halyard.engine;
 
 import halyard.events.EventBlock;
 import halyard.history.History;
+import halyard.history.PageCallback;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 
@@ -12,7 +13,7 @@ import org.agrona.DirectBuffer;
 final class HistoryCheck {
     private static final int MAX_WAITING = 1 << 15;
     private static final int PAGE_BYTES = 256 << 10;
-    private static final long DAMAGE_RETRY_NS = 100_000_000;
+    private static final long RETRY_NS = 100_000_000;
 
     private record Expected(long offset, int checksum) {}
 
@@ -57,9 +58,9 @@ final class HistoryCheck {
         reading = true;
         history.read(firstDoubt(), PAGE_BYTES, (offset, blocks, length) -> {
             reading = false;
-            if (length < 0 && history.damagedOffset() >= 0) {
-                notBeforeNs = nowNs + DAMAGE_RETRY_NS;
-            } else if (length < 0 || !crossOff(offset, blocks, length)) {
+            if (length == PageCallback.UNAVAILABLE) {
+                notBeforeNs = nowNs + RETRY_NS;
+            } else if (length == PageCallback.NO_BLOCK || !crossOff(offset, blocks, length)) {
                 sequencer.diverge("its history holds events that the shard doesn't have:"
                         + " wrong ones, or ones that an operator's override gave up");
             }
