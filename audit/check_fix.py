@@ -15,8 +15,8 @@ Name = tuple[int, int, str]
 
 class Due(NamedTuple):
     execution: Execution
-    session: int
-    report_number: int  # 0 for a cancelled rest
+    report_numbers: dict[int, int]  # in each session that hears it; 0 for a cancelled rest
+    copied_as: int  # the one session under which a drop copy gives it
 
 
 def _name(execution: Execution) -> Name:
@@ -30,10 +30,11 @@ class _Narrator:
         self._evidence = evidence
         self._filled: Counter[Key] = Counter()
         self._numbers = {key_of(ack): ack.report_number for _, ack in evidence.each(Ack) if not ack.repeat}
-        self._fills: dict[tuple[int, int], dict[Fill, int]] = defaultdict(dict)  # each with its session
+        self._fills: dict[tuple[int, int], dict[Fill, dict[int, int]]] = defaultdict(dict)  # with their report numbers
         for entry, fill in evidence.each(Fill):
             if not fill.repeat:
-                self._fills[fill.instrument, fill.sequence][fill] = evidence.connections[entry.connection].session
+                numbers = self._fills[fill.instrument, fill.sequence].setdefault(fill._replace(report_number=0), {})
+                numbers[evidence.connections[entry.connection].session] = fill.report_number
 
     def tell(self, action: Sequenced) -> Iterator[Due]:
         ack, session = action.ack, min(action.sessions, default=0)
@@ -42,8 +43,8 @@ class _Narrator:
             ack.ref_id or ack.client_id, "", f"{ack.instrument}-{ack.epoch}-{ack.sequence}",
             f"{ack.instrument}-{ack.order_id}",
         )
-        yield Due(self._first_report(ack, plain), session, self._numbers.get(key_of(ack), 0))
-        for fill, owner in self._fills[ack.instrument, ack.sequence].items():
+        yield Due(self._first_report(ack, plain), {session: self._numbers.get(key_of(ack), 0)}, session)
+        for fill, numbers in self._fills[ack.instrument, ack.sequence].items():
             order = fill.account, fill.instrument, fill.client_id
             self._filled[order] += fill.quantity
             yield Due(plain._replace(
@@ -51,10 +52,10 @@ class _Narrator:
                 exec_id=f"{plain.exec_id}-{'M' if fill.maker else 'T'}{fill.fill_index}",
                 order_id=f"{fill.instrument}-{fill.order_id}", leaves=fill.open_quantity,
                 filled=self._filled[order], last_price=fill.price, last_quantity=fill.quantity,
-            ), owner, fill.report_number)
+            ), numbers, self._evidence.session_of(order))
         if ack.outcome in _REST_CANCELLED:
             rest = plain._replace(exec_type="4", exec_id=f"{plain.exec_id}-C", filled=ack.filled_quantity)
-            yield Due(rest, session, 0)
+            yield Due(rest, {session: 0}, session)
 
     def _first_report(self, ack: Ack, plain: Execution) -> Execution:
         told = plain._replace(
@@ -88,8 +89,11 @@ def tells_the_same_history(evidence: Evidence) -> Violations:
         due = dues.get(name)
         if due is None or due.execution != report.execution:
             yield Promise.FIX, f"{entry} should be {due.execution if due else 'of some action'}"
-        elif (session, report.report_number) != due[1:] and (report.report_number or not report.resent):
-            yield Promise.FIX, f"{entry} should be report {due.report_number} of session {due.session}"
+        elif report.report_number or not report.resent:  # Else it is a repeat, which any session may ask for.
+            if report.report_number != due.report_numbers.get(session):
+                yield Promise.FIX, f"{entry} should have the session and number of one of {due.report_numbers}"
+        if due and report.copy_of not in (0, due.copied_as):
+            yield Promise.FIX, f"{entry} should be copied under session {due.copied_as}"
         if name in got[entry.client] and not report.resent:
             yield Promise.FIX, f"{entry} came before, and lacks PossResend"
         got[entry.client].add(name)
@@ -104,12 +108,12 @@ def _nothing_is_missing(evidence: Evidence, dues: dict[Name, Due], got: dict[str
         if report.copy_of:
             copy_starts[entry.client].setdefault(shard_of(report.execution.instrument), report.execution.position)
     for client, session in sessions.items():
-        for name, (execution, owner, _) in dues.items():
+        for name, (execution, hearers, _) in dues.items():
             if client in copy_starts:
                 start = copy_starts[client].get(shard_of(execution.instrument), 0)
                 owed = execution.position >= start and execution.exec_type != CANCEL_REJECT
             else:
-                owed = owner == session
+                owed = session in hearers
             if owed and name not in got[client]:
                 yield Promise.FIX, f"{client} never got {execution}"
 

@@ -8,7 +8,7 @@ from .evidence import Evidence, Promise, Sequenced, Violations
 from .matcher import Book, Effect
 from .record import Entry
 from .wire import (
-    Ack, FeedUpdate, Fill, Key, Kind, OpenOrders, OpenOrdersRequest, Outcome, Rows, SnapshotPart, Status, StatusReply,
+    Ack, FeedUpdate, Fill, Kind, OpenOrders, OpenOrdersRequest, Outcome, Rows, SnapshotPart, Status, StatusReply,
     StatusRequest, Submit, is_venues, key_of,
 )
 
@@ -89,11 +89,12 @@ class Replay:
                     ack.epoch, order.key[0], ack.instrument, index, order.side, maker, False, order.key[2],
                 )
                 self.fills[ack.instrument, ack.sequence, index, maker] = fill
-                for session in self.evidence.sequenced[order.key if maker else key_of(ack)].sessions:
+                replacers = set() if maker else self.evidence.sequenced[key_of(ack)].sessions
+                for session in self.evidence.sequenced[order.key].sessions | replacers:
                     self.owed[session].add(fill)
 
     def compare(self, view: View) -> Violations:
-        scope = self.evidence.scope
+        scope, session_of = self.evidence.scope, self.evidence.session_of
         books = {i: self.books[i] for i in scope.instruments if scope.shard_of(i) == view.shard}
         shown: object
         due: object
@@ -102,7 +103,7 @@ class Replay:
         elif view.request:
             shown = sorted(view.orders)
             due = sorted(
-                (o.order_id, o.price, o.open, o.filled, *o.key[:2], self._session(o.key), o.side, o.key[2])
+                (o.order_id, o.price, o.open, o.filled, *o.key[:2], session_of(o.key), o.side, o.key[2])
                 for instrument, book in books.items() if view.request.instrument in (0, instrument)
                 for o in book.resting if view.request.account in (0, o.key[0])
             )
@@ -115,9 +116,6 @@ class Replay:
             ]
         if shown != due:
             yield Promise.MATCHED, f"{view.entry} for {view.request or 'a snapshot'} shows {shown}, not {due}"
-
-    def _session(self, key: Key) -> int:
-        return min(self.evidence.sequenced[key].sessions, default=0)
 
     def _status(self, request: StatusRequest, reply: object) -> tuple[StatusReply, StatusReply]:
         assert isinstance(reply, StatusReply)

@@ -10,6 +10,7 @@ from .wire import (
 )
 
 LIMIT_S = 2.0
+_LIFE_S = 1.0  # of an action without a deadline
 EVERY_INTERFACE = ("binary", "http", "websocket", "fix")
 # Shares are judged apart, so that those of one group can't hide another's.
 _GROUPS = (("binary", "http"), ("websocket",), ("fix",))
@@ -160,9 +161,22 @@ def flood_shares(evidence: Evidence, among: Sequence[str] = EVERY_INTERFACE) -> 
     return sum(map(_was_shed, orders)), len(orders), sum(f.shed for f in floods), sum(f.offered for f in floods)
 
 
+def _may_have_expired(evidence: Evidence, reduce: Attempt) -> bool:
+    """Its second starts when the gateway last found the socket empty, so with the oldest attempt still waiting."""
+    assert reduce.answer
+    waiting_since = min(
+        other.sent.time
+        for other in evidence.every_attempt()
+        if other.sent.connection == reduce.sent.connection
+        and (other.answer is None or other.answer.time >= reduce.sent.time)
+    )
+    return reduce.answer.time - waiting_since >= _LIFE_S
+
+
 def overload_spares_the_quiet(evidence: Evidence) -> Violations:
     for attempt in filter(_was_shed, evidence.every_attempt()):
-        if attempt.action.kind in (Kind.CANCEL, Kind.REDUCE):
+        kind = attempt.action.kind
+        if kind == Kind.CANCEL or (kind == Kind.REDUCE and not _may_have_expired(evidence, attempt)):
             when = evidence.during(attempt.sent.time)
             yield Promise.CANCELS, f"{attempt.sent} ({when}) was shed, far within its session's allowance"
     for group in _GROUPS:

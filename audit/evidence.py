@@ -110,6 +110,10 @@ class Evidence:
         """What the ID stands for. The audit changes an ID's fields only once it has been acked."""
         return next((a.action for a in self.attempts.get(key, ()) if self.is_valid(a.action)), None)
 
+    def session_of(self, key: Key) -> int:
+        """The session that got an action's ack as a report, or 0 if none did."""
+        return min(self.sequenced[key].sessions, default=0) if key in self.sequenced else 0
+
     def causes(self, action: Sequenced) -> list[Attempt]:
         """The attempts that could have been the one that was sequenced."""
         return [

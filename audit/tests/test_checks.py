@@ -182,6 +182,26 @@ class CheckTest(StoryTest):
         self.shed_in_a_flood(1, Kind.REDUCE, Flood(1000, 500))
         self.assertEqual(self.broken(), {Promise.CANCELS})
 
+    def shed_after(self, seconds: float, kind: int) -> set[Promise]:
+        self.story = story()
+        self.add(5, SELL._replace(request=100, kind=kind, client_id="late", ref_id="s"), 1)
+        self.add(5 + seconds, Reject(100, 10, Cause.OVERLOAD, 3), 1)
+        return self.broken()
+
+    def test_a_reduce_expires_after_a_second_and_no_sooner(self) -> None:
+        self.assertEqual(self.shed_after(1.01, Kind.REDUCE), set())
+        self.assertEqual(self.shed_after(0.99, Kind.REDUCE), {Promise.CANCELS})
+
+    def test_a_cancel_never_expires(self) -> None:
+        self.assertEqual(self.shed_after(1.5, Kind.CANCEL), {Promise.CANCELS})
+
+    def test_a_reduce_ages_only_with_input_that_still_waits_on_its_connection(self) -> None:
+        for connection, answered_at, broken in ((1, 5.5, False), (1, 4.9, True), (2, 5.5, True)):
+            self.shed_after(0.6, Kind.REDUCE)
+            self.add(4.5, SELL._replace(request=101, client_id="ahead"), connection)
+            self.add(answered_at, Reject(101, 10, Cause.OVERLOAD, 3), connection)
+            self.assertEqual(Promise.CANCELS in self.broken(), broken, (connection, answered_at))
+
     def test_quiet_session_shed_more_than_the_flood(self) -> None:
         self.shed_in_a_flood(10, Kind.NEW, Flood(1000, 500))
         self.assertEqual(self.broken(), {Promise.FAIR})
