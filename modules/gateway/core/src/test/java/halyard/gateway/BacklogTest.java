@@ -187,7 +187,10 @@ class BacklogTest {
             sendOrders(loud, 1, 150);
             sendOrders(quiet, 1, 1);
         });
-        overload(1, () -> {}); // The last order may have come just behind the last credit.
+        venue.run(20);
+        // Only the last order may still wait, having come just behind the last credit. One turn serves it.
+        assertThat(quiet.answers).hasSizeGreaterThanOrEqualTo(299);
+        primary.release(2, 0);
         venue.run(20);
 
         assertThat(rejects(loud)).isBetween(29_000L, 30_500L);

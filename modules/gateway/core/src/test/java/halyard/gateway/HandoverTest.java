@@ -77,7 +77,10 @@ class HandoverTest {
         venue.run(5);
 
         assertThat(other.answers).containsExactly("other RESTED #1");
-        assertThat(venue.shard.in(SOUTH).attempts).endsWith("other@4", "waiting@4", "mass cancel@4");
+        assertThat(client.answers).containsExactly("waiting RESTED #2");
+        // The one without an epoch is only a lookup.
+        assertThat(venue.shard.in(SOUTH).attempts)
+                .containsExactly("mass cancel@0", "other@4", "waiting@4", "mass cancel@4");
     }
 
     @Test

@@ -89,6 +89,29 @@ class PlantedViolationTest {
     }
 
     @Test
+    void aReplacesFillThatTheOrdersSessionNeverGot() {
+        tradeByBobsReplaceOfAlicesOrder();
+        venue.retractLastReport(alice, last(FillReportDecoder.TEMPLATE_ID));
+        venue.heartbeats();
+        assertBroken("made an order of session 1 trade, which never got fill 0", Promise.ORDERED);
+    }
+
+    @Test
+    void aReplacesFillThatTheReplacerNeverGot() {
+        tradeByBobsReplaceOfAlicesOrder();
+        venue.retractLastReport(bob, venue.frames(FillReportDecoder.TEMPLATE_ID).get(0));
+        venue.heartbeats();
+        assertBroken("was not followed by the taker's report of fill 0", Promise.ORDERED);
+    }
+
+    @Test
+    void aReplacesFillThatAThirdSessionGot() {
+        ScriptedClient carol = venue.logon(3);
+        carol.fill(tradeByBobsReplaceOfAlicesOrder(), 0, false, 1);
+        assertBroken("it doesn't belong to session 2", Promise.RIGHT);
+    }
+
+    @Test
     void reorderedUpdates() {
         venue.subscribe(false);
         trade();
@@ -383,6 +406,17 @@ class PlantedViolationTest {
         venue.send(alice, order(1, "a2", Side.SELL, 100, 10));
         venue.send(bob, order(2, "b1", Side.BUY, 100, 15));
         venue.heartbeats();
+    }
+
+    private ScriptedVenue.Entry tradeByBobsReplaceOfAlicesOrder() {
+        venue.subscribe(true);
+        venue.sequence(9, order(7, "x1", Side.SELL, 100, 10));
+        venue.send(alice, order(1, "a1", Side.BUY, 90, 10));
+        Action replace = order(1, "r1", Side.BUY, 100, 10);
+        replace.kind = ActionKind.REPLACE;
+        replace.refId.setText("a1");
+        bob.attempt(replace);
+        return venue.sequence(bob.session, replace);
     }
 
     private static Action order(int account, String id, Side side, long price, long quantity) {

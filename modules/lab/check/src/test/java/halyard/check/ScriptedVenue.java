@@ -167,6 +167,12 @@ final class ScriptedVenue {
         subscribers.stream().filter(ScriptedClient::isConnected).forEach(ScriptedClient::heartbeat);
     }
 
+    /** As if that report of shard 0 had never been made, so that no number shows a gap. */
+    void retractLastReport(ScriptedClient client, Frame report) {
+        frames.remove(report);
+        reportNumbers.merge(client.session * SHARDS, -1L, Long::sum);
+    }
+
     /** The frames of one kind, in order. */
     List<Frame> frames(int template) {
         return frames.stream().filter(frame -> frame.is(template)).toList();
