@@ -101,7 +101,11 @@ class ControlCommandsTest {
 
             run("instrument limits acme --max-price 10.5").succeeds();
             run("instrument limits acme I0001 --min-price 0.01").failsWith("not a multiple of 0.05");
-            assertThat(run("instrument show I0001").succeeds()).containsPattern("open +none +none +none");
+            run("instrument limits acme I0001 I0002 --max-price 8").failsWith("lowest price can't be above");
+            run("instrument limits --all --max-quantity 5").failsWith("not a multiple of 10");
+            assertThat(run("instrument show I0001 I0002").succeeds().lines().skip(1))
+                    .hasSize(2)
+                    .allMatch(line -> line.matches(".* open +none +none +none"));
             assertThat(run("instrument show acme").succeeds())
                     .containsPattern("Acme .* 0.05 +10 +open +500 +9.00 +10.50");
 

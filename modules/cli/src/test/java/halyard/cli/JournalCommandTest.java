@@ -106,6 +106,9 @@ class JournalCommandTest {
         assertStale("is behind", "book", west, "--instrument", "I0001");
         assertThat(folder.resolve("backup")).doesNotExist();
         assertThat(journal("trades", west, "--as-is").succeeds()).hasLineCount(2);
+        Path keptAmongData = cluster.resolve("data/backup-of-west");
+        journal("backup", west, "--as-is", "--to", keptAmongData).succeeds();
+        assertThat(journal("trades", keptAmongData).succeeds()).hasLineCount(2);
         assertStale("is behind", "trades", west, "--to", "2020-01-01"); // A later primary's clock may be behind.
         Path north = cluster.resolve("data/north-engine");
         assertThat(journal("trades", north, "--venue", venueFile).succeeds()).hasLineCount(3);

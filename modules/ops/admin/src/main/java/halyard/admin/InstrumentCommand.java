@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,16 +75,20 @@ public final class InstrumentCommand {
         /** It may be asked again, with later rules. */
         abstract Setting settingFor(Instrument instrument, Rules rules);
 
+        /** Throws if the setting doesn't suit one of the instruments, before any shard obeys. */
+        void requireSuited(Supplier<List<Instrument>> instruments, VenueOperator operator) {}
+
         @Override
         final void run(Venue venue, VenueOperator operator, PrintWriter out) {
             if (all != symbols.isEmpty()) {
                 throw new ParameterException(spec.commandLine(), "give either symbols or --all");
             }
-            List<Instrument> named = beforeAnyChange(
-                    () -> symbols.stream().map(operator::instrument).toList());
-            // A value that doesn't suit an instrument should stop the command before any shard obeys.
-            var none = new Rules();
-            (all ? venue.instruments() : named).forEach(each -> settingFor(each, none));
+            List<Instrument> named = beforeAnyChange(() -> {
+                List<Instrument> found =
+                        symbols.stream().map(operator::instrument).toList();
+                requireSuited(() -> all ? operator.instruments() : found, operator);
+                return found;
+            });
             if (all) {
                 Set<Integer> changed = operator.changeAll(this::settingFor).stream()
                         .map(Setting::subject)
@@ -149,10 +154,15 @@ public final class InstrumentCommand {
         String maxPrice;
 
         @Override
-        Setting settingFor(Instrument instrument, Rules rules) {
+        void requireSuited(Supplier<List<Instrument>> instruments, VenueOperator operator) {
             if (maxQuantity == null && minPrice == null && maxPrice == null) {
                 throw new ParameterException(spec.commandLine(), "give --max-quantity, --min-price or --max-price");
             }
+            instruments.get().forEach(each -> settingFor(each, operator.rules(operator.shardOf(each.id()))));
+        }
+
+        @Override
+        Setting settingFor(Instrument instrument, Rules rules) {
             int id = instrument.id();
             Setting.Limits now = rules.limitsOf(id);
             Setting.Limits widest = Setting.Limits.widest(id);

@@ -85,7 +85,14 @@ final class ReplicaOptions {
 
     /** Whether it is a backup, and has not been put in an engine's place. */
     static boolean isStoredBackup(Replica replica) {
-        return replica.isBackup() && liveVenueFiles(replica.folder()).findAny().isEmpty();
+        return replica.isBackup() && liveVenueFiles(replica.folder()).noneMatch(file -> isAnEngines(replica, file));
+    }
+
+    private static boolean isAnEngines(Replica replica, Path liveVenueFile) {
+        var paths = new VenueFolder(liveVenueFile.toAbsolutePath().resolve("..").normalize());
+        Path folder = replica.folder().toAbsolutePath().normalize();
+        return VenueFile.read(liveVenueFile).engines().stream()
+                .anyMatch(engine -> folder.startsWith(paths.data(engine.name())));
     }
 
     Names names(Replicas replicas) {
