@@ -13,3 +13,6 @@ template numbers, which they refuse; the newer side then reads the reason from t
 **Cost.** An upgrade stops all nodes first, and the operator's tools must be of the nodes' release.
 
 **Test.** `ShardReplicaTest.aNodeOfAnotherReleaseIsRefusedByName`.
+
+**Left.** A tester found two places that refuse rightly but don't name the cause. Against engines of 0.1.0 a gateway logs only that the link closed,
+and `halyard journal` says of another release's replicas only that none has answered.

@@ -3,6 +3,7 @@ package halyard.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.admin.journal.JournalCommand;
+import halyard.journal.DivergenceMark;
 import halyard.testbed.ClusterPlan;
 import halyard.venue.VenueFile;
 import java.io.IOException;
@@ -74,6 +75,13 @@ class JournalCommandTest {
         journal("verify", folder).failsWith("holds no replica");
         assertThat(journal("verify", folder).status()).isEqualTo(1);
         assertThat(journal("trades", backup, "--from", "yesterday").status()).isEqualTo(2);
+
+        Path west = cluster.resolve("data/west-engine");
+        DivergenceMark.putIn(west.resolve("shard-0"));
+        assertThat(journal("trades", west).status()).isEqualTo(3);
+        assertThat(journal("book", west, "--instrument", "I0001").status()).isEqualTo(3);
+        assertThat(journal("trades", west, "--as-is").err()).contains("divergence alarm");
+        assertThat(journal("trades", "--dir", cluster).succeeds()).hasLineCount(2);
 
         Files.writeString(north.resolve("shard-0/checkpoint"), "not a checkpoint");
         Run damaged = journal("verify", "--dir", cluster);

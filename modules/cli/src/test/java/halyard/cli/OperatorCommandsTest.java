@@ -67,6 +67,10 @@ class OperatorCommandsTest {
 
         run("instrument halt --all", file).failsWith("1 of 2 shards failed, and the others obey");
         run("instrument cancel-only I0003 I0004", file).failsWith("1 of 2 shards failed, and the others obey");
+        run("instrument limits ELSEWHERE I0007 --max-quantity 77", file).failsWith("the instruments shown obey");
+        run("firm rate FIRM-3 77", file).failsWith("1 of 2 shards failed, and the others obey");
+        assertThat(run("instrument show I0007", venueFile()).succeeds()).containsPattern("I0007 .* 77 ");
+        assertThat(run("firm show", venueFile()).succeeds()).containsPattern("firm-3 .* 77/s,none");
         run("end-of-day", file).failsWith("run: halyard end-of-day --venue '" + file + "' --shard 1");
 
         assertThat(run("instrument show I0001 I0003", venueFile()).succeeds())

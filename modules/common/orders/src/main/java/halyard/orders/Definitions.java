@@ -97,6 +97,12 @@ public final class Definitions {
                 : 0;
     }
 
+    /** Whether a venue file has given the firm just these accounts, and they were news then. */
+    public boolean hasGiven(int firm, int first, int last) {
+        return accountsByFirm.getOrDefault(firm, List.of()).stream()
+                .anyMatch(each -> each.first() == first && each.last() == last);
+    }
+
     /** Whether the whole range is already that firm's. */
     public boolean covers(Setting.Accounts range) {
         return accountsByFirm.getOrDefault(range.firm(), List.of()).stream()

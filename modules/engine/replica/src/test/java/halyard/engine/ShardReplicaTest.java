@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import halyard.orders.Outcome;
+import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
@@ -121,6 +124,23 @@ class ShardReplicaTest {
                         ReplicaSettings.tiny()))
                 .hasMessageContaining("belongs to");
         assertThat(disks.get(0).paths()).isEqualTo(paths);
+    }
+
+    /** The first is the range of a file from before the firm got more accounts, and the second of one that took some. */
+    @ParameterizedTest
+    @CsvSource({"10, 2", "8, 1"})
+    void aMassCancelSparesLostAccountsButNotThoseThatItsGatewayHasYetToLearnOf(int lastAccount, int cancelled) {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        ShardLink link = shard.connect(shard.primary());
+        link.define(List.of(new Setting.Accounts(1, "acme", 1, 10), new Setting.Accounts(1, "acme", 1, 20)));
+        int session = SessionKey.of(1, 1);
+        List<Action> orders = List.of(order(5, "a", Side.BUY, 1, 1), order(15, "b", Side.BUY, 1, 1));
+        orders.forEach(each -> each.session = session);
+        shard.trade(orders);
+
+        MassCancel ofFirm = MassCancel.ofFirm(0, ClientId.of("m")).within(1, lastAccount);
+
+        assertThat(link.massCancel(session, ofFirm).cancelled()).isEqualTo(cancelled);
     }
 
     /** The first frames of a gateway of 0.1.0, and of a gateway and a replica of the release after it. */

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChainsTest extends VenueTest {
     private static final String TERMS = "'price':2,'quantity':5";
@@ -38,6 +40,19 @@ class ChainsTest extends VenueTest {
             for (int i = 0; i < 3; i++) {
                 assertThat(socket.response()).contains("\"open_quantity\":\"5\"");
             }
+            assertThat(socket.response()).contains("\"outcome\":\"cancelled\"");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'quantity':5,'price':'1.00001'", "'quantity':5,'price':1,'colour':'red'"})
+    void soDoesThatOfAnInvalidReplace(String terms) throws IOException {
+        int account = 150 + terms.length();
+        south.place(account, "I3", "a", "buy", "5", "1");
+        try (var socket = new RawSocket(north.address())) {
+            socket.write(RawSocket.post("/v1/orders/replace", with(action(account, "b", "a"), terms))
+                    + RawSocket.post("/v1/orders/cancel", action(account, "c", "b")));
+            assertThat(socket.response()).startsWith("HTTP/1.1 400");
             assertThat(socket.response()).contains("\"outcome\":\"cancelled\"");
         }
     }

@@ -1,9 +1,11 @@
 package halyard.web;
 
 import static halyard.web.Caller.assertHas;
+import static halyard.web.Caller.order;
 import static halyard.web.RawSocket.get;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.Firm;
@@ -71,6 +73,22 @@ class KeysTest extends VenueTest {
                         .ok(),
                 "{'cancelled':'1'}");
         assertHas(rival.get("/v1/depth?instrument=I3").ok().at("/bids/0"), "{'price':'2','quantity':'4'}");
+    }
+
+    @Test
+    @KnownBug("stale-file-narrows-mass-cancel")
+    void norOnAccountsThatItWasGivenAndThatWereTakenBack() throws IOException {
+        Caller third = venue.caller(Site.NORTH, 3);
+        edit("last_account = 399", "last_account = 450");
+        TestVenue.await(() -> third.post("/v1/orders", order(420, "I3", "lost", "sell", "5", "900"))
+                        .status()
+                == 200);
+        edit("last_account = 450", "last_account = 399");
+        TestVenue.await(() -> third.get("/v1/orders?account=420").status() == 400);
+
+        third.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'firm'}").ok();
+
+        assertThat(third.get("/v1/depth?instrument=I3").ok().get("asks")).hasSize(1);
     }
 
     private void edit(String before, String after) throws IOException {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,18 +74,21 @@ public final class InstrumentCommand {
         /** It may be asked again, with later rules. */
         abstract Setting settingFor(Instrument instrument, Rules rules);
 
-        /** Throws if the setting doesn't suit one of the instruments, before any shard obeys. */
-        void requireSuited(Supplier<List<Instrument>> instruments, VenueOperator operator) {}
+        /** Throws if the setting doesn't suit one of the instruments (null for all), before any shard obeys. */
+        void requireSuited(@Nullable List<Instrument> instruments, VenueOperator operator) {}
 
         @Override
         final void run(Venue venue, VenueOperator operator, PrintWriter out) {
             if (all != symbols.isEmpty()) {
                 throw new ParameterException(spec.commandLine(), "give either symbols or --all");
             }
+            var unknown = new ArrayList<ClusterException>();
             List<Instrument> named = beforeAnyChange(() -> {
-                List<Instrument> found =
-                        symbols.stream().map(operator::instrument).toList();
-                requireSuited(() -> all ? operator.instruments() : found, operator);
+                List<Instrument> found = operator.instruments(symbols, unknown::add);
+                if (!all && found.isEmpty()) {
+                    throw unknown.get(0);
+                }
+                requireSuited(all ? null : found, operator);
                 return found;
             });
             if (all) {
@@ -108,6 +110,10 @@ public final class InstrumentCommand {
                     }
                 }
                 show(named, operator, out);
+                if (!unknown.isEmpty()) {
+                    throw new ClusterException(unknown.get(0).getMessage()
+                            + " (the instruments shown obey; the command is safe to run again)");
+                }
             }
         }
     }
@@ -154,11 +160,11 @@ public final class InstrumentCommand {
         String maxPrice;
 
         @Override
-        void requireSuited(Supplier<List<Instrument>> instruments, VenueOperator operator) {
+        void requireSuited(@Nullable List<Instrument> instruments, VenueOperator operator) {
             if (maxQuantity == null && minPrice == null && maxPrice == null) {
                 throw new ParameterException(spec.commandLine(), "give --max-quantity, --min-price or --max-price");
             }
-            instruments.get().forEach(each -> settingFor(each, operator.rules(operator.shardOf(each.id()))));
+            operator.rehearse(instruments, this::settingFor);
         }
 
         @Override

@@ -22,10 +22,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the rules of a running venue, on all its shards at once. Failures are {@link ClusterException}s. */
 public final class VenueOperator {
@@ -54,6 +56,28 @@ public final class VenueOperator {
         return shards().stream().map(this::rules).toList();
     }
 
+    /** Of those shards that answer. Throws if none does. */
+    private Map<Integer, Rules> rulesInReach(Collection<Integer> shards) {
+        SortedMap<Integer, String> failures = ShardJobs.run(shards, this::rules);
+        if (failures.size() == shards.size()) {
+            throw new ClusterException(failures.values().iterator().next());
+        }
+        return shards.stream()
+                .filter(shard -> !failures.containsKey(shard))
+                .collect(Collectors.toMap(shard -> shard, this::rules));
+    }
+
+    /** Tries a setting for some instruments, or with null for all, on the rules of each shard in reach. */
+    void rehearse(@Nullable List<Instrument> some, BiFunction<Instrument, Rules, Setting> settingFor) {
+        List<Integer> shards = some == null
+                ? shards()
+                : some.stream().map(each -> shardOf(each.id())).distinct().toList();
+        rulesInReach(shards)
+                .forEach((shard, rules) -> (some == null ? instrumentsOf(shard, rules) : some.stream())
+                        .filter(each -> shardOf(each.id()) == shard)
+                        .forEach(each -> settingFor.apply(each, rules)));
+    }
+
     public int shardOf(int instrument) {
         return Sharding.shardOf(instrument, venue.shardCount());
     }
@@ -69,9 +93,13 @@ public final class VenueOperator {
 
     /** The venue file's, and then those that only the journal still has. */
     public List<Firm> firms() {
+        return firmsWith(allRules());
+    }
+
+    private List<Firm> firmsWith(Collection<Rules> journals) {
         var byId = new LinkedHashMap<Integer, Firm>();
         venue.firms().forEach(firm -> byId.put(firm.id(), firm));
-        for (Rules rules : allRules()) {
+        for (Rules rules : journals) {
             for (Setting.Accounts each : rules.definitions().accounts()) {
                 byId.putIfAbsent(each.firm(), new Firm(each.firm(), each.name(), each.first(), each.last(), List.of()));
             }
@@ -81,7 +109,27 @@ public final class VenueOperator {
 
     /** In any letter case. One that the file has needs no shard in reach: reading its rules holds the file against them. */
     public Instrument instrument(String symbol) {
-        return find(symbol).orElseThrow(() -> new ClusterException("no instrument is listed as " + symbol));
+        return find(symbol).orElseThrow(() -> notListed(symbol));
+    }
+
+    /** The same for several. One that only a shard out of reach may have is left out, and {@code onUnknown} hears why. */
+    List<Instrument> instruments(List<String> symbols, Consumer<ClusterException> onUnknown) {
+        var found = new ArrayList<Instrument>();
+        for (String symbol : symbols) {
+            Optional<Instrument> listed;
+            try {
+                listed = find(symbol);
+            } catch (ClusterException e) {
+                onUnknown.accept(new ClusterException(symbol + " can't be looked up: " + e.getMessage()));
+                continue;
+            }
+            found.add(listed.orElseThrow(() -> notListed(symbol)));
+        }
+        return found;
+    }
+
+    private static ClusterException notListed(String symbol) {
+        return new ClusterException("no instrument is listed as " + symbol);
     }
 
     /** Whether only the venue file has it, though its shard has been seeded. Then no gateway's file has had it yet. */
@@ -93,7 +141,8 @@ public final class VenueOperator {
     public Firm firm(String name) {
         Predicate<Firm> exact = firm -> firm.name().equals(name);
         return venue.firms().stream().filter(exact).findAny().orElseGet(() -> {
-            List<Firm> alike = firms().stream()
+            // Every shard is told of every firm.
+            List<Firm> alike = firmsWith(rulesInReach(shards()).values()).stream()
                     .filter(firm -> firm.name().equalsIgnoreCase(name))
                     .toList();
             if (alike.size() == 1) {

@@ -44,6 +44,17 @@ public record Replica(Path folder, ReplicaIdentity owner) {
         return askJournal(StoredJournal::isCopy);
     }
 
+    /** Throws {@link DamageException} if its replica has raised a divergence alarm, since its events may be wrong. */
+    public void requireNoAlarm() {
+        if (hasDiverged()) {
+            throw damage("its replica raised a divergence alarm, so its events may be wrong");
+        }
+    }
+
+    boolean hasDiverged() {
+        return askJournal(StoredJournal::hasDiverged);
+    }
+
     boolean isIncomplete() {
         return askJournal(StoredJournal::isIncomplete);
     }

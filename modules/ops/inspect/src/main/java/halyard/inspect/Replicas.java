@@ -108,8 +108,10 @@ public final class Replicas {
     public Replica best(int shard) {
         return found.stream()
                 .filter(replica -> replica.shard() == shard)
-                .max(Comparator.comparing(
-                        Replicas::reach, Comparator.comparingInt(Reach::era).thenComparingLong(Reach::historyEnd)))
+                .max(Comparator.comparing(Replica::hasDiverged, Comparator.reverseOrder())
+                        .thenComparing(
+                                Replicas::reach,
+                                Comparator.comparingInt(Reach::era).thenComparingLong(Reach::historyEnd)))
                 .orElseThrow(() -> unreadable.isEmpty()
                         ? new IllegalArgumentException(
                                 "shard " + shard + " is needed, and is not among the folders and shards given")

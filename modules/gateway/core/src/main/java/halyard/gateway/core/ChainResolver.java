@@ -62,8 +62,13 @@ public final class ChainResolver {
 
     /** For an action that needs no search, even one that is refused or shed: later ones may name its ID. */
     public void note(GatewayCore core, Session session, Action action) {
+        note(core, session.firmId(), action);
+    }
+
+    /** The same for a request that reached no session. */
+    public void note(GatewayCore core, int firm, Action action) {
         if (!action.clientId.isEmpty() && !(action.hasRef() && action.refId.isEmpty())) {
-            remember(core, session, action);
+            remember(core, firm, action);
         }
     }
 
@@ -72,7 +77,8 @@ public final class ChainResolver {
      * inside the core, if the search ends after this call.
      */
     public OrderSearch follow(GatewayCore core, Session session, Action amendment, Runnable onOver) {
-        return new OrderSearch(this, core, session, amendment, remember(core, session, amendment), onOver).start();
+        return new OrderSearch(this, core, session, amendment, remember(core, session.firmId(), amendment), onOver)
+                .start();
     }
 
     /** The same for a question about an order. It is never sent to the primary, so it must look a new's ID up too. */
@@ -112,8 +118,8 @@ public final class ChainResolver {
         return attempt != null && attempt.named == null && nowNs(core) - attempt.atNs < IN_FLIGHT_NS;
     }
 
-    private Attempted remember(GatewayCore core, Session session, Action action) {
-        Map<Name, Attempted> attempts = attemptsOf(session.firmId());
+    private Attempted remember(GatewayCore core, int firm, Action action) {
+        Map<Name, Attempted> attempts = attemptsOf(firm);
         Name name = nameOf(action, action.clientId.copy());
         var attempt = new Attempted(action.hasRef() ? action.refId.copy() : null, nowNs(core));
         attemptCount += attempts.remove(name) == null ? 1 : 0;

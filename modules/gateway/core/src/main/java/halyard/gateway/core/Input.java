@@ -39,6 +39,10 @@ final class Input {
             }
             latestNs = sinceNs;
             latestReadNs = clock.nowNs();
+        } else {
+            // The socket has not been empty since, so a close may be waiting behind what is still unread.
+            latestReadNs = clock.nowNs();
+            pendingReadNs = pendingNs == latestNs ? latestReadNs : pendingReadNs;
         }
     }
 

@@ -152,13 +152,14 @@ public final class Api {
     }
 
     private void act(Exchange exchange, ActionKind kind, Fields fields, GatewayCore core, Login login) {
-        Requests.Attempt attempt = Requests.attempt(kind, fields, core);
-        int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
-        fields.requireAllRead();
-        SharedSession session = sessions.find(core, login, number, exchange);
-        if (session != null) {
-            session.submit(exchange, attempt);
-        }
+        sessions.chains.take(kind, fields, core, login, attempt -> {
+            int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
+            fields.requireAllRead();
+            SharedSession session = sessions.find(core, login, number, exchange);
+            if (session != null) {
+                session.submit(exchange, attempt);
+            }
+        });
     }
 
     private void massCancel(Exchange exchange, Fields fields, GatewayCore core, Login login) {

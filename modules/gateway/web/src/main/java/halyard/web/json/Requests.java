@@ -33,18 +33,12 @@ public final class Requests {
 
     public static Attempt attempt(ActionKind kind, Fields fields, GatewayCore core) {
         OrderName name = orderName(fields, core);
-        var action = new Action();
-        action.kind = kind;
-        action.account = name.account;
-        action.instrument = name.instrument.id();
-        action.clientId.set(name.clientId);
+        Action action = withoutTerms(kind, name, fields);
         if (kind == ActionKind.NEW) {
             action.side = fields.choice(Field.SIDE, Side.class);
             if (fields.optional(Field.TIME_IN_FORCE) != null) {
                 action.timeInForce = fields.choice(Field.TIME_IN_FORCE, TimeInForce.class);
             }
-        } else {
-            readId(fields, Field.REF_ID, action.refId);
         }
         // A market order must be asked for by name: a price that is missing or 0 is more likely a mistake.
         if (action.hasPrice() && !(kind == ActionKind.NEW && MARKET.equalsIgnoreCase(fields.text(Field.PRICE)))) {
@@ -55,6 +49,19 @@ public final class Requests {
         }
         // A client that doesn't say may well be sending an ID again, and is then owed its first outcome.
         return new Attempt(action, name.instrument, fields.flag(Field.RESUBMISSION, true));
+    }
+
+    /** An action with only its kind, account, instrument and IDs. */
+    public static Action withoutTerms(ActionKind kind, OrderName name, Fields fields) {
+        var action = new Action();
+        action.kind = kind;
+        action.account = name.account;
+        action.instrument = name.instrument.id();
+        action.clientId.set(name.clientId);
+        if (action.hasRef()) {
+            readId(fields, Field.REF_ID, action.refId);
+        }
+        return action;
     }
 
     public static OrderName orderName(Fields fields, GatewayCore core) {

@@ -1,10 +1,18 @@
 package halyard.web.orders;
 
 import halyard.gateway.core.ChainResolver;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.web.json.BadRequest;
+import halyard.web.json.Fields;
+import halyard.web.json.Requests;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** What the {@link ChainFollower}s of a port share. It gives turns to those that have something waiting. */
 public final class Chains {
@@ -20,6 +28,22 @@ public final class Chains {
     public Chains(Executor later, long seed) {
         resolver = new ChainResolver(seed);
         this.later = later;
+    }
+
+    /**
+     * Reads an action's request and passes it on. If either finds it invalid, its IDs are still noted where they can be read, since the client may
+     * already have sent a cancel that names it.
+     */
+    public void take(ActionKind kind, Fields fields, GatewayCore core, Login login, Consumer<Requests.Attempt> then) {
+        try {
+            then.accept(Requests.attempt(kind, fields, core));
+        } catch (BadRequest e) {
+            Action named = Requests.withoutTerms(kind, Requests.orderName(fields, core), fields);
+            if (named.hasRef() && login.firm().owns(named.account)) {
+                resolver.note(core, login.firm().id(), named);
+            }
+            throw e;
+        }
     }
 
     void watch(ChainFollower follower) {

@@ -52,6 +52,7 @@ final class SocketSession implements Client {
     private final SocketConnection connection;
     private final GatewayCore core;
     private final Session session;
+    private final Login login;
     private final ChainFollower actions;
     private final LateCancels lateCancels = new LateCancels();
     /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
@@ -67,6 +68,7 @@ final class SocketSession implements Client {
         this.server = server;
         this.connection = connection;
         this.core = core;
+        this.login = login;
         session = core.open(login, logon.session(), logon.cursors(), this);
         actions = new ChainFollower(server.chains, core, login, session, this, server.shardCount, lateCancels::add);
         if (logon.graceMs() != 0) {
@@ -284,10 +286,11 @@ final class SocketSession implements Client {
     }
 
     private void submit(ActionKind kind, long request, Fields fields, long expiresNs) {
-        Requests.Attempt attempt = Requests.attempt(kind, fields, core);
-        long deadlineNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
-        fields.requireAllRead();
-        actions.submit(request, attempt, expiresNs == Expiry.SHED ? expiresNs : deadlineNs);
+        server.chains.take(kind, fields, core, login, attempt -> {
+            long deadlineNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
+            fields.requireAllRead();
+            actions.submit(request, attempt, expiresNs == Expiry.SHED ? expiresNs : deadlineNs);
+        });
     }
 
     private void subscribe(long request, Fields fields) {

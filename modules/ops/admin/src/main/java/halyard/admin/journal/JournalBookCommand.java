@@ -29,6 +29,7 @@ final class JournalBookCommand extends JournalSubcommand {
         Instrument instrument = names.instrument(symbol);
         Replica replica = replicas.best(names.shardOf(instrument));
         if (sequence == PastBook.LATEST) {
+            refuseIfDiverged(List.of(replica));
             refuseIfBehind(List.of(replica));
         }
         var book = new PastBook(replica, instrument, sequence, this::note);

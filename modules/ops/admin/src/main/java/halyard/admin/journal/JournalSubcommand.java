@@ -73,7 +73,22 @@ abstract class JournalSubcommand implements Callable<Integer> {
 
     /** Ends the command unless each replica is known to have all that was acked. */
     void requireCurrent(List<Replica> chosen) {
+        refuseIfDiverged(chosen);
         refuseFrom(Standing.UNKNOWN, chosen);
+    }
+
+    /** With {@code --as-is} there is only a remark. */
+    void refuseIfDiverged(List<Replica> chosen) {
+        for (Replica replica : chosen) {
+            try {
+                replica.requireNoAlarm();
+            } catch (DamageException e) {
+                if (!source.asIs) {
+                    throw e;
+                }
+                note(e.getMessage() + ".");
+            }
+        }
     }
 
     private void refuseFrom(Standing refused, List<Replica> chosen) {

@@ -43,6 +43,7 @@ final class JournalTraceCommand extends JournalSubcommand {
         Names names = source.names(replicas);
         Instrument instrument = names.instrument(symbol);
         Replica replica = replicas.best(names.shardOf(instrument));
+        refuseIfDiverged(List.of(replica));
         refuseIfBehind(List.of(replica));
         var trace = new OrderTrace(replica, instrument, names, this::note);
         trace.write(
