@@ -224,7 +224,7 @@ final class Admission implements MatcherView.Answers {
             refuse(attempt, ended ? RejectCause.EPOCH_ENDED : RejectCause.NO_PRIMARY);
             return true;
         }
-        if (nowNs > attempt.expiresNs || (attempt.convoy != null && attempt.convoy.isRefused)) {
+        if (nowNs >= attempt.expiresNs || (attempt.convoy != null && attempt.convoy.isRefused)) {
             refuse(attempt, RejectCause.OVERLOAD);
             return true;
         }
