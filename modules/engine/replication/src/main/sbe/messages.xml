@@ -86,6 +86,9 @@
     <field name="lifeHeard" id="72" type="int64" sinceVersion="4" description="The receiver's latest that was more than claimed."/>
     <field name="followsOnly" id="80" type="Bool" sinceVersion="4" description="It votes and confirms, but lacks older events and so can't lead."/>
     <field name="unfit" id="90" type="Bool" description="As the primary it would keep orders waiting, so it leads only if no peer can."/>
+    <field name="run" id="100" type="int32" description="The number of the last run that its folder knows of."/>
+    <field name="runHeard" id="101" type="int32" description="The highest that it has heard of the receiver."/>
+    <field name="thirdsRun" id="102" type="int32" description="The same of the third replica."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

@@ -27,6 +27,10 @@ public final class StateFile {
     private static final int CHECKSUM_AT = 124;
 
     private static final int SITES = 3;
+    /** The three sites' run numbers share 8 bytes. */
+    private static final int RUN_BITS = 21;
+
+    private static final int LAST_RUN = (1 << RUN_BITS) - 1;
 
     private static final int INCOMPLETE = 1;
     private static final int COPIED = 2;
@@ -49,6 +53,7 @@ public final class StateFile {
     private int promisedInOverride;
     private FileIdentity stamp = FileIdentity.UNKNOWN;
     private long disputedPosition;
+    private long runs;
     private boolean dirty = true;
     private boolean writing;
 
@@ -139,6 +144,19 @@ public final class StateFile {
     public void setOrderCapacity(int site, int orders) {
         dirty |= orderCapacities[site] != orders;
         orderCapacities[site] = orders;
+    }
+
+    /** The highest number that a run of a site's replica is known to have had, or 0. */
+    public int latestRun(int site) {
+        return (int) (runs >>> (site * RUN_BITS)) & LAST_RUN;
+    }
+
+    /** A number never falls, and stays at the last one that fits. */
+    public void noteRun(int site, int run) {
+        if (run > latestRun(site) && latestRun(site) < LAST_RUN) {
+            runs += (long) (Math.min(run, LAST_RUN) - latestRun(site)) << (site * RUN_BITS);
+            dirty = true;
+        }
     }
 
     /** See {@link Stamp}. */
@@ -250,6 +268,7 @@ public final class StateFile {
         for (int orders : orderCapacities) {
             slot.putInt(orders);
         }
+        slot.putLong(runs);
         slot.putInt(CHECKSUM_AT, checksum(slot));
         dirty = false;
         writing = true;
@@ -334,6 +353,7 @@ public final class StateFile {
         stamp = new FileIdentity(slot.getLong(), slot.getLong());
         disputedPosition = slot.getLong();
         Arrays.setAll(orderCapacities, site -> slot.getInt());
+        runs = slot.getLong();
         dirty = false;
     }
 

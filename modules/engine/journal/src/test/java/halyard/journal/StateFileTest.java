@@ -54,6 +54,17 @@ class StateFileTest {
     }
 
     @Test
+    void runNumbersAreKeptApartAndNeitherFallNorOverflow() {
+        state.noteRun(0, Integer.MAX_VALUE);
+        state.noteRun(1, 7);
+        state.noteRun(1, 6);
+        state.noteRun(2, 2_000_000);
+        promise(1);
+
+        assertThat(Stream.of(0, 1, 2).map(open()::latestRun)).containsExactly(2_097_151, 7, 2_000_000);
+    }
+
+    @Test
     void aChangeDuringAWriteIsNotDurableWhenThatWriteEnds() {
         state.stage();
         state.promise(3);

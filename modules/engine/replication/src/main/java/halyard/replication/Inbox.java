@@ -78,8 +78,12 @@ final class Inbox implements PeerLinks.Listener {
             self.leaderHeardNs = -Timeouts.FOREVER_NS; // A process that died closes its links.
         }
         peer.forget();
-        readers.marks.forget(peer);
+        readers.marks.forget(peer, otherThan(peer));
         readers.outbox.onLinkChanged(peer);
+    }
+
+    private Peer otherThan(Peer peer) {
+        return peers[peers[0] == peer ? 1 : 0];
     }
 
     /** The decoder would throw only when the field is used, where that stops the replica. */
@@ -96,8 +100,14 @@ final class Inbox implements PeerLinks.Listener {
     }
 
     private void onStatus(Peer peer, long nowNs) {
+        Peer other = otherThan(peer);
+        boolean wasIncomplete = journal.state().isIncomplete();
+        if (self.runs.onStatus(peer, other, self.recovering) && !wasIncomplete) {
+            loop.log("its folder is old, since " + peer.site + " knows that it has run on a later one");
+            self.life.giveUpClaim();
+        }
         boolean claimed = self.life.isClaimed();
-        if (self.life.onStatus(peer, peers[peers[0] == peer ? 1 : 0])) {
+        if (self.life.onStatus(peer, other)) {
             loop.log("goes on by its witness, which " + peer.site + " confirms");
             self.finishRecovery();
         } else if (claimed && !self.life.isClaimed()) {

@@ -25,6 +25,8 @@ final class Peer {
     long parcelNs = -Timeouts.FOREVER_NS;
     boolean heard;
     long heardNs;
+    /** See {@link Runs}. */
+    boolean isOnFormerFolder;
     /** The highest offset that it has called final, kept while it is away so that the journal waits for it. */
     long lastKnownFinal;
     /** When it last confirmed the epoch that this replica leads. */
@@ -50,6 +52,7 @@ final class Peer {
     void forget() {
         saidBytes.setMemory(0, saidBytes.capacity(), (byte) 0);
         heard = false;
+        isOnFormerFolder = false;
         parcelsTaken = 0;
     }
 
@@ -95,8 +98,8 @@ final class Peer {
         return said.voteOwedRaw() != 0;
     }
 
-    /** An empty or damaged folder, which vouches for nothing. */
+    /** An empty, damaged or old folder, which vouches for nothing. */
     boolean isIncomplete() {
-        return said.incomplete() == Bool.YES;
+        return said.incomplete() == Bool.YES || isOnFormerFolder;
     }
 }

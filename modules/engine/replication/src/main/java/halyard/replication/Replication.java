@@ -271,8 +271,9 @@ public final class Replication {
         self.waiverUsed = false;
         self.waived = missing.ordinal();
         self.leastEra = leastEra;
-        if (isPrimary()) {
-            self.standDown();
+        self.promisedBeforeWaiver = self.promised();
+        if (self.role != Role.BACKUP) {
+            self.standDown(); // Even a campaign under way is for an epoch of the old era.
         }
         loop.log("may go on without " + missing + ", by an operator's command");
         return null;

@@ -14,6 +14,7 @@ final class Standing {
     final Site site;
     final long nonce;
     final Life life;
+    final Runs runs;
     final Journal journal;
     /** A quarter of the journal's memory. Matching more than this takes longer than letting West lead. */
     final long farBehindBytes;
@@ -57,12 +58,15 @@ final class Standing {
     int leastEra;
     /** Whether the operator's word has begun an incarnation. Until then it can lapse. */
     boolean waiverUsed;
+    /** What it had promised when the operator's word came. */
+    int promisedBeforeWaiver;
 
     Standing(Site site, long nonce, Journal journal, Timeouts timeouts) {
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;
         life = new Life(journal.witness(), nonce);
+        runs = new Runs(site, journal.state());
         capacities = new Capacities(site, journal.state());
         disk = new DiskPace(journal, timeouts);
         farBehindBytes = (journal.memory() - Disk.BLOCK_SIZE) / 4;
@@ -83,9 +87,10 @@ final class Standing {
         }
     }
 
+    /** An emptied replica also hears of earlier overrides, which must not pass for the one that it was told to make. */
     void enterIncarnation(int forcedEpoch) {
         journal.state().setIncarnation(forcedEpoch);
-        waiverUsed = true;
+        waiverUsed |= forcedEpoch > promisedBeforeWaiver && forcedEpoch <= promised();
     }
 
     /** Whether an operator's override has taken effect, and this replica has yet to recover from it. */
@@ -108,6 +113,9 @@ final class Standing {
     }
 
     void finishRecovery() {
+        if (recovering) {
+            runs.begin();
+        }
         recovering = false;
         life.onRecovered();
         waived = NO_SITE;

@@ -12,6 +12,7 @@ final class StateMarks {
     private final long[] awaitedPosition = new long[Site.COUNT];
     private final long[] awaitedDigest = new long[Site.COUNT];
     private final boolean[] differs = new boolean[Site.COUNT];
+    private final boolean[] isGone = new boolean[Site.COUNT];
     private int newest;
     private long agreedPosition;
 
@@ -43,7 +44,11 @@ final class StateMarks {
 
     /** A mark from ahead is kept until this replica gets there. */
     void onStatus(Peer peer) {
+        for (int each = 0; each < Site.COUNT; each++) {
+            differs[each] &= !isGone[each];
+        }
         int site = peer.site.ordinal();
+        isGone[site] = false;
         long position = peer.said.markPosition();
         if (position > awaitedPosition[site] && awaitedPosition[site] <= position()) {
             awaitedPosition[site] = position;
@@ -52,9 +57,11 @@ final class StateMarks {
         }
     }
 
-    void forget(Peer peer) {
+    /** With the third away, a difference is kept until either is heard: the peer may have stopped because of it. */
+    void forget(Peer peer, Peer other) {
         awaitedPosition[peer.site.ordinal()] = 0;
-        differs[peer.site.ordinal()] = false;
+        differs[peer.site.ordinal()] &= !other.heard;
+        isGone[peer.site.ordinal()] = true;
     }
 
     /** The odd one out must stop. When only two are left and they differ, neither can be trusted. */

@@ -48,6 +48,7 @@ final class StatusSender {
             finalToAnnounce = journal.knownFinal();
         }
         self.life.describe(triggers, peer);
+        self.runs.describe(triggers, peer);
         return triggers.role(shownRole)
                 .recovering(flag(self.recovering))
                 .incomplete(flag(journal.state().isIncomplete()))

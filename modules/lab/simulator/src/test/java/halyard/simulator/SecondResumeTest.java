@@ -65,6 +65,16 @@ final class SecondResumeTest extends Scenario {
         assertThat(client.core().reportPosition(0)).isEqualTo(west.replica().position());
     }
 
+    @Test
+    void anEarlierOverrideThatIsFirstHeardOfAfterTheCommandDoesNotPassForIt() {
+        FakeDisk backup = backUpWest();
+        cut(north, west);
+
+        restore(backup, 3);
+
+        assertThat(Era.of(north.replica().epoch())).isEqualTo(3);
+    }
+
     private FakeDisk backUpWest() {
         world.runFor(300 * MS);
         return west.disk.copy();
@@ -79,6 +89,7 @@ final class SecondResumeTest extends Scenario {
         world.runFor(2 * SECOND);
         assertThat(Operator.resume(venue, north, Site.SOUTH, leastEra)).isEmpty();
         assertThat(Operator.resume(venue, west, Site.SOUTH, leastEra)).isEmpty();
+        network.heal();
         runUntil("the resume", 3 * SECOND, () -> north.isServing() && west.isServing());
         venue.gateways.forEach(SimulatedGateway::startIfDown);
         world.runFor(SECOND);
