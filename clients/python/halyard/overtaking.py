@@ -33,6 +33,10 @@ class Place:
     was_sent: bool = False
 
 
+def _key_of(request: Json, id_field: str) -> _Topic:
+    return str(request["account"]), request["instrument"].upper(), request[id_field]
+
+
 class Overtaking:
     def __init__(self, session: int) -> None:
         self._session = session
@@ -42,6 +46,8 @@ class Overtaking:
         self._guarded: Counter[_Topic] = Counter()
         # The first known ID of each ID's chain, and whether that is a new's.
         self._chains: OrderedDict[_Topic, tuple[str, bool]] = OrderedDict()
+        # The same first ID, for each amendment that the venue may never have heard of.
+        self._unheard: OrderedDict[_Topic, str] = OrderedDict()
 
     @contextmanager
     def place_for(self, request: Json) -> Iterator[Place]:
@@ -78,6 +84,18 @@ class Overtaking:
             if self._latest_sent.setdefault(topic, place).serial < place.serial:
                 self._latest_sent[topic] = place
                 self._latest_sent.move_to_end(topic)
+
+    def on_setback(self, request: Json) -> None:
+        key = _key_of(request, "client_id")
+        if "ref_id" in request and (chain := self._chains.get(key)):
+            self._unheard[key] = chain[0]
+            if len(self._unheard) > _REMEMBERED_IDS:
+                self._unheard.popitem(last=False)
+
+    def ref_fields(self, request: Json) -> Json:
+        """What must replace the request's ref_id, if only a gateway that the client has left may know that."""
+        first_id = self._unheard.get(_key_of(request, "ref_id")) if "ref_id" in request else None
+        return {} if first_id is None else {"ref_id": first_id}
 
     def _relations(self, request: Json) -> tuple[list[_Topic], list[_Topic], _Topic | None]:
         kind = request["type"]

@@ -45,6 +45,7 @@ class Submission:
             outcome = await self._attempt(shard)
             if isinstance(outcome, Ack):
                 return outcome
+            overtaking.on_setback(self._request)
             if outcome.cause:
                 self._last_reject = outcome
             else:
@@ -82,8 +83,9 @@ class Submission:
         deadline = {} if self._deadline_ns is None else self._session.deadline_fields(self._deadline_ns)
         self._in_flight = True
         self._session.overtaking.on_sent(self._place)
+        request = self._request | deadline | self._session.overtaking.ref_fields(self._request)
         try:
-            outcome = await self._session.attempt(socket, self._request | deadline, self._name)
+            outcome = await self._session.attempt(socket, request, self._name)
         except Invalid as invalid:
             if self._in_doubt:
                 raise Unanswered(str(invalid), self._name[2]) from None

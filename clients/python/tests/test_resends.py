@@ -48,6 +48,14 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.break_and_ack("a2"), ["a2"])
         self.assertEqual([type(end) for end in await ends], [Ack, Unanswered, Ack])
 
+    async def test_a_resend_names_its_order_by_an_id_that_the_next_gateway_knows(self) -> None:
+        cancel = self.client.cancel(1, "X", "a2", client_id="c")
+        ends = await self.send(self.replace("a", "a1"), self.replace("a1", "a2"), cancel)
+
+        self.assertEqual(await self.break_and_ack("c"), ["a2", "c"])
+        self.assertEqual([request["ref_id"] for request in self.gateway.requests], ["a", "a"])
+        await ends
+
     async def test_other_orders_go_again_in_their_order(self) -> None:
         ids = [f"o{n}" for n in range(20)]
         ends = await self.send(*map(self.new, ids))

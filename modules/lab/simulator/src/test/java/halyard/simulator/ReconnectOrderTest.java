@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that a session sent on a connection that it has left is sequenced behind the next connection's actions. */
 final class ReconnectOrderTest extends PlainScenario {
@@ -66,6 +68,27 @@ final class ReconnectOrderTest extends PlainScenario {
         next.replace("second", "order");
         next.awaitAnswer("second");
         network.heal();
+
+        assertOnlyTheSecondIsSequenced(next);
+    }
+
+    /** The handover comes just before the reduce reaches North, some 35 ms after it was sent. */
+    @ParameterizedTest
+    @ValueSource(longs = {30, 32, 34})
+    void aReduceThatAHandoverKeptForAClosedConnection(long handoverMs) {
+        PlainClient old = logOnWithOrder(Site.WEST);
+        run(200);
+        long handoverNs = world.nowNs() + handoverMs * SimulatedVenue.MS;
+        old.reduce("first", "order", 0);
+        run(5);
+        old.close();
+
+        PlainClient next = logOn(Site.SOUTH);
+        next.replace("second", "order");
+        next.awaitAnswer("second");
+        world.runFor(handoverNs - world.nowNs());
+        venue.replica(Site.NORTH, 0).replica().handOver();
+        venue.replica(Site.NORTH, 0).loop().wake();
 
         assertOnlyTheSecondIsSequenced(next);
     }

@@ -404,8 +404,10 @@ final class Router {
     private void sendWaiting(Attempt attempt) {
         ReplicaLink primary = Objects.requireNonNull(replicas.primary());
         long nowNs = context.loop().nanoTime();
-        boolean wanted = attempt.action.kind.isUrgent()
-                || (nowNs < attempt.expiresNs && attempt.owner().isOpen());
+        // A closed connection is told of no rival, so only its cancels, which undo nothing, may still go.
+        boolean wanted = attempt.action.kind == ActionKind.CANCEL
+                || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
+                        && attempt.owner().isOpen());
         backlog.remove(attempt);
         if (wanted && judge(attempt, primary) == Rivals.Verdict.GO) {
             send(attempt, primary, primary.epoch, nowNs);
