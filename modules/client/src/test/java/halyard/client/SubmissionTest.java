@@ -397,7 +397,26 @@ class SubmissionTest {
     }
 
     @Test
+    void everySubmissionThatNothingOvertakesIsAckedWhateverTheGatewaysAnswer() {
+        submitToFickleGateways(true);
+
+        assertThat(scene.answers).hasSize(20_000).allMatch(answer -> answer.matches(".* (acked|repeat)"));
+    }
+
+    @Test
     void everySubmissionEndsOnceWhateverTheGatewaysAnswer() {
+        List<ActionKind> kinds = submitToFickleGateways(false);
+
+        assertThat(scene.answers)
+                .hasSize(20_000)
+                .filteredOn(answer -> !answer.matches(".* (acked|repeat)"))
+                .as("only changes can be overtaken, since all are to one order that is not among the new ones")
+                .map(answer -> kinds.get(Integer.parseInt(answer.split(" ", -1)[0]) - 1))
+                .containsOnly(ActionKind.REDUCE, ActionKind.REPLACE);
+    }
+
+    /** Returns the kinds that it submitted, having checked that each has ended. */
+    private List<ActionKind> submitToFickleGateways(boolean ordersDiffer) {
         RandomGenerator random = scene.world.random();
         for (ScriptedGateway gateway : List.of(north, scene.south, scene.west)) {
             gateway.onAttempt = attempt -> {
@@ -418,20 +437,19 @@ class SubmissionTest {
         for (int i = 0; i < 20_000; i++) {
             ActionKind kind = ActionKind.values()[random.nextInt(4)];
             kinds.add(kind);
-            scene.submit(action(kind, 1 + random.nextInt(20), 1 + random.nextInt(3), "id" + random.nextInt(300)));
+            Action action = action(kind, 1 + random.nextInt(20), 1 + random.nextInt(3), "id" + random.nextInt(300));
+            if (ordersDiffer && action.hasRef()) {
+                action.refId.setText("order" + i);
+            }
+            scene.submit(action);
             scene.world.runFor(200_000);
         }
         scene.run(20_000);
 
-        assertThat(scene.answers)
-                .hasSize(20_000)
-                .filteredOn(answer -> !answer.matches(".* (acked|repeat)"))
-                .as("only changes can be overtaken, since all are to one order that is not among the new ones")
-                .map(answer -> kinds.get(Integer.parseInt(answer.split(" ", -1)[0]) - 1))
-                .containsOnly(ActionKind.REDUCE, ActionKind.REPLACE);
         assertThat(scene.answers.stream()
                         .map(answer -> answer.split(" ", -1)[0])
                         .distinct())
                 .hasSize(20_000);
+        return kinds;
     }
 }

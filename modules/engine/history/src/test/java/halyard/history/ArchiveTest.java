@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ArchiveTest {
     private static final int CAP = 16 << 10;
@@ -213,8 +215,9 @@ final class ArchiveTest {
         assertThat(replica.history.isArchiveHung()).isFalse();
     }
 
-    @Test
-    void archivingDoesNotWaitForTheCountersAndTheyCatchUpFromThere() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void archivingDoesNotWaitForTheCountersAndTheyCatchUpFromThere(boolean peersRepair) {
         var replica = new Replica(11, CAPPED);
         replica.trade(6000);
         replica.sync();
@@ -222,12 +225,14 @@ final class ArchiveTest {
         replica.disk.delete(MarksFile.NAME);
         replica.restart();
         replica.loop.setWorkerLatency("archive-pages", 30 * SECOND, 30 * SECOND);
-        replica.repairs = false;
+        replica.repairs = peersRepair;
 
         replica.trade(6000);
         replica.sync();
         replica.world.runFor(10 * SECOND);
-        assertThat(replica.files(MarksFile.NAME)).isEmpty();
+        if (!peersRepair) { // With their blocks, the counters need not wait for the archive.
+            assertThat(replica.files(MarksFile.NAME)).isEmpty();
+        }
         assertThat(recentBytes(replica)).isLessThan(CAP);
 
         replica.loop.setWorkerLatency(50_000, 500_000);
@@ -252,12 +257,13 @@ final class ArchiveTest {
         checkEverything(replica);
     }
 
-    @Test
-    void blocksThatCameBackDoNotFillTheFastDisk() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void blocksThatCameBackDoNotFillTheFastDisk(boolean archiveAway) {
         var replica = new Replica(8, CAPPED);
         replica.trade(30_000);
         replica.await(() -> recentBytes(replica) < 4 * CAP);
-        FakeDisk.setAway(archive(replica), true);
+        FakeDisk.setAway(archive(replica), archiveAway);
 
         replica.checkSome(2000);
 

@@ -110,13 +110,15 @@ class IdIndexTest {
         assertThat(replica.history.diskLookups()).isLessThan(2100);
     }
 
-    @Test
-    void anAnswerThatNobodyTookWaitsInMemoryForTheRetry() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 30})
+    void anAnswerThatNobodyTookWaitsInMemoryForTheRetry(int seconds) {
         var replica = new Replica(11);
         replica.trade(2000);
         List<ScopedId> old = replica.market.keys.subList(0, 60);
+        old.forEach(key -> replica.history.prefetch(key.account(), key.instrument(), key.id()));
         old.forEach(replica::tryLookUp);
-        replica.world.runFor(30 * SECOND);
+        replica.world.runFor(seconds * SECOND);
 
         assertThat(old).allMatch(key -> replica.tryLookUp(key) == replica.market.state(key));
     }
