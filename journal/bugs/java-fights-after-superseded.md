@@ -20,7 +20,7 @@ Counting abandoned logons instead would excuse a real rival long after any slow 
 ## Cost
 
 For 100 s after a logon that got no answer in 20 s, or whose connection broke, a rival is taken for that logon. The client then logs on again, and may stop the rival.
-A late logon of a program that has just ended is a rival to its successor, which can't tell the two apart. So the simulator lets 200 ms pass before it replaces a client.
+It also let [a dead program's late logon stop its successor](dead-logon-stops-successor.md).
 
 ## Test
 

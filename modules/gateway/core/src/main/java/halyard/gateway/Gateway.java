@@ -58,7 +58,7 @@ public final class Gateway implements Duty {
             nextReachNs = nowNs + REACH_PERIOD_NS;
             meters.setShardsInReach(shardsInReach(), nowNs);
         }
-        return dueNs;
+        return Math.min(dueNs, binary.tellSuperseded());
     }
 
     private int shardsInReach() {

@@ -214,6 +214,11 @@ final class RawClient implements LinkHandler {
                 new UnsubscribeEncoder().wrapAndApplyHeader(frame, 0, out).limit());
     }
 
+    void hangUp() {
+        closed = true;
+        link.close();
+    }
+
     void send(byte[] frame) {
         link.claim(frame.length).putBytes(0, frame);
         link.commit(frame.length);

@@ -105,6 +105,17 @@ class SocketTest extends VenueTest {
     }
 
     @Test
+    void aLogonOnAnOlderConnectionLeavesTheNewerAlone() {
+        var predecessor = new Stream(north.address());
+        try (Stream successor = north.session(31)) {
+            predecessor.send("{'type':'logon','key':'" + north.key() + "','session':31}");
+
+            assertClosed(predecessor, "unavailable");
+            assertHas(successor.ask("{'type':'depth','instrument':'I20'}"), "{'bids':[]}");
+        }
+    }
+
+    @Test
     void reportsResumeAtAnotherGatewayWithNoGapOrRepeat() {
         JsonNode ack;
         try (Stream stream = north.session(4)) {

@@ -127,7 +127,6 @@ final class SimulatedVenue {
     /** Replaces a client with one that reads all of its session's reports again. */
     void replayReports(int index) {
         clients.get(index).core().close();
-        world.runFor(200 * MS); // A logon of its own that is still on its way would be the next client's rival.
         var again = new SimulatedClient(
                 this, record, settingsFor(anySite(), index + 1).withCursors(firstCursors()), Retries.ALL);
         clients.set(index, again);

@@ -3,6 +3,7 @@ package halyard.gateway.binary;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.LogonOrder;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Link;
@@ -27,6 +28,8 @@ public final class BinaryServer {
     final FeedWriter feed = new FeedWriter();
     final SessionWriter sessions;
     final EarlyLogons earlyLogons;
+    final LogonOrder logonOrder = new LogonOrder();
+    final Superseded superseded = new Superseded();
     final FeedDesk feeds;
     private final Loop loop;
 
@@ -56,6 +59,11 @@ public final class BinaryServer {
         while (!strangers.isEmpty() && oldestStranger().silenceNs() > LOGON_LIMIT_NS) {
             oldestStranger().close(CloseCode.SILENT, "no Logon came within 5 seconds");
         }
+    }
+
+    /** Returns when it is next due. */
+    public long tellSuperseded() {
+        return superseded.work(loop.nanoTime());
     }
 
     void forgetStranger(Connection connection) {

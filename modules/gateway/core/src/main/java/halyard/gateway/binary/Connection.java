@@ -8,6 +8,7 @@ import halyard.gateway.core.EndCause;
 import halyard.gateway.core.Expiry;
 import halyard.gateway.core.FeedUpdate;
 import halyard.gateway.core.Login;
+import halyard.gateway.core.LogonOrder;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
@@ -44,6 +45,7 @@ final class Connection implements LinkHandler, Client {
 
     private final BinaryServer server;
     private final Link link;
+    private final LogonOrder.Ticket ticket;
     private final SocketQueue queue = new SocketQueue();
     private final @Nullable Subscriber moved;
     private RequestReader.@Nullable Logon logon;
@@ -53,6 +55,7 @@ final class Connection implements LinkHandler, Client {
     private long firstInputNs = Long.MAX_VALUE;
 
     private boolean closed;
+    private boolean superseded;
     private int readBytes;
     /** A client of version 2 gets the nearest cause that it knows, and no trading status. */
     private boolean isOfVersion2;
@@ -62,6 +65,7 @@ final class Connection implements LinkHandler, Client {
         this.moved = moved;
         this.server = server;
         this.link = link;
+        ticket = server.logonOrder.issue();
         heardNs = server.core.awakeNs();
     }
 
@@ -119,7 +123,7 @@ final class Connection implements LinkHandler, Client {
     }
 
     private void read(Link from, DirectBuffer frame, int length) {
-        if (closed || (session == null && server.earlyLogons.holds(this, from, frame, length))) {
+        if (closed || superseded || (session == null && server.earlyLogons.holds(this, from, frame, length))) {
             return;
         }
         if (session == null && moved != null && !logOn(moved.logon)) {
@@ -152,6 +156,7 @@ final class Connection implements LinkHandler, Client {
     @Override
     public void onClosed(Link from) {
         closed = true;
+        ticket.release();
         server.forgetStranger(this);
         if (session != null) {
             session.close();
@@ -279,7 +284,20 @@ final class Connection implements LinkHandler, Client {
             case REVOKED -> CloseCode.BAD_KEY;
             case OUTDATED, UNAVAILABLE -> CloseCode.UNAVAILABLE;
         };
-        close(code, reason);
+        if (code == CloseCode.SUPERSEDED) {
+            superseded = true;
+            server.superseded.add(() -> closeAsSuperseded(reason));
+        } else {
+            close(code, reason);
+        }
+    }
+
+    private void closeAsSuperseded(String reason) {
+        if (ticket.hasRival()) {
+            close(CloseCode.SUPERSEDED, reason);
+        } else {
+            close(CloseCode.UNAVAILABLE, "a connection took the session and ended; log on again with the cursors");
+        }
     }
 
     /** Returns whether a session has opened. */
@@ -294,6 +312,8 @@ final class Connection implements LinkHandler, Client {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
         } else if (server.core.isFullFor(login)) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
+        } else if (!ticket.take(login, logon.session())) {
+            close(CloseCode.UNAVAILABLE, LogonOrder.OUTRUN);
         } else {
             this.logon = logon;
             isOfVersion2 = logon.isOfVersion2();

@@ -3,6 +3,7 @@ package halyard.web.socket;
 import halyard.gateway.core.Cursor;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
+import halyard.gateway.core.LogonOrder;
 import halyard.venue.Venue;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Fields;
@@ -46,6 +47,7 @@ final class SocketConnection implements Peer.Protocol {
     final Peer peer;
 
     private final SocketServer server;
+    private final LogonOrder.Ticket ticket;
     private final ByteBuffer head = ByteBuffer.allocate(2 + Long.BYTES);
     /** What came after the logon, while the core is still being built. After one message, no more follow. */
     private final List<Early> early = new ArrayList<>();
@@ -63,6 +65,7 @@ final class SocketConnection implements Peer.Protocol {
         this.decoder = decoder;
         this.server = server;
         this.peer = peer;
+        ticket = server.logonOrder.issue();
     }
 
     void send(JsonOut message) {
@@ -128,6 +131,7 @@ final class SocketConnection implements Peer.Protocol {
 
     @Override
     public void onClosed() {
+        ticket.release();
         if (session != null) {
             session.close();
         }
@@ -201,6 +205,10 @@ final class SocketConnection implements Peer.Protocol {
         Logon logon = Objects.requireNonNull(accepted);
         Login login = peer.isOpen() && session == null ? authenticate(logon) : null;
         if (login == null) {
+            return;
+        }
+        if (!ticket.take(login, logon.session())) {
+            close(Closing.UNAVAILABLE, LogonOrder.OUTRUN);
             return;
         }
         Venue venue = server.host.venue().current();

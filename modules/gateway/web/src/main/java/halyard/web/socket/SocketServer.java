@@ -2,6 +2,7 @@ package halyard.web.socket;
 
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
+import halyard.gateway.core.LogonOrder;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
 import halyard.web.orders.Chains;
@@ -28,6 +29,7 @@ public final class SocketServer {
     final MarketData market;
     final Chains chains;
     final FeedMessages feed = new FeedMessages();
+    final LogonOrder logonOrder = new LogonOrder();
     final int shardCount;
 
     public SocketServer(Host host, OnDemandCore cores, MarketData market, Chains chains) {

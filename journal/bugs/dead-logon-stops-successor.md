@@ -1,0 +1,32 @@
+# A dead program's late logon stopped its successor
+
+## Found by
+
+The simulator, in seed 58, once [the Java client stopped for a rival](java-fights-after-superseded.md). The Python client always had it.
+
+## How it showed
+
+A client was closed and replaced. Its last logon was read after the new client's, which was told SUPERSEDED and stopped for good.
+
+## Cause
+
+The logon that a gateway read last won, however old it was, and whether or not its sender lived.
+
+## Fix
+
+A session goes to its connection that was opened last (`LogonOrder`). A logon on an older one is refused as UNAVAILABLE, so a living sender dials again and wins.
+A WebSocket's logon follows the gateway's answer to its handshake, so there the order is exact.
+A binary connection may itself arrive late, after a lost packet or through a proxy. So the connection that it supersedes is told 3 ms later, and is told UNAVAILABLE if the newer has ended by then.
+
+A wait of 200 ms in the simulator only hid the bug, and is gone. Taking the session back once would throw a living newer rival off.
+
+**Still open:** a binary connection that arrives after its successor's, and whose end comes over 3 ms after its logon or never, still stops a Java client.
+Waiting for proof of life may take a second, and the older client leaves a silent gateway after 300 ms. A full fix needs a logon that yields to a living holder, which is a change of protocol.
+
+## Cost
+
+A binary SUPERSEDED comes 3 ms later. A client that opens two connections and logs on at the older one last must dial again. No format or message changes. Speed was not measured.
+
+## Test
+
+`LateLogonTest`, with a `@KnownBug` case for what is open, `SocketTest.aLogonOnAnOlderConnectionLeavesTheNewerAlone` and `SeedsTest`.
