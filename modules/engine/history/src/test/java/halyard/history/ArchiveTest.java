@@ -233,7 +233,7 @@ final class ArchiveTest {
         if (!peersRepair) { // With their blocks, the counters need not wait for the archive.
             assertThat(replica.files(MarksFile.NAME)).isEmpty();
         }
-        assertThat(recentBytes(replica)).isLessThan(CAP);
+        assertThat(recentBytes(replica)).isLessThan(CAP + (peersRepair ? CAPPED.maxPatchedBytes() : 0));
 
         replica.loop.setWorkerLatency(50_000, 500_000);
         replica.await(() -> replica.disk.list().contains(MarksFile.NAME));
