@@ -52,6 +52,21 @@ final class MassCancelOrderTest extends PlainScenario {
         assertThat(client.heard).noneMatch(line -> line.endsWith("before"));
     }
 
+    @Test
+    void oneThatWasAnsweredBeforeIsARepeatThroughATakeover() {
+        PlainClient client = logOnWithOrder(Site.SOUTH);
+        client.cancelAll("all");
+        run(200);
+
+        venue.replica(Site.NORTH, 0).loop().pause();
+        client.cancelAll("all");
+        run(1500);
+
+        assertThat(client.heard)
+                .filteredOn(line -> line.contains("swept"))
+                .containsExactly("all swept 1", "all swept 1 before");
+    }
+
     private void buyForAWhile(PlainClient client) {
         for (int i = 0; i < 600; i++) {
             client.buy("later" + i);

@@ -30,6 +30,8 @@ final class MassCancels {
         final MassCancelCall call;
         final Action standIn = new Action();
         final long turn = holds.nextTurn();
+        /** What the stream had shown when it came. A sweep that started by then was another request's. */
+        final long cameAfter = owner.streams.position();
         /** The stream has shown its start, so where it is sent from now on no longer matters. */
         boolean started;
         /** Its session has gone on elsewhere, so it is not sent again. */
@@ -85,6 +87,7 @@ final class MassCancels {
     }
 
     private final Context context;
+    private final Shard owner;
     private final int shard;
     private final Replicas replicas;
     private final Router router;
@@ -98,6 +101,7 @@ final class MassCancels {
 
     MassCancels(Context context, Shard owner) {
         this.context = context;
+        this.owner = owner;
         shard = owner.index;
         replicas = owner.replicas;
         router = owner.router;
@@ -289,6 +293,6 @@ final class MassCancels {
         sent.remove(part.number);
         sent.remove(part.checkNumber);
         holds.remove(part);
-        part.call.onSwept(outcome, repeat);
+        part.call.onSwept(outcome, repeat || outcome.start() <= part.cameAfter);
     }
 }
