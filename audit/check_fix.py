@@ -55,7 +55,9 @@ class _Narrator:
             ), numbers, self._evidence.session_of(order))
         if ack.outcome in _REST_CANCELLED:
             rest = plain._replace(exec_type="4", exec_id=f"{plain.exec_id}-C", filled=ack.filled_quantity)
-            yield Due(rest, {session: 0}, session)
+            fills = self._fills[ack.instrument, ack.sequence]
+            takers = (taker for fill, numbers in fills.items() if not fill.maker for taker in numbers)
+            yield Due(rest, dict.fromkeys((session, *takers), 0), session)
 
     def _first_report(self, ack: Ack, plain: Execution) -> Execution:
         told = plain._replace(

@@ -26,14 +26,15 @@ _FIX_MADE = Execution(1, 3, 4, 1, 70, 7, "s", "F", "1-1-3-M0", "1-1", 6, 4, 100,
 
 
 def _broken(
-    hearers: Sequence[int] = (_OWNER, _REPLACER), fix_session: int = _COPY, over_fix: Sequence[FixReport] = ()
+    hearers: Sequence[int] = (_OWNER, _REPLACER), fix_session: int = _COPY, over_fix: Sequence[FixReport] = (),
+    outcome: int = Outcome.TRADED,
 ) -> set[Promise]:
     """Each session has the binary connection of its number, and one has a FIX connection too."""
     steps: list[tuple[int, object]] = [(0, Scope(1, (1,), 7, 8))]
     for session in (_OWNER, _REPLACER, _MAKER, _OTHER):
         steps += [(session, Connected("gateway", "north")), (session, Logon(session, ()))]
     steps += [(_MAKER, SELL), (_MAKER, SOLD), (_OWNER, _BID), (_OWNER, _RESTED)]
-    steps += [(_REPLACER, _REPLACE), (_REPLACER, _REPLACED), (_MAKER, _MADE)]
+    steps += [(_REPLACER, _REPLACE), (_REPLACER, _REPLACED._replace(outcome=outcome)), (_MAKER, _MADE)]
     steps += [(session, _TAKEN._replace(report_number=1) if session == _OTHER else _TAKEN) for session in hearers]
     steps += [(9, message) for message in (Connected("gateway", "north", "fix"), Logon(fix_session, ()), *over_fix)]
     steps.append((0, Span("ending", "", 0)))
@@ -71,6 +72,13 @@ class ReplaceTest(unittest.TestCase):
     def test_the_trade_counts_once_in_the_orders_total(self) -> None:
         reports = [FixReport(_FIX_RESTED, 1, False, 0), FixReport(_FIX_TAKEN._replace(filled=8), 2, False, 0)]
         self.assertEqual(_broken(fix_session=_OWNER, over_fix=reports), {Promise.FIX})
+
+    def test_the_orders_session_must_hear_over_fix_that_the_rest_was_cancelled(self) -> None:
+        rest = Execution(1, 3, 4, 1, 70, 8, "b", "4", "1-1-3-C", "1-2", 0, 4)
+        reports = [FixReport(told, n, False, 0) for told, n in ((_FIX_RESTED, 1), (_FIX_TAKEN, 2), (rest, 0))]
+        for count, broken in ((3, False), (2, True)):
+            found = _broken(fix_session=_OWNER, over_fix=reports[:count], outcome=Outcome.CANCELLED_SELF_TRADE)
+            self.assertEqual(Promise.FIX in found, broken, count)
 
     def test_a_drop_copy_gives_it_once_under_the_orders_session(self) -> None:
         self.assertEqual(_broken_by_copy(_OWNER), set())
