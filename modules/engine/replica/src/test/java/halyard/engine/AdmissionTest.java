@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -208,6 +209,19 @@ class AdmissionTest {
     void aPingShowsThatEvenALinksFirstOrderWasHeldUp() {
         link.ping();
         link.delayNs = 1100 * MS;
+        send(1);
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == 1);
+
+        assertThat(link.matched).isEmpty();
+    }
+
+    @Test
+    @KnownBug("first-trip-inflates-deadlines")
+    void anOrderThatOutlivesItsDeadlineIsRejectedOnALinkWhoseFirstTripWasAsSlow() {
+        link.lifeNs = 100 * MS;
+        link.delayNs = 500 * MS;
+        link.ping();
         send(1);
 
         shard.await(() -> link.matched.size() + link.rejected.size() == 1);

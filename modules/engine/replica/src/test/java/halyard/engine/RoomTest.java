@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -16,6 +17,7 @@ import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TimeInForce;
 import halyard.shardprotocol.sbe.Phase;
+import halyard.venue.Tuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -131,6 +133,27 @@ class RoomTest {
         assertThat(taken(link, 20, i -> order(OTHER, "o" + i))).isZero();
         assertThat(taken(link, 200, i -> cancel(HOG, "c" + i, "h" + i))).isEqualTo(200);
         assertThat(taken(link, 20, i -> order(OTHER, "o" + i))).isEqualTo(20);
+    }
+
+    @Test
+    @KnownBug("known-16-lowered-budget")
+    void aReplicaDoesNotReplayBooksThatItsLoweredBudgetCannotHold() {
+        ReplicaSettings usual = ReplicaSettings.of(Tuning.DEFAULT, 8 << 20, 1000);
+        var shard = new TestShard(world, disks, usual);
+        ShardLink link = shard.connect(shard.primary());
+        taken(link, 200, i -> order(HOG, "h" + i));
+        taken(link, 200, i -> cancel(HOG, "c" + i, "h" + i));
+        long drained = shard.replicas.get(Site.WEST.ordinal()).position();
+
+        shard.restart(Site.WEST, disks.get(2), usual.withMaxOpenOrders(100));
+        shard.loops.get(Site.WEST.ordinal()).onFailure(refusal -> {});
+        ShardReplica west = shard.replicas.get(Site.WEST.ordinal());
+        long startedAt = west.position();
+        world.runFor(2_000 * MS);
+
+        assertThat(west.position() - startedAt)
+                .as("entries replayed, of %d that rest 200 orders and then cancel them", drained)
+                .isLessThan(200);
     }
 
     @Test

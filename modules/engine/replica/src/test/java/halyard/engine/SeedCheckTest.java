@@ -3,7 +3,10 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
+import halyard.orders.Action;
 import halyard.orders.Setting;
+import halyard.orders.Side;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
@@ -76,5 +79,21 @@ class SeedCheckTest {
 
         primary.define(List.of(ACME.toAccounts(), mended.toListing(), new Setting.Seeded(1)));
         assertThat(primary.rules()).contains(mended.toListing());
+    }
+
+    @Test
+    @KnownBug("file-listing-inherits-delisted-book")
+    void aSymbolThatIsAddedToTheFileDoesNotGetTheOrdersOfADelistedInstrument() {
+        Action left = TestShard.order(1, "left-resting", Side.SELL, 5, 250);
+        left.instrument = 2;
+        shard.trade(List.of(left));
+        primary.define(SEED);
+        var added = new Setting.Listing(2, "SILVER", "1", "100");
+
+        primary.define(List.of(added));
+
+        assertThat(primary.rules().contains(added) ? primary.openOrders() : List.of())
+                .as("the orders that the new symbol starts with")
+                .isEmpty();
     }
 }

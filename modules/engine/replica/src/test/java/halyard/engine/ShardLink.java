@@ -75,7 +75,7 @@ final class ShardLink implements LinkHandler {
     int orderStates;
     int failedQueries;
     int lastUsedInstrument;
-    /** How long each attempt from now on seems to have been held up on its way. */
+    /** How long each attempt and ping from now on seems to have been held up on its way. */
     long delayNs;
     /** How long after they are sent its orders may be sequenced. */
     long lifeNs = Long.MAX_VALUE;
@@ -179,7 +179,7 @@ final class ShardLink implements LinkHandler {
     void ping() {
         send(frame -> new PingEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
-                .sentNs(loop.nanoTime())
+                .sentNs(loop.nanoTime() - delayNs)
                 .limit());
     }
 

@@ -54,10 +54,13 @@ class LookupsTest {
     }
 
     private Session open(String key) {
-        var deaf = (Client) Proxy.newProxyInstance(
+        return core.open(Objects.requireNonNull(core.authenticate(key)), 0, List.of(), deafClient());
+    }
+
+    static Client deafClient() {
+        return (Client) Proxy.newProxyInstance(
                 Client.class.getClassLoader(),
                 new Class<?>[] {Client.class},
                 (proxy, method, arguments) -> method.getReturnType() == int.class ? 0 : null);
-        return core.open(Objects.requireNonNull(core.authenticate(key)), 0, List.of(), deaf);
     }
 }

@@ -64,6 +64,21 @@ final class BackfillTest extends Scenario {
     }
 
     @Test
+    void aPowerCutInTheJumpStopsNoAckAndItJumpsAgainAtOnce() {
+        trade(north, 1500);
+        world.runFor(SECOND);
+        restartWith(south, FakeDisk::wipe);
+        runUntilLogged(south, "jumps to position");
+
+        south.losePower();
+        south.startIfDown();
+
+        assertThat(longestPauseWhileTrading(north, 450 * MS)).isLessThan(100 * MS);
+        assertThat(timesLogged("ignores its checkpoint")).isOne();
+        assertThat(timesLogged("jumps to position")).isEqualTo(2);
+    }
+
+    @Test
     void itDoesNotCountWhileOnlyOnePeerHasWhatItLacks() {
         trade(north, 100);
         isolate(west);

@@ -4,6 +4,7 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -36,6 +37,21 @@ final class LaggingStandbyTest extends Scenario {
 
         assertThat(lacking / WINDOW).isGreaterThan(8);
         assertThat(world.nowNs() - fromNs).isLessThan(3 * 70 * MS);
+    }
+
+    @Test
+    @KnownBug("known-27-standby-far-behind")
+    void acksResumeWithinTwoSecondsWhenSouthLacksMoreThanWestKeepsOfItsJournal() {
+        isolate(south);
+        longestPauseWhileTrading(north, 15 * SECOND);
+        west.loop().setSendWindow(WINDOW);
+        venue.losePower(Site.NORTH);
+        join(south, west);
+        long fromNs = world.nowNs();
+        Action order = send(west, 1).get(0);
+        world.runUntil(() -> venue.ackOf(order) != null, 60 * SECOND);
+
+        assertThat((world.nowNs() - fromNs) / MS).as("ms without an ack").isLessThanOrEqualTo(2000);
     }
 
     @Test

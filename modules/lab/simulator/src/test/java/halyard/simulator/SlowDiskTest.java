@@ -5,6 +5,8 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
+import halyard.fakeruntime.KnownBug;
+import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
@@ -96,6 +98,23 @@ final class SlowDiskTest extends Scenario {
         requireAcksFor(MS, 2 * SECOND + 30 * syncMs * MS);
 
         assertThat(timesLogged("asks for epoch")).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug("known-13-slow-syncs-stop-acks")
+    void aHandoverAmongSyncsOfASecondAddsTwoSecondsToAnAckAtMost() {
+        venue.replicas.forEach(replica -> slowSyncs(replica, SECOND));
+        send(south, 1);
+        world.runFor(100 * MS);
+        north.replica().handOver();
+        north.loop().wake();
+        world.runUntil(() -> venue.primaryOf(0).isEmpty(), 5 * SECOND);
+        long fromNs = world.nowNs();
+        Action order = send(south, 1).get(0);
+        world.runUntil(() -> venue.ackOf(order) != null, 20 * SECOND);
+
+        // Any ack may wait for two syncs: the one under way, and its own.
+        assertThat((world.nowNs() - fromNs) / MS).as("ms without an ack").isLessThanOrEqualTo(2000 + 2 * 1000);
     }
 
     @Test

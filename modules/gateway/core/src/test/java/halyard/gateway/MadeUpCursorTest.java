@@ -1,0 +1,44 @@
+package halyard.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.KnownBug;
+import halyard.gateway.core.Cursor;
+import halyard.orders.Site;
+import org.junit.jupiter.api.Test;
+
+/** A cursor that the venue never gave out must be refused, or must cost its session no report. */
+class MadeUpCursorTest {
+    private static final int REPORTS = 10;
+
+    private final TestVenue venue = new TestVenue(Site.SOUTH);
+
+    @Test
+    void aTrueCursorMissesNothing() {
+        assertRefusedOrToldAll(new Cursor(0, venue.shard.position, 0));
+    }
+
+    @Test
+    @KnownBug("known-08-made-up-cursor")
+    void aPositionThatTheShardPassesOnlyAfterTheLogonHidesNoReport() {
+        assertRefusedOrToldAll(new Cursor(0, venue.shard.position + REPORTS / 2, 0));
+    }
+
+    @Test
+    @KnownBug("known-08-made-up-cursor")
+    void aReportNumberThatTheSessionNeverReachedHidesNoReport() {
+        assertRefusedOrToldAll(new Cursor(0, venue.shard.position, 1000));
+    }
+
+    private void assertRefusedOrToldAll(Cursor cursor) {
+        RawClient client = venue.logOn(1, cursor);
+        venue.run(500);
+        venue.restElsewhere(1, "order", REPORTS);
+        venue.run(3000);
+
+        assertThat(client.answers)
+                .satisfiesAnyOf(
+                        answers -> assertThat(answers).last().isEqualTo("close BAD_CURSOR"),
+                        answers -> assertThat(answers).hasSize(REPORTS));
+    }
+}

@@ -1,0 +1,42 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.client.Cursors;
+import halyard.fakeruntime.KnownBug;
+import halyard.orders.Action;
+import halyard.orders.Site;
+import halyard.simulator.SimulatedClient.Answer;
+import org.junit.jupiter.api.Test;
+
+/** A program restarts from cursors that it saved before an order, and resubmits that order. */
+final class ReplayedReceiptTest extends Scenario {
+    @Test
+    void afterTheReplayItsReceiptIsARepeat() {
+        assertThat(resubmitAfterARestart(500 * MS).repeat()).isTrue();
+    }
+
+    @Test
+    @KnownBug("replayed-report-is-no-repeat")
+    void duringTheReplayItsReceiptIsARepeat() {
+        for (long pauseNs = 0; pauseNs < 2 * MS; pauseNs += MS / 50) {
+            assertThat(resubmitAfterARestart(pauseNs).repeat())
+                    .as("resubmitted %d ns after the start", pauseNs)
+                    .isTrue();
+        }
+    }
+
+    private Answer resubmitAfterARestart(long pauseNs) {
+        Cursors saved = clientAt(north).core().reportCursors();
+        Action order = order();
+        ack(north, order);
+        clientAt(north).leave();
+        world.runFor(200 * MS);
+
+        SimulatedClient restarted = venue.newClient(Site.NORTH, 1, saved);
+        venue.clients.set(0, restarted);
+        world.runFor(pauseNs);
+        return ack(restarted, order);
+    }
+}
