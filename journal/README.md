@@ -1,6 +1,7 @@
 # Design decisions
 
 Each page gives a problem, what was tried or only considered, and why the code is as it is. The manual is in [docs/](../docs/README.md).
+[bugs/](bugs) has a page for each bug: who found it, its cause, its fix and what that cost.
 
 | page | decision |
 | --- | --- |
@@ -15,6 +16,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [archive](archive.md) | Moving old events to slow storage, why the index is thinned and stays, and rebuilds that count before they have the history. |
 | [order-book](order-book.md) | The books' structures. |
 | [gateway](gateway.md) | Slow readers, and attempts in doubt. |
+| [fences](fences.md) | Keeping a session's order across links, connections and resent mass cancels. |
 | [fresh-queries](fresh-queries.md) | Queries that reflect every ack, with no lease and no primary. |
 | [controls](controls.md) | Mass cancels, halts and limits as journal entries. |
 | [http](http.md) | Requests and streams in JSON, over the gateway's core. |
