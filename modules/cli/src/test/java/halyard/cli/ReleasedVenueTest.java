@@ -22,9 +22,10 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Upgrades a venue that a release's own processes wrote, and whose engines were killed under load. */
 @Timeout(300)
@@ -39,9 +40,11 @@ class ReleasedVenueTest {
         run("down");
     }
 
-    @Test
-    void theFirstReleasesVenueOpensWhole() throws IOException, InterruptedException {
-        unzip(Path.of("src/test/releases/0.1.0.zip"));
+    /** The first release stored no operator's name. */
+    @ParameterizedTest
+    @CsvSource({"0.1.0, ''", "7131027, operator"})
+    void aReleasesVenueOpensWhole(String release, String operator) throws IOException, InterruptedException {
+        unzip(Path.of("src/test/releases", release + ".zip"));
         moveToFreePorts();
         List<String> expected = Files.readAllLines(folder.resolve("expected.txt"));
         assertThat(expected.stream().map(line -> line.substring(0, line.indexOf(' '))))
@@ -72,7 +75,9 @@ class ReleasedVenueTest {
                     .isEqualTo(Outcome.RESTED);
         }
         assertThat(JournalCommandTest.journal("controls", "--dir", folder).succeeds())
-                .contains("Z,,halted,I0003,", "Z,,listed,ACME,");
+                .contains(Stream.of("halted,I0003,", "listed,ACME,", "limits,I0002,")
+                        .map(row -> "Z," + operator + "," + row)
+                        .toList());
         assertThat(new VenueOperator(VenueFile.read(folder.resolve("venue.toml"))).allRules())
                 .allMatch(rules -> rules.oldBands().isEmpty());
         run("down").succeeds();
