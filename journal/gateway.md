@@ -72,8 +72,8 @@ sequence numbers happened not to line up. Even epochs could repeat, because the 
 | Store where each override began | A new stored format, which catch-up must carry too. |
 | Start each override at the next million epochs, an *era* | Chosen. Every block, ack and status already has the epoch. |
 
-A cursor of an earlier era is good exactly if the entry at its last position is still of that era or an earlier one, however many
-overrides came since. `EraSurvey` reads a page to see, and keeps each era's known range, so a crowd costs a few pages.
+A cursor of an earlier era is good if the entry at its last position is still of that era or an earlier one, however many
+overrides came since, and the next era's start doesn't [put it in doubt](bugs/resume-revives-deposed-tail.md). `EraSurvey` bisects the history for that start, and keeps each era's known range, so a crowd costs a few pages.
 
 The position alone was not enough. After a report at p the cursor is p - 1, just as after a heartbeat at p - 1, and when p is the first lost
 entry only one of the two is good. Hence `seen`.

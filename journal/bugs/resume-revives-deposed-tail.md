@@ -1,4 +1,4 @@
-# Open: after a `resume` from a deposed primary's journal, a void cursor can pass
+# After a `resume` from a deposed primary's journal, a void cursor passed
 
 ## Found by
 
@@ -14,18 +14,20 @@ A cursor names an era and a position. North's unconfirmed actions took the posit
 
 ## Fix
 
-None yet. We worked through three ways, and built none.
+When a forced election counts on an incomplete folder, its start record says how many positions before it neither replica knew to be final. The start's event repeats that number, and gateways refuse an earlier era's cursor that reaches into those positions. The actions themselves are kept. A page of fills now gives its cursor the shard's present era, so that a replay can pass through them.
+
+We rejected three other ways.
 
 - Cutting the journal where it is known to be final loses acked actions that the override could have kept.
 - Stamping that end again in the new era gives the right cursors, but the stored history may already have those events under their old epoch.
-- Refusing cursors past that point needs a new event, and refuses sound cursors after most restores.
-
-An exact fix is the epoch in every cursor, which changes all three client protocols. Until then, firms must reconcile after any `resume` with an emptied or restored folder, whether or not their cursors are refused.
+- The epoch in every cursor is exact, but changes all three client protocols.
 
 ## Cost
 
-None.
+A start record and an event of format 5. Some sound cursors are refused: after a restore, those that cover the backup's last batch. A gateway reads a few more pages of history, once for each era. The time is not measured.
+
+A [snapshot that passes for a current disk](known-01-old-copy.md) raises no doubt.
 
 ## Test
 
-`DeposedTailTest`, which is expected to fail.
+`DeposedTailTest`. Its first version let South's batches reach North late, so nothing was lost in it; it now checks that North's own end survived.

@@ -19,4 +19,6 @@ public enum EventKind {
     static final int VENUE_CANCEL_TAG = Action.FIRST_OTHER_TAG + 3;
     /** Only in an excerpt: a count of groups that were left out. */
     static final int SKIP_TAG = Action.FIRST_OTHER_TAG + 4;
+    /** An epoch's start, and then {@link EventReader#positionsInDoubt}. */
+    static final int DOUBTING_START_TAG = Action.FIRST_OTHER_TAG + 5;
 }

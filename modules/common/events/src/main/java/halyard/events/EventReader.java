@@ -39,6 +39,8 @@ public final class EventReader {
     public int owner;
     /** The number of the taker's fill among the reports of that session on this shard. */
     public long ownerReportNumber;
+    /** Of an era's start: how many positions just before it may have held other events in the history that was lost. */
+    public int positionsInDoubt;
 
     private final ByteReader in = new ByteReader();
 
@@ -139,8 +141,9 @@ public final class EventReader {
 
     private void readRare(int tag) {
         endsGroup = true;
-        if (tag == EventKind.EPOCH_START_TAG) {
+        if (tag == EventKind.EPOCH_START_TAG || tag == EventKind.DOUBTING_START_TAG) {
             in.readByte();
+            positionsInDoubt = tag == EventKind.EPOCH_START_TAG ? 0 : in.readVarInt();
             kind = EventKind.EPOCH_START;
         } else if (tag == EventKind.VENUE_CANCEL_TAG) {
             readVenueCancel();

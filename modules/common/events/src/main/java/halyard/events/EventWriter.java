@@ -41,8 +41,18 @@ public final class EventWriter {
     }
 
     public void epochStart() {
+        epochStart(0);
+    }
+
+    /** See {@link EventReader#positionsInDoubt}. */
+    public void epochStart(int positionsInDoubt) {
         makeRoom();
-        out.writeByte(EventKind.EPOCH_START_TAG);
+        if (positionsInDoubt == 0) {
+            out.writeByte(EventKind.EPOCH_START_TAG);
+        } else {
+            out.writeByte(EventKind.DOUBTING_START_TAG);
+            out.writeVarLong(positionsInDoubt);
+        }
         endGroupIfDone();
     }
 

@@ -15,6 +15,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class Batch {
     public static final int HEADER_LENGTH = 28;
+    public static final int MAX_START_RECORD_LENGTH = HEADER_LENGTH + 1 + Integer.BYTES;
 
     private static final int CHECKSUM = 0;
     private static final int PREVIOUS = 4;
@@ -22,6 +23,8 @@ public final class Batch {
     private static final int EPOCH = 12;
     private static final int TIME = 16;
     private static final int NOT_FINAL_BYTES = 24;
+    /** No action or control starts with it. */
+    private static final byte DOUBT_TAG = 0x40;
 
     private final CRC32C crc = new CRC32C();
     private final byte[] scratch;
@@ -59,7 +62,29 @@ public final class Batch {
     }
 
     public static boolean isStartRecord(DirectBuffer buffer, int batch) {
-        return length(buffer, batch) == HEADER_LENGTH;
+        return length(buffer, batch) == entriesStart(buffer, batch);
+    }
+
+    /** Where the entries start in the batch. */
+    public static int entriesStart(DirectBuffer buffer, int batch) {
+        boolean hasDoubt =
+                length(buffer, batch) == MAX_START_RECORD_LENGTH && buffer.getByte(batch + HEADER_LENGTH) == DOUBT_TAG;
+        return hasDoubt ? MAX_START_RECORD_LENGTH : HEADER_LENGTH;
+    }
+
+    /** How many positions just before a start record may have held other entries in a history that is now lost. */
+    public static int positionsInDoubt(DirectBuffer buffer, int batch) {
+        return entriesStart(buffer, batch) == HEADER_LENGTH ? 0 : buffer.getInt(batch + HEADER_LENGTH + 1);
+    }
+
+    /** One that has yet to be stamped. It fills its buffer. */
+    public static MutableDirectBuffer newStartRecord(int positionsInDoubt) {
+        var record = new UnsafeBuffer(new byte[positionsInDoubt == 0 ? HEADER_LENGTH : MAX_START_RECORD_LENGTH]);
+        if (positionsInDoubt != 0) {
+            record.putByte(HEADER_LENGTH, DOUBT_TAG);
+            record.putInt(HEADER_LENGTH + 1, positionsInDoubt);
+        }
+        return record;
     }
 
     /** How far the journal was known to be final when the batch at {@code offset} was stamped. */

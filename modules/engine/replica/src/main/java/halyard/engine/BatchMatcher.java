@@ -63,10 +63,11 @@ final class BatchMatcher {
         int length = Batch.length(buffer, batch);
         events.begin(state.position + 1, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
         if (Batch.isStartRecord(buffer, batch)) {
-            events.epochStart();
+            events.epochStart(Batch.positionsInDoubt(buffer, batch));
             state.position++;
         }
-        entries.wrap(buffer, batch + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
+        int start = Batch.entriesStart(buffer, batch);
+        entries.wrap(buffer, batch + start, length - start);
         while (entries.hasMore()) {
             if (Control.isNext(entries)) {
                 state.position++;

@@ -234,7 +234,8 @@ final class Sequencer {
             if (at < 0 || !ids.hasRoomFor(length / SHORTEST_ENTRY)) {
                 return;
             }
-            inherited.wrap(tail.buffer(), at + Batch.HEADER_LENGTH, length - Batch.HEADER_LENGTH);
+            int start = Batch.entriesStart(tail.buffer(), at);
+            inherited.wrap(tail.buffer(), at + start, length - start);
             while (inherited.hasMore()) {
                 if (Control.isNext(inherited)) {
                     note(Control.read(inherited), idsKnownUpTo);

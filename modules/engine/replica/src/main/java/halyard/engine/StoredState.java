@@ -4,12 +4,9 @@ import halyard.book.OrderFilter;
 import halyard.events.EventWriter;
 import halyard.history.EventDigest;
 import halyard.journal.Anchor;
-import halyard.journal.Batch;
-import halyard.orders.Action;
-import halyard.orders.ByteReader;
-import halyard.orders.Control;
 import halyard.orders.Definitions;
 import halyard.orders.OpenOrder;
+import halyard.replication.PositionCounter;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.util.SplittableRandom;
@@ -22,8 +19,7 @@ public final class StoredState {
 
     private final MatchedState state;
     private final BatchMatcher matcher;
-    private final ByteReader entries = new ByteReader();
-    private final Action skipped = new Action();
+    private final PositionCounter positions = new PositionCounter();
 
     private StoredState(MatchedState state, EventWriter.BlockSink sink) {
         this.state = state;
@@ -77,18 +73,9 @@ public final class StoredState {
         return state.books.rules().definitions();
     }
 
-    /** How many positions a batch takes. That is far quicker to find out than what it does. */
+    /** How many positions a batch takes. */
     public int positionsIn(DirectBuffer buffer, int batch) {
-        int count = Batch.isStartRecord(buffer, batch) ? 1 : 0;
-        entries.wrap(buffer, batch + Batch.HEADER_LENGTH, Batch.length(buffer, batch) - Batch.HEADER_LENGTH);
-        for (; entries.hasMore(); count++) {
-            if (Control.isNext(entries)) {
-                Control.read(entries);
-            } else {
-                skipped.read(entries);
-            }
-        }
-        return count;
+        return positions.inBatch(buffer, batch);
     }
 
     /** Matches the batch that follows {@link #anchor}, and gives its blocks to the sink. */

@@ -9,7 +9,7 @@ import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.Stream;
 import halyard.runtime.Loop;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +38,8 @@ final class Campaign {
     private Anchor target = Anchor.ORIGIN;
     private long lastReceived;
     private boolean asked;
+    /** Whether the election counts on a folder that may have forgotten a later epoch, and what that one acked. */
+    private boolean isLossy;
 
     /** Where its last proposal began. One that failed is not tried again from there. */
     private long proposedFrom;
@@ -209,6 +211,7 @@ final class Campaign {
             if (forced) {
                 self.enterIncarnation(self.epoch);
             }
+            isLossy = forced && hasIncompleteVoter();
             chooseJournal();
             self.role = Role.FETCHING;
             self.startRecordEnd = 0;
@@ -253,16 +256,31 @@ final class Campaign {
     private void propose(Peer voter) {
         proposedFrom = journal.end();
         journal.hold();
-        appendStartRecord();
+        appendStartRecord(0);
         self.proposedTo = voter;
         self.role = Role.PRIMARY;
         loop.log("proposes epoch " + self.epoch + " to " + voter.site);
     }
 
-    private void appendStartRecord() {
-        var record = new UnsafeBuffer(new byte[Batch.HEADER_LENGTH]);
-        journal.stampAndAppend(record, Batch.HEADER_LENGTH, self.epoch, loop.wallMicros());
+    private void appendStartRecord(int positionsInDoubt) {
+        MutableDirectBuffer record = Batch.newStartRecord(positionsInDoubt);
+        journal.stampAndAppend(record, record.capacity(), self.epoch, loop.wallMicros());
         self.startRecordEnd = journal.end();
+    }
+
+    private boolean hasIncompleteVoter() {
+        return journal.state().isIncomplete()
+                || (hasVoted(peers[0]) && peers[0].isIncomplete())
+                || (hasVoted(peers[1]) && peers[1].isIncomplete());
+    }
+
+    /** The end that is not known to be final is kept, as it may have been acked. But it may also have been replaced. */
+    private int positionsInDoubt() {
+        long votersFinal = 0;
+        for (Peer peer : peers) {
+            votersFinal = Math.max(votersFinal, hasVoted(peer) ? peer.said.knownFinal() : 0);
+        }
+        return isLossy ? new PositionCounter().inOpenTail(journal, votersFinal) : 0;
     }
 
     private boolean hasVoted(Peer peer) {
@@ -288,7 +306,7 @@ final class Campaign {
     private boolean fetch(long nowNs) {
         if (self.startRecordEnd == 0 && hasReachedTarget()) {
             intake.want(Stream.NONE, null);
-            appendStartRecord();
+            appendStartRecord(positionsInDoubt());
         }
         // The state is written ahead of the journal, so it must not say this any sooner.
         if (self.startRecordEnd > 0 && journal.synced() >= self.startRecordEnd) {
@@ -313,7 +331,7 @@ final class Campaign {
     private boolean hasReachedTarget() {
         return journal.end() == target.offset()
                 && journal.lastChecksum() == target.checksum()
-                && journal.end() + Batch.HEADER_LENGTH <= journal.appendLimit();
+                && journal.end() + Batch.MAX_START_RECORD_LENGTH <= journal.appendLimit();
     }
 
     private void giveUp(long nowNs, String why) {

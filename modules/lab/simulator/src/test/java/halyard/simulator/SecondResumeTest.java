@@ -23,8 +23,10 @@ final class SecondResumeTest extends Scenario {
     void restoreAnEarlyBackupAndThenALaterOne() {
         FakeDisk early = backUpWest();
         trade(south, 20);
-        FakeDisk later = backUpWest();
+        world.runFor(300 * MS);
         ofTheLaterBackup = clientAt(south).core().reportCursors();
+        trade(south, 1); // A backup can't show that its last batch was final.
+        FakeDisk later = backUpWest();
         venue.acceptLoss();
 
         restore(early, 1);

@@ -80,10 +80,10 @@ final class CursorCheck {
         return laterEra;
     }
 
-    /** An override cuts a history's end off, so what a client saw is intact if its last position was not made anew. */
+    /** An override changes only a history's end, so what a client saw is intact if its last position lies before that. */
     private boolean settleEarlierEra(Reader reader, Cursor cursor) {
         if (survey.isKnownToBeAfter(cursor.era(), cursor.seen())) {
-            return refuse(reader, "covers actions that were lost when an operator resumed the shard");
+            return refuse(reader, "covers actions that were lost when an operator resumed the shard, or may have been");
         }
         if (survey.isKnownToBeWithin(cursor.era(), cursor.seen())) {
             start(reader);

@@ -1,18 +1,26 @@
 package halyard.gateway.core;
 
 import halyard.events.EventBlock;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 
-/** Learns from pages of a shard's history which positions belong to which era. One page settles many cursors. */
+/** Learns from pages of a shard's history which positions belong to which era. A few pages settle many cursors. */
 final class EraSurvey {
     private final Queries queries;
     // By era, the first and last of its positions that have been read. Position 0 is before every history.
     private final TreeMap<Integer, Long> firsts = new TreeMap<>();
     private final TreeMap<Integer, Long> lasts = new TreeMap<>();
+    /** {@link EventReader#positionsInDoubt}, by the position of the start that has them. */
+    private final Map<Long, Integer> doubts = new HashMap<>();
+
+    private final EventReader event = new EventReader();
     private boolean reading;
 
     EraSurvey(Queries queries) {
@@ -21,26 +29,28 @@ final class EraSurvey {
     }
 
     /**
-     * Whether what a reader of this era saw at the position is known to be lost. An era that the history skips may have
-     * begun anywhere, so nothing of it counts.
+     * Whether what a reader of this era saw at the position is lost, or can never be shown not to be. An era that the
+     * history skips may have begun anywhere, so nothing of it counts.
      */
     boolean isKnownToBeAfter(int era, long position) {
         var next = firsts.higherEntry(era);
         if (next == null || position == 0) {
             return false;
         }
-        return next.getValue() <= position || (!lasts.containsKey(era) && next.getValue() <= lastUpTo(era) + 1);
+        return next.getValue() <= position || (knowsEndOf(era) && !isKnownToBeWithin(era, position));
     }
 
-    /** Whether the history is known to have this era, and the position to be of it or an earlier one. */
+    /** Whether the history is known to have this era, and the position to lie before any doubt about its end. */
     boolean isKnownToBeWithin(int era, long position) {
-        return position == 0 || (lasts.containsKey(era) && position <= lastUpTo(era));
+        long last = lastUpTo(era);
+        return position == 0
+                || (lasts.containsKey(era) && knowsEndOf(era) && position <= last - doubts.getOrDefault(last + 1, 0));
     }
 
     /** Reads one more page toward the answer, unless another is being read. The history reaches {@code end}. */
     void lookInto(int era, long position, long end) {
         long wanted = Math.min(position, end);
-        if (isKnown(wanted) && !lasts.containsKey(era)) {
+        if (isKnown(wanted)) {
             var next = firsts.higherEntry(era);
             wanted = next == null ? end : (lastUpTo(era) + next.getValue()) / 2;
         }
@@ -48,6 +58,11 @@ final class EraSurvey {
             reading = true;
             queries.start(new PageRead(wanted));
         }
+    }
+
+    private boolean knowsEndOf(int era) {
+        var next = firsts.higherEntry(era);
+        return next != null && next.getValue() <= lastUpTo(era) + 1;
     }
 
     private long lastUpTo(int era) {
@@ -78,6 +93,10 @@ final class EraSurvey {
                 long start = EventBlock.position(buffer, block);
                 firsts.merge(era, start, Math::min);
                 lasts.merge(era, Math.max(start, EventBlock.lastCompletePosition(buffer, block)), Math::max);
+                event.wrapBlock(buffer, block).skipOmitted();
+                if (event.next() && event.kind == EventKind.EPOCH_START) {
+                    doubts.put(start, event.positionsInDoubt);
+                }
             }
             if (isKnown(position)) {
                 finish();

@@ -8,7 +8,6 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Session;
-import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
@@ -105,7 +104,8 @@ final class FillPage extends QuietClient {
             return;
         }
         toSkip[shard] = 0;
-        cursors[shard] = new FillCursor(Era.of(event.epoch), event.position - 1, samePosition ? before.fills() + 1 : 1);
+        // Not the event's own era, whose last positions may be in doubt.
+        cursors[shard] = new FillCursor(core.era(shard), event.position - 1, samePosition ? before.fills() + 1 : 1);
         if (firm.owns(own.account)
                 && (scope.account() == 0 || scope.account() == own.account)
                 && (scope.instrument() == 0 || scope.instrument() == event.action.instrument)) {
