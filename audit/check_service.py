@@ -1,6 +1,6 @@
 """Checks how soon and how fairly clients were answered."""
 
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 
 from .evidence import Attempt, Evidence, Promise, Violations
@@ -161,26 +161,18 @@ def flood_shares(evidence: Evidence, among: Sequence[str] = EVERY_INTERFACE) -> 
     return sum(map(_was_shed, orders)), len(orders), sum(f.shed for f in floods), sum(f.offered for f in floods)
 
 
-def _waiting_since(evidence: Evidence, connections: Container[int], time: float) -> float:
-    """When the oldest attempt was sent that these connections were waiting for at that time."""
-    attempts = (a for a in evidence.every_attempt() if a.sent.connection in connections)
-    ends = ((a.sent.time, (a.answer or evidence.connections[a.sent.connection].entries[-1]).time) for a in attempts)
-    return min((sent for sent, end in ends if sent <= time <= end), default=time)
-
-
 def _may_have_expired(evidence: Evidence, reduce: Attempt) -> bool:
-    """Its second starts when the gateway last found the socket empty, which for a new connection is the listener's."""
+    """Its second starts when the gateway last found the socket empty: before a pause, or what still waits there."""
     assert reduce.answer
-    own, sent = evidence.connections[reduce.sent.connection], reduce.sent.time
-    starts = [_waiting_since(evidence, {reduce.sent.connection}, sent)]
+    connection, sent = evidence.connections[reduce.sent.connection], reduce.sent.time
+    starts = [
+        other.sent.time for other in evidence.every_attempt()
+        if other.sent.connection == reduce.sent.connection and (other.answer is None or other.answer.time >= sent)
+    ]
     starts += [
         start for subject, start, end in evidence.spans("paused")
-        if subject in (own.site, own.gateway) and start <= sent <= end
+        if subject in (connection.site, connection.gateway) and start <= sent <= end
     ]
-    answers = (a.answer for a in evidence.every_attempt() if a.sent.connection == reduce.sent.connection)
-    if not any(answer and answer.time < sent for answer in answers):
-        neighbours = {number for number, other in evidence.connections.items() if other.gateway == own.gateway}
-        starts.append(_waiting_since(evidence, neighbours, own.entries[0].time))
     return reduce.answer.time - min(starts) >= _LIFE_S
 
 

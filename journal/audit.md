@@ -57,7 +57,7 @@ Just after North died, West's four replicas still lacked 91 to 441 MB each. No h
 | order | Sequence and report numbers have no gap, across moves and resumes. Epochs never fall. An action sent after an ack comes after it, and none but a cancel changes places with another of its session. |
 | IDs | All acks of an ID are equal, with the same fills. A rejected or invalid attempt is never sequenced. Just the bad attempts are called invalid. FIX looks their IDs up, so there they may get a good one's reports, or a retryable reject while the venue is in trouble. |
 | time | Each attempt and mass cancel is answered within 2 s of its submission, unless its gateway is frozen. No order enters later. With one site lost, no shard goes 2 s without an ack. |
-| overload | Cancels are shed less than new orders, and never as OVERLOAD. A reduce gets that only a second after its gateway may last have found the socket empty: since the oldest attempt that waited on its connection, a pause of the gateway, or for a new connection the oldest that waited at the gateway. The quiet are shed less than the flood. |
+| overload | Cancels are shed less than new orders, and never as OVERLOAD. A reduce gets that only a second after its gateway may last have found the socket empty: since the oldest attempt that waited on its connection, or a pause of the gateway. The quiet are shed less than the flood. |
 | right answers | Every ack, fill, feed event, snapshot and query equals the audit's own books at its position, on every interface. A query covers every earlier ack. |
 | FIX | Each session and drop copy gets exactly the reports that are due, in order, across logons. The fills of another session's replace are due to both sessions, and to a drop copy once, under the order's. |
 | controls | Mass cancels and cancel-on-disconnect take just their orders, once and in time. A halt holds through faults, and each feed tells it between the right actions. |

@@ -7,7 +7,7 @@ from typing import Any
 
 from audit import record
 from audit.evidence import Promise
-from audit.record import Connected, Entry, Flood, Span, Trial, Trouble
+from audit.record import Entry, Flood, Span, Trial, Trouble
 from audit.verdict import judge
 from audit.wire import Cause, Close, Closing, Invalid, Kind, Outcome, Reject, Status, Unknown
 
@@ -207,16 +207,6 @@ class CheckTest(StoryTest):
             self.shed_after(0.2, Kind.REDUCE)
             self.add(5.1, Span("paused", site, 4))
             self.assertEqual(Promise.CANCELS in self.broken(), broken, site)
-
-    def test_a_reduce_on_a_new_connection_ages_with_what_waits_at_its_gateway(self) -> None:
-        for gateway, broken in (("north-gateway-1", False), ("north-gateway-2", True)):
-            self.story = story()
-            self.add(4.5, SELL._replace(request=101, client_id="ahead"), 1)
-            self.add(5.5, Reject(101, 10, Cause.OVERLOAD, 3), 1)
-            self.add(4.9, Connected(gateway, "north"), 9)
-            self.add(5, SELL._replace(request=100, kind=Kind.REDUCE, client_id="late", ref_id="s"), 9)
-            self.add(5.6, Reject(100, 10, Cause.OVERLOAD, 3), 9)
-            self.assertEqual(Promise.CANCELS in self.broken(), broken, gateway)
 
     def test_quiet_session_shed_more_than_the_flood(self) -> None:
         self.shed_in_a_flood(10, Kind.NEW, Flood(1000, 500))
