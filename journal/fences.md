@@ -22,6 +22,16 @@ network delivers late. Telling the gateways lets the one that sees the connectio
 process of the session sends X after Y on a connection that it then closes. The venue sees the same bytes at the same times, and must sequence X in the second run.
 Only a mark from the client could tell them apart, and FIX and the released binary clients have none. So the wait for the close has a limit, and deadlines bound the rest.
 
+## What they cost
+
+7131027 and f386b19d, which has these fences and the other fixes of 0.2.0 so far, ran alternately on an otherwise idle 32-vCPU machine:
+`halyard up`, then `load --profile spike --seconds 12`. Nothing was rejected. The difference is within the runs' spread.
+
+| commit | North's p50, ms | p99, ms | CPU of a whole run, s |
+| --- | --- | --- | --- |
+| 7131027 | 5.35, 3.60, 3.98 | 14.7, 7.7, 8.6 | 668, 629, 651 |
+| f386b19d | 3.56, 5.11, 4.00 | 7.2, 13.3, 8.6 | 660, 623, 699 |
+
 ## A mass cancel
 
 The gateway sends one again after a reject, a new link or a takeover, which is harmless only if no later order has been sequenced without it. Holding each later order until the stream shows the

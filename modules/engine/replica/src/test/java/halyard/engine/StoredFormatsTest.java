@@ -63,8 +63,7 @@ class StoredFormatsTest {
     private final FakeWorld world = new FakeWorld(1);
 
     static IntStream formats() {
-        return IntStream.rangeClosed(StateFile.OLDEST_FORMAT, StateFile.FORMAT_VERSION)
-                .filter(format -> format < StateFile.FORMAT_VERSION || Files.exists(archive(format)));
+        return IntStream.rangeClosed(StateFile.OLDEST_FORMAT, StateFile.FORMAT_VERSION);
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import org.junit.jupiter.api.AfterEach;
@@ -17,6 +18,7 @@ final class SecondResumeTest extends Scenario {
     private static final int SESSION = 9;
 
     private Cursors ofTheFirstOverride = Cursors.NONE;
+    private Cursors beforeTheLaterBackupsEnd = Cursors.NONE;
     private Cursors ofTheLaterBackup = Cursors.NONE;
 
     @BeforeEach
@@ -24,9 +26,10 @@ final class SecondResumeTest extends Scenario {
         FakeDisk early = backUpWest();
         trade(south, 20);
         world.runFor(300 * MS);
-        ofTheLaterBackup = clientAt(south).core().reportCursors();
-        trade(south, 1); // A backup can't show that its last batch was final.
+        beforeTheLaterBackupsEnd = clientAt(south).core().reportCursors();
+        trade(south, 1);
         FakeDisk later = backUpWest();
+        ofTheLaterBackup = clientAt(south).core().reportCursors();
         venue.acceptLoss();
 
         restore(early, 1);
@@ -59,8 +62,18 @@ final class SecondResumeTest extends Scenario {
     }
 
     @Test
+    void aCursorFromBeforeTheLaterBackupsLastBatchGoesOn() {
+        assertGoesOn(beforeTheLaterBackupsEnd);
+    }
+
+    @Test
+    @KnownBug("restore-refuses-sound-cursor")
     void aCursorThatTheLaterBackupCoversGoesOn() {
-        SimulatedClient client = venue.newClient(Site.WEST, 2, ofTheLaterBackup);
+        assertGoesOn(ofTheLaterBackup);
+    }
+
+    private void assertGoesOn(Cursors cursors) {
+        SimulatedClient client = venue.newClient(Site.WEST, 2, cursors);
         world.runFor(SECOND);
 
         assertThat(client.refusals).isEmpty();

@@ -68,14 +68,14 @@ public final class VenueOperator {
     }
 
     /** Tries a setting for some instruments, or with null for all, on the rules of each shard in reach. */
-    void rehearse(@Nullable List<Instrument> some, BiFunction<Instrument, Rules, Setting> settingFor) {
+    void rehearse(@Nullable List<Instrument> some, BiConsumer<Instrument, Rules> trial) {
         List<Integer> shards = some == null
                 ? shards()
                 : some.stream().map(each -> shardOf(each.id())).distinct().toList();
         rulesInReach(shards)
                 .forEach((shard, rules) -> (some == null ? instrumentsOf(shard, rules) : some.stream())
                         .filter(each -> shardOf(each.id()) == shard)
-                        .forEach(each -> settingFor.apply(each, rules)));
+                        .forEach(each -> trial.accept(each, rules)));
     }
 
     public int shardOf(int instrument) {
