@@ -110,6 +110,34 @@ class OrderStateTest extends SharedVenue {
     }
 
     @Test
+    @KnownBug("fix-replayed-cancel-reject-revives-order")
+    void aReplayedRefusalDoesNotMakeAFilledOrderLive() {
+        String symbol = venue().newSymbol();
+        var first = venue().trader(NORTH);
+        first.confirms = false;
+        Set<String> had = new HashSet<>();
+        try (var seller = venue().rival(NORTH)) {
+            seller.ask(order("offer", 200, symbol, "sell", "1", "9"));
+            had.add(first.ask(order("a", 1, symbol, "buy", "2", "5") + "|18=6").get(17));
+            first.ask(replace("r", "a", symbol, "9")).has("35=9|39=0");
+            seller.ask(order("hit", 200, symbol, "sell", "2", "5"));
+            had.add(first.next().has("39=2").get(17));
+        }
+        first.close();
+
+        String lastKept = "2";
+        try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session)) {
+            for (boolean replayed = false; !replayed; ) {
+                Received report = again.nextUnchecked();
+                boolean isKept = report.get(35).equals("9") || (report.get(35).equals("8") && had.add(report.get(17)));
+                lastKept = isKept ? report.get(39) : lastKept;
+                replayed = report.get(150).equals("F");
+            }
+        }
+        assertThat(lastKept).as("the status that the two rules leave").isEqualTo("2");
+    }
+
+    @Test
     void anotherSessionsOrderHasItsTermsComparedAndItsEndLookedUp() {
         String symbol = venue().newSymbol();
         try (var owner = venue().trader(NORTH);

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,18 @@ final class ReconnectOrderTest extends PlainScenario {
         venue.replica(Site.NORTH, 0).loop().wake();
 
         assertOnlyTheSecondIsSequenced(next);
+    }
+
+    @Test
+    @KnownBug("fence-sheds-new-connections-reduce")
+    void theNewConnectionIsNotShedForTheOldOnesFence() {
+        PlainClient old = logOnWithOrder(Site.SOUTH);
+        old.close();
+
+        PlainClient next = logOn(Site.WEST);
+        next.reduce("reduce", "order", 0);
+
+        assertThat(next.awaitAnswer("reduce")).isEqualTo("reduce RESTED");
     }
 
     @Test

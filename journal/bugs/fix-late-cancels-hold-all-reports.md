@@ -1,0 +1,11 @@
+# Open: in West, a storm of FIX cancels of ended orders holds up the session's reports
+
+**Found by** the model tester of the FIX and client fixes. The fix that gives a late cancel [its order's real end](known-07-reports-lack-history.md) causes it. We kept that, since a made-up status does more harm than a late one.
+
+**How it shows.** A session in West cancels 15,000 orders that its gateway didn't see end, at 10,000 a second. Over half get `IN_DOUBT` first, and a new order behind them is reported after 3 s.
+
+**Cause.** Each such refusal waits for a fresh query, and the shard's later reports wait behind it. Only 256 are asked at a time, and each takes West's round trip.
+
+**Fix to try.** The refusal is final already, so any replica at its position knows how the order ended. Ask without the read barrier.
+
+**Test.** `LateFixCancelsTest`, which is expected to fail.
