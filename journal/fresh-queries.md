@@ -29,6 +29,5 @@ mechanism, and wrong until a timeout ran out.
 
 Streams don't wait. They are never current, and their heartbeats say whether each shard is in reach.
 
-Nor does a feed's snapshot. It names no firm's orders, it states its position, and every later event follows it without a gap, so a reader
-holds the same book at each position whether it waited or not. Waiting would only keep a cut-off site from starting a feed at all. Depth, which is
-a snapshot with no stream after it, does wait.
+A feed's snapshot waits, since a reader may [take it for the present book](bugs/known-09-stale-snapshot.md). So a cut-off site starts a feed only from a cursor. Depth, which is
+a snapshot with no stream after it, waits too.

@@ -108,5 +108,4 @@ A link to a replica may now give 1 MB.
   3.7 MB/s from one 70 ms away.
 - A refusal doesn't say where the loss began, and also meets a session that had no report in the lost stretch, since heartbeats
   move its cursor. It finds out by replaying from (0, 0).
-- A made-up cursor that the shard passes within 2 s is honoured, and so is a made-up report number.
 - Eras are counted from the two remaining disks and the operator's folder. If none saw an earlier override, [an era is used twice](takeover.md#three-wrong-answers).

@@ -20,13 +20,13 @@ A binary connection may itself arrive late, after a lost packet or through a pro
 
 A wait of 200 ms in the simulator only hid the bug, and is gone. Taking the session back once would throw a living newer rival off.
 
-**Still open:** a binary connection that arrives after its successor's, and whose end comes over 3 ms after its logon or never, still stops a Java client.
-Waiting for proof of life may take a second, and the older client leaves a silent gateway after 300 ms. A full fix needs a logon that yields to a living holder, which is a change of protocol.
+That left a binary connection that arrives after its successor's and never ends. Waiting for proof of life failed there: it may take a second, and the older client leaves a silent gateway after 300 ms.
+So a logon now [says when its client started](older-client-wins-by-moving.md), and a dead program's yields to its successor's.
 
 ## Cost
 
-A binary SUPERSEDED comes 3 ms later. A client that opens two connections and logs on at the older one last must dial again. No format or message changes. Speed was not measured.
+A binary SUPERSEDED comes 3 ms later. A client that opens two connections and logs on at the older one last must dial again. Speed was not measured.
 
 ## Test
 
-`LateLogonTest`, with a `@KnownBug` case for what is open, `SocketTest.aLogonOnAnOlderConnectionLeavesTheNewerAlone` and `SeedsTest`.
+`LateLogonTest`, `SocketTest.aLogonOnAnOlderConnectionLeavesTheNewerAlone` and `SeedsTest`.

@@ -1,4 +1,4 @@
-# Open: a made-up cursor hides reports
+# A made-up cursor hid reports
 
 ## Found by
 
@@ -16,13 +16,18 @@ Nothing checks the report number, and `Scan.takes` skips every report up to it.
 
 ## Fix
 
-None was attempted, for lack of time. We would ask for a fresh position when a cursor is ahead of the gateway, and refuse one that is past the answer.
-For the number, refuse the cursor when the first report after `seen` is not above it. That comes late, but before anything is missed.
+A cursor that is ahead of the gateway, or has a report number, is held against a [fresh position](../fresh-queries.md), which no client can have passed when it logged on.
+It is refused if it claims to have seen more, if its number hides a report past that position, or if it hides some and the report that it names is not there by then.
+The reader starts at once all the same, so a sound cursor waits for nothing.
+
+We first thought of refusing any hidden report past `seen`. That would refuse programs that leave `seen` at 0, and the fresh position needs no such trust.
+
+A position that the shard passes during that one round trip can't be told from a true one, which another site may have given out. The gap in the report numbers then shows it.
 
 ## Cost
 
-None, since nothing was changed.
+One question to a replica for all the logons of a round trip (`FreshRounds`). A cursor ahead of the shard is refused at once, also while one replica is away: what was final is in one of any two journals.
 
 ## Test
 
-`MadeUpCursorTest`, in which two tests are expected to fail.
+`MadeUpCursorTest`. Two cases of `ReportsTest` gave a cursor that the scripted shard had never reached, and now say that another replica is ahead, or that none confirms.

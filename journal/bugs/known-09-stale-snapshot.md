@@ -1,4 +1,4 @@
-# Open: a feed snapshot can lack an acked order
+# A feed snapshot could lack an acked order
 
 ## Found by
 
@@ -15,13 +15,13 @@ With West cut off for 3 s and position 17 acked, it got one at 12 too. Each snap
 
 ## Fix
 
-None was attempted, for lack of time. We would start a `FreshQuery` first, and read the view once the replica has reached its answer.
-A snapshot would then take a round trip more, and a site that is cut off would give none.
+A snapshot waits for a [fresh position](../fresh-queries.md), and is not taken from a replica that is behind it. A subscription has no reject once it has begun, so it waits while no second site answers.
+Its heartbeats say that the shard is out of reach, and the libraries move.
 
 ## Cost
 
-None, since nothing was changed.
+A snapshot takes one or two round trips to a second site more, which is 70 to 140 ms in West. A site that is cut off gives none.
 
 ## Test
 
-`StaleSnapshotTest`, whose two tests are expected to fail.
+`StaleSnapshotTest`.

@@ -1,4 +1,4 @@
-# Open: of two clients of one session, the older can stop the newer
+# Of two clients of one session, the older could stop the newer
 
 **Found by** a developer who reran the case of [java-fights-after-superseded](java-fights-after-superseded.md).
 
@@ -6,6 +6,12 @@
 
 **Cause.** Rivals meet only at one gateway, where the last connection wins. No logon says when its program started.
 
-**Fix to try.** Have a logon carry a number that its program drew at the start, and let a gateway prefer the one that it has not seen before. That adds a field to the protocol.
+**Fix.** Both libraries' logons say when the client started, and a gateway keeps the session with the later one (`LogonOrder`).
+A number drawn at random was the first idea, but a gateway that has seen neither can't order two of those.
 
-**Test.** `RivalClientsTest`, which is expected to fail.
+Clocks on two machines may differ, and a successor must not stop for a dead program whose clock was ahead. So the loser is first told UNAVAILABLE.
+It is told SUPERSEDED only when the holder has been heard from since, and it wins once the holder has been silent for 1.5 s.
+
+**Cost.** 8 optional bytes in a logon. The Python client needs a gateway of this release.
+
+**Test.** `RivalClientsTest` and `LateLogonTest`.

@@ -1,4 +1,4 @@
-# Open: a resubmission that a replayed report answers is not called a repeat
+# A resubmission that a replayed report answered was not called a repeat
 
 ## Found by
 
@@ -15,13 +15,16 @@ The receipt had `repeat` false. Half a second after its start, it had `repeat` t
 
 ## Fix
 
-None was attempted, for lack of time. A report can't show whether this attempt or an earlier program's made it.
-We would let only the gateway's direct answer settle a resubmission while the stream is still behind the shard's position at the logon. The gateway would have to tell that position.
+The gateway knows how far a shard had come when a connection first sent it anything. It marks the acks up to there with `Earlier`, or `"earlier"` on a WebSocket,
+and both libraries call such an answer a repeat, unless an attempt of their own was in doubt.
+
+Marking every ack that no attempt awaits would cover more. But an ack whose copy is still queued is awaited by none, and would be called a repeat for a new ID.
+So an earlier program's attempt that is still on its way to the primary, when its successor sends the same ID, counts as the same use of it.
 
 ## Cost
 
-None, since nothing was changed.
+12 bytes for each replayed ack, only to clients whose logon says when they started.
 
 ## Test
 
-`ReplayedReceiptTest.duringTheReplayItsReceiptIsARepeat`, which is expected to fail.
+`ReplayedReceiptTest`, and `test_resends.py`.

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import ssl
+import time
 import uuid
 from collections.abc import Callable, Sequence
 from decimal import Decimal
@@ -63,6 +64,7 @@ class Client:
         if isinstance(gateways, str) or not gateways:
             raise ValueError("give a list of the gateways' URLs, nearest first")
         logon = {"type": "logon", "key": key, "session": session, "cancel_on_disconnect_ms": cancel_on_disconnect_ms}
+        logon["started_micros"] = time.time_ns() // 1000
         endpoints = [Endpoint.parse(url) for url in gateways]
         tls = ssl.create_default_context(cadata=Path(ca_file).read_text("utf-8-sig") if ca_file else None)
         self._session = Session(endpoints, tls, logon, silence_s, _guarded(on_report))

@@ -10,7 +10,7 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from .errors import Invalid, Refused
 from .finder import Finder, Moving, log
@@ -56,6 +56,8 @@ class _Attempt:
     outcome: asyncio.Future[Answer | Setback] = field(default_factory=asyncio.Future)
     # It may come after a setback, before the caller has run again.
     ack: Ack | None = None
+    # An earlier attempt of the same call may have been sequenced.
+    in_doubt: bool = False
 
     def settle(self, outcome: Answer | Setback | Exception) -> None:
         if self.outcome.done():
@@ -166,7 +168,7 @@ class Session:
         """Sends nothing. The report stream may bring the ack of an attempt in doubt. A logon ends the wait too."""
         if self._failure:
             raise self._failure
-        with self._listening(name) as attempt:
+        with self._listening(name, in_doubt=True) as attempt:
             await asyncio.wait([attempt.outcome], timeout=limit_s)
             return attempt.ack
 
@@ -175,9 +177,11 @@ class Session:
         self._feed = feed
         self._subscribe()
 
-    async def attempt(self, socket: WebSocket, request: Json, name: ActionName | None = None) -> Answer | Setback:
+    async def attempt(
+        self, socket: WebSocket, request: Json, name: ActionName | None = None, in_doubt: bool = False
+    ) -> Answer | Setback:
         number = str(next(self._numbers))
-        with self._listening(name) as attempt:
+        with self._listening(name, in_doubt) as attempt:
             self._attempts[number] = attempt
             try:
                 socket.send(json.dumps({**request, "request": number}))
@@ -187,8 +191,8 @@ class Session:
                 del self._attempts[number]
 
     @contextlib.contextmanager
-    def _listening(self, name: ActionName | None) -> Iterator[_Attempt]:
-        attempt = _Attempt()
+    def _listening(self, name: ActionName | None, in_doubt: bool) -> Iterator[_Attempt]:
+        attempt = _Attempt(in_doubt=in_doubt)
         if name:
             self._by_name.setdefault(name, []).append(attempt)
         try:
@@ -247,6 +251,7 @@ class Session:
         if self._held:
             self._held.clear()  # The cursors don't cover them, so they come again.
         for attempt in self._attempts.values():
+            attempt.in_doubt = True
             attempt.settle(Setback())
 
     def _on_accepted(self, gateway: Endpoint, socket: WebSocket, message: Json) -> None:
@@ -342,10 +347,10 @@ class Session:
                 if message.get("last", True):
                     attempt.settle(attempt.parts)
 
-    def _on_ack(self, ack: Ack) -> None:
+    def _on_ack(self, ack: Ack, is_earlier: bool) -> None:
         for attempt in self._by_name.get((ack.account, ack.instrument.upper(), ack.client_id or ""), []):
-            attempt.ack = attempt.ack or ack
-            attempt.settle(ack)
+            attempt.ack = attempt.ack or (replace(ack, repeat=True) if is_earlier and not attempt.in_doubt else ack)
+            attempt.settle(attempt.ack)
 
     def _on_feed_answer(self, feed: Feed, message: Json) -> None:
         if message["type"] == "subscribed":

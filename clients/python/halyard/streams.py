@@ -30,8 +30,11 @@ class Cursors(dict[int, Cursor]):
 
 
 class Reports:
-    def __init__(self, on_ack: Callable[[Ack], object], on_report: Callable[[Ack | Fill], object]) -> None:
-        """on_ack hears every ack once it has all its fills, and on_report what no call has asked for."""
+    def __init__(self, on_ack: Callable[[Ack, bool], object], on_report: Callable[[Ack | Fill], object]) -> None:
+        """on_ack hears every ack once it has all its fills, and whether it is from before its connection's actions.
+
+        on_report hears what no call has asked for.
+        """
         self.cursors = Cursors()
         self._on_ack = on_ack
         self._on_report = on_report
@@ -60,7 +63,10 @@ class Reports:
         ack = self._unfinished.get(slot)
         if ack and len(ack["fills"]) == ack["fill_count"]:
             del self._unfinished[slot]
-            (self._on_report if ack["client_id"] is None else self._on_ack)(decode(Ack, ack))
+            if ack["client_id"] is None:
+                self._on_report(decode(Ack, ack))
+            else:
+                self._on_ack(decode(Ack, ack), "earlier" in ack)
 
 
 class Feed:

@@ -85,7 +85,7 @@ class Submission:
         self._session.overtaking.on_sent(self._place)
         request = self._request | deadline | self._session.overtaking.ref_fields(self._request)
         try:
-            outcome = await self._session.attempt(socket, request, self._name)
+            outcome = await self._session.attempt(socket, request, self._name, self._in_doubt)
         except Invalid as invalid:
             if self._in_doubt:
                 raise Unanswered(str(invalid), self._name[2]) from None

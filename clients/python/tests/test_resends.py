@@ -48,6 +48,20 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.break_and_ack("a2"), ["a2"])
         self.assertEqual([type(end) for end in await ends], [Ack, Unanswered, Ack])
 
+    async def test_a_report_from_before_the_connection_is_a_repeat_unless_the_call_was_in_doubt(self) -> None:
+        reused = await self.send(self.new("a"))
+        self.gateway.report("ack", client_id="a", fill_count=0, earlier=True)
+        self.assertTrue((await reused)[0].repeat)
+
+        def replay(peer: Peer) -> None:
+            self.gateway.accept(peer)
+            self.gateway.report("ack", client_id="b", fill_count=0, earlier=True)
+
+        doubted = await self.send(self.new("b"))
+        self.gateway.on_logon = replay
+        self.gateway.drop()
+        self.assertFalse((await doubted)[0].repeat)
+
     async def test_a_resend_names_its_order_by_an_id_that_the_next_gateway_knows(self) -> None:
         cancel = self.client.cancel(1, "X", "a2", client_id="c")
         ends = await self.send(self.replace("a", "a1"), self.replace("a1", "a2"), cancel)

@@ -117,6 +117,7 @@
   <!-- From a client. -->
   <sbe:message name="Logon" id="1" description="The first frame.">
     <field name="session" id="1" type="uint16" description="The session's durable name within the firm. With 0 there are no actions and no reports."/>
+    <field name="startedMicros" id="9" type="int64" description="When this client started, by its own clock, or 0. Of two clients of one session, the one that started later keeps it. A block of 2 bytes leaves it out."/>
     <group name="cursors" id="2" description="Where to resume the reports. A shard that is left out starts from now.">
       <field name="shard" id="3" type="uint16"/>
       <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
@@ -379,5 +380,7 @@
     <field name="maxPrice" id="7" type="int64"/>
   </sbe:message>
   <sbe:message name="Original" id="40" sinceVersion="3" description="The Ack that comes next is a repeat only because the session's reports are behind. Its ID was new.">
+  </sbe:message>
+  <sbe:message name="Earlier" id="41" sinceVersion="3" description="The Ack that comes next is the report of an action from before this connection's first on its shard. Only after a Logon with startedMicros.">
   </sbe:message>
 </sbe:messageSchema>

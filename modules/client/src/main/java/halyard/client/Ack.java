@@ -37,6 +37,9 @@ public final class Ack {
     /** Whether this answers an ID that had been sequenced before. */
     public boolean repeat;
 
+    /** It was sequenced before its connection sent anything to the shard. */
+    boolean isEarlier;
+
     private final List<FillReport> fills = new ArrayList<>();
     private int fillsHeld;
 

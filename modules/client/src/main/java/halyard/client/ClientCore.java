@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
+import halyard.clientprotocol.sbe.EarlierDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
@@ -310,6 +311,7 @@ public final class ClientCore implements Duty {
             switch (templateId) {
                 case AckDecoder.TEMPLATE_ID -> reports.onAck(frame);
                 case OriginalDecoder.TEMPLATE_ID -> reports.onOriginal();
+                case EarlierDecoder.TEMPLATE_ID -> reports.onEarlier();
                 case FillReportDecoder.TEMPLATE_ID -> reports.onFill(frame);
                 case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
                 case RejectDecoder.TEMPLATE_ID -> onReject(frame);

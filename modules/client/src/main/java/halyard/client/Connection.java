@@ -36,6 +36,11 @@ final class Connection implements LinkHandler {
             return false;
         }
 
+        /** When the client started, which tells it from a rival. A probe has no session, and gives 0. */
+        default long startedMicros() {
+            return 0;
+        }
+
         default void onAccepted(Connection connection) {}
 
         /** Any later frame but a close. Throwing {@link MalformedDataException} ends the connection. */
@@ -245,7 +250,10 @@ final class Connection implements LinkHandler {
         List<Cursors.Shard> cursors = logon.cursors().shards();
         MutableDirectBuffer frame = claim(LogonEncoder.CursorsEncoder.sbeBlockLength() * cursors.size()
                 + 3 * logon.key().length());
-        var out = new LogonEncoder().wrapAndApplyHeader(frame, 0, header).session(logon.session());
+        var out = new LogonEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .session(logon.session())
+                .startedMicros(owner.startedMicros());
         var cursorsOut = out.cursorsCount(cursors.size());
         for (Cursors.Shard cursor : cursors) {
             cursorsOut

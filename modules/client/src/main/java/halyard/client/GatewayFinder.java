@@ -27,6 +27,7 @@ final class GatewayFinder implements Connection.Owner {
     private final List<Candidate> candidates;
     private final Scout scout;
     private final StrayLogons strays;
+    private final long startedMicros;
     private @Nullable Connection current;
     /** Set once a gateway has refused the key at a logon. It may only have an outdated venue file, so the others are asked too. */
     private @Nullable String keyRefusal;
@@ -43,6 +44,7 @@ final class GatewayFinder implements Connection.Owner {
         candidates = preferred.stream().map(Candidate::new).toList();
         scout = new Scout(loop, settings, preferred);
         strays = new StrayLogons(loop);
+        startedMicros = loop.wallMicros();
     }
 
     /** Sessions start at different gateways of a site, to share the load. */
@@ -86,6 +88,11 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     @Override
+    public long startedMicros() {
+        return startedMicros;
+    }
+
+    @Override
     public void onAccepted(Connection connection) {
         candidateOf(connection.gateway).dial = null;
         abandonDials();
@@ -109,7 +116,7 @@ final class GatewayFinder implements Connection.Owner {
                     || (closeCode == CloseCode.SUPERSEDED.value() && !strays.mayHaveSuperseded(connection));
         }
         candidateOf(connection.gateway).refusedKey = badKey;
-        return closeCode == CloseCode.BAD_CURSOR.value();
+        return closeCode == CloseCode.BAD_CURSOR.value() || closeCode == CloseCode.SUPERSEDED.value();
     }
 
     @Override
@@ -166,8 +173,8 @@ final class GatewayFinder implements Connection.Owner {
         Scout.Probe better = current == null ? null : scout.judge(connection, nowNs);
         if (better != null) {
             candidateOf(better.gateway()).startDial(nowNs);
-            // A nearer gateway would win the race, and is likely to share the trouble.
-            nextDialNs += 2 * better.logonNs();
+            // A nearer gateway would win the race, and is likely to share the trouble. But this one may just have died.
+            nextDialNs += Math.min(2 * better.logonNs(), settings.silenceNs());
             connection.end(Disconnect.Cause.MOVED, "moving to " + better.gateway());
         }
         return current == null ? nowNs : Math.min(dueNs, scout.work(connection, nowNs));

@@ -27,6 +27,7 @@ final class ReportStream {
     private long venueId;
 
     private boolean nextIsOriginal;
+    private boolean nextIsEarlier;
 
     ReportStream(Cursors start, ClientListener listener, AttemptObserver observer, Consumer<Ack> onWholeAck) {
         this.start = start;
@@ -50,6 +51,7 @@ final class ReportStream {
     /** An ack in the stream goes on waiting, because the stream resumes at its next fill. */
     void onDisconnected() {
         nextIsOriginal = false;
+        nextIsEarlier = false;
         for (Shard shard : shards) {
             shard.repeated.clear();
         }
@@ -68,6 +70,10 @@ final class ReportStream {
         nextIsOriginal = true;
     }
 
+    void onEarlier() {
+        nextIsEarlier = true;
+    }
+
     void onAck(DirectBuffer frame) {
         ackDecoder.wrapAndApplyHeader(frame, 0, header);
         Shard shard = shardOf(ackDecoder.instrument());
@@ -81,7 +87,9 @@ final class ReportStream {
         }
         ack.read(ackDecoder);
         ack.repeat &= !nextIsOriginal;
+        ack.isEarlier = nextIsEarlier;
         nextIsOriginal = false;
+        nextIsEarlier = false;
         observer.onAnyAck(ack);
         if (inStream) {
             shard.pass(ack.position, ack.reportNumber, ack.epoch);

@@ -40,6 +40,28 @@ class GatewayChoiceTest {
     }
 
     @Test
+    void aMoveToAGatewayThatHasJustDiedEndsSoonHoweverSlowItsProbeWas() {
+        scene.start();
+        scene.north.reachable[0] = false;
+        scene.run(1000);
+        scene.north.reachable[0] = true;
+        scene.north.holdsNextLogon = true;
+        for (int ms = 0; ms < 60_000 && scene.north.holdsNextLogon; ms++) {
+            scene.run(1);
+        }
+        scene.run(1500);
+        scene.north.readHeldLogon();
+        for (int ms = 0; ms < 60_000 && scene.disconnects.size() < 2; ms++) {
+            scene.run(1);
+            scene.north.holdsNextLogon = true;
+        }
+
+        scene.run(400);
+
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH, SOUTH);
+    }
+
+    @Test
     void aHomeThatAnswersButReachesLessIsNotGoneBackTo() {
         scene.start();
         scene.north.reachable[0] = false;

@@ -159,6 +159,9 @@ class FailuresTest {
     private static List<String> open(GatewayCore core, Login login, int number, String throwsIn) {
         List<String> heard = new ArrayList<>();
         InvocationHandler handler = (proxy, method, arguments) -> {
+            if (method.getName().equals("onEarlierAck")) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+            }
             if (method.getName().equals("onAck") || method.getName().equals("onEnded")) {
                 heard.add(arguments[0] instanceof EndCause cause ? cause.name() : method.getName());
             }

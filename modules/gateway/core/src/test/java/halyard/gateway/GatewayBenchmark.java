@@ -122,7 +122,10 @@ final class GatewayBenchmark implements Loop {
                         .limit());
         for (int i = 0; i < sessionCount + wholeFeeds; i++) {
             var client = new Sink(acceptor, true);
-            var logon = new LogonEncoder().wrapAndApplyHeader(frame, 0, header).session(i < sessionCount ? i + 1 : 0);
+            var logon = new LogonEncoder()
+                    .wrapAndApplyHeader(frame, 0, header)
+                    .startedMicros(0)
+                    .session(i < sessionCount ? i + 1 : 0);
             logon.cursorsCount(0);
             client.hear(frame, logon.key(TestVenue.KEY).limit());
             if (i < sessionCount) {

@@ -3,7 +3,6 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 
@@ -61,15 +60,49 @@ class LateLogonTest {
     }
 
     @Test
-    @KnownBug("dead-logon-stops-successor")
     void aConnectionThatArrivesLateAndNeverSpeaksAgainIsNoRival() {
-        RawClient successor = venue.logOn(1);
+        RawClient successor = logOnAs(2);
         RawClient dead = venue.connect();
+        dead.startedMicros = 1;
         dead.pinging = false;
 
         dead.logOn(KEY, 1);
         venue.run(2000);
 
-        assertThat(successor.answers).doesNotContain("close SUPERSEDED");
+        assertThat(successor.answers).isEmpty();
+    }
+
+    @Test
+    void anOlderClientIsStoppedOnceTheNewerHasShownThatItLives() {
+        RawClient newer = logOnAs(2);
+        RawClient older = logOnAs(1);
+        venue.run(1200);
+        RawClient olderAgain = logOnAs(1);
+
+        assertThat(older.answers).containsExactly("close UNAVAILABLE");
+        assertThat(olderAgain.answers).containsExactly("close SUPERSEDED");
+        assertThat(newer.closed).isFalse();
+    }
+
+    @Test
+    void aSuccessorWhoseClockIsBehindIsNotStoppedByADeadHolder() {
+        logOnAs(2).pinging = false;
+        RawClient first = logOnAs(1);
+        venue.run(500);
+        RawClient second = logOnAs(1);
+        venue.run(1100);
+        RawClient third = logOnAs(1);
+
+        assertThat(first.answers).containsExactly("close UNAVAILABLE");
+        assertThat(second.answers).containsExactly("close UNAVAILABLE");
+        assertThat(third.closed).isFalse();
+    }
+
+    private RawClient logOnAs(long startedMicros) {
+        RawClient client = venue.connect();
+        client.startedMicros = startedMicros;
+        client.logOn(KEY, 1);
+        venue.run(5);
+        return client;
     }
 }

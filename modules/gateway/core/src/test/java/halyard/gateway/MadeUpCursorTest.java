@@ -2,7 +2,6 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.Cursor;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
@@ -19,15 +18,33 @@ class MadeUpCursorTest {
     }
 
     @Test
-    @KnownBug("known-08-made-up-cursor")
     void aPositionThatTheShardPassesOnlyAfterTheLogonHidesNoReport() {
         assertRefusedOrToldAll(new Cursor(0, venue.shard.position + REPORTS / 2, 0));
     }
 
     @Test
-    @KnownBug("known-08-made-up-cursor")
     void aReportNumberThatTheSessionNeverReachedHidesNoReport() {
         assertRefusedOrToldAll(new Cursor(0, venue.shard.position, 1000));
+    }
+
+    @Test
+    void aReportNumberThatTheSessionReachesOnlyAfterTheLogonIsRefused() {
+        RawClient client = venue.logOn(1, new Cursor(0, venue.shard.position, 1));
+        venue.run(500);
+        venue.restElsewhere(1, "order", 1);
+        venue.run(20);
+
+        assertThat(client.answers).containsExactly("close BAD_CURSOR");
+    }
+
+    @Test
+    void aReportNumberThatHidesTheReplayIsRefusedThoughNoReportFollows() {
+        long position = venue.shard.position;
+        venue.restElsewhere(1, "order", REPORTS);
+        RawClient client = venue.logOn(1, new Cursor(0, position, REPORTS + 1));
+        venue.run(50);
+
+        assertThat(client.answers).containsExactly("close BAD_CURSOR");
     }
 
     private void assertRefusedOrToldAll(Cursor cursor) {

@@ -6,6 +6,7 @@ import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.CloseDecoder;
+import halyard.clientprotocol.sbe.EarlierDecoder;
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
 import halyard.clientprotocol.sbe.FeedStateDecoder;
@@ -85,6 +86,7 @@ final class RawClient implements LinkHandler {
 
     long feedPosition = -1;
     boolean reachable;
+    long startedMicros;
     boolean pinging = true;
     /** Of the last ack. */
     CancelCauseCode cancelCause = CancelCauseCode.NONE;
@@ -138,7 +140,10 @@ final class RawClient implements LinkHandler {
 
     byte[] logon(String key, int session, Cursor... cursors) {
         return encode(frame -> {
-            var logon = new LogonEncoder().wrapAndApplyHeader(frame, 0, out).session(session);
+            var logon = new LogonEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .session(session)
+                    .startedMicros(startedMicros);
             var group = logon.cursorsCount(cursors.length);
             for (Cursor cursor : cursors) {
                 group.next()
@@ -251,6 +256,7 @@ final class RawClient implements LinkHandler {
                 report(ack.repeat(), ack.reportNumber(), ack.clientId() + " " + ack.outcome() + " #" + ack.sequence());
             }
             case OriginalDecoder.TEMPLATE_ID -> originals++;
+            case EarlierDecoder.TEMPLATE_ID -> {}
             case FillReportDecoder.TEMPLATE_ID -> {
                 var fill = new FillReportDecoder().wrapAndApplyHeader(frame, 0, in);
                 String role = fill.maker() == Bool.YES ? "made" : "took";

@@ -57,6 +57,7 @@ class ReportsTest {
 
     @Test
     void aCursorAheadOfTheGatewayWaits() {
+        local.confirmsAhead = 4;
         RawClient client = venue.logOn(1, new Cursor(0, 3, 2));
         client.resubmit(sell("seen", 1, 100));
         venue.run(5);
@@ -82,8 +83,9 @@ class ReportsTest {
     }
 
     @Test
-    void aCursorThatOnlyAnAbsentReplicaMayHaveReachedWaits() {
+    void aCursorWaitsWhileNoSecondSiteSaysHowFarTheShardHasCome() {
         venue.shard.in(NORTH).loop.pause();
+        local.isAlone = true;
         RawClient client = venue.logOn(1, new Cursor(0, 500, 0));
         venue.run(5000);
 

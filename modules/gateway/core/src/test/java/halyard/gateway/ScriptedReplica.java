@@ -85,6 +85,9 @@ final class ScriptedReplica implements Duty {
     /** How far its fresh positions lie past its answers, as if another replica had given them. */
     int confirmsAhead;
 
+    /** No peer confirms its fresh positions. */
+    boolean isAlone;
+
     int pagesRead;
     int pings;
     /** It matches, and sends no events. */
@@ -337,7 +340,9 @@ final class ScriptedReplica implements Duty {
         }
 
         private void confirm(long request) {
-            if (!fails(request)) {
+            if (isAlone) {
+                fail(request);
+            } else {
                 send(frame -> new FreshEncoder()
                         .wrapAndApplyHeader(frame, 0, out)
                         .request(request)
@@ -405,11 +410,15 @@ final class ScriptedReplica implements Duty {
                 return false;
             }
             failures--;
+            fail(request);
+            return true;
+        }
+
+        private void fail(long request) {
             send(frame -> new QueryFailedEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
                     .request(request)
                     .limit());
-            return true;
         }
 
         private void send(ToIntFunction<MutableDirectBuffer> encoder) {

@@ -65,7 +65,10 @@ final class ScriptedClient {
 
     void connect(boolean resuming, boolean snapshot) {
         connection = venue.nextConnection();
-        var logon = new LogonEncoder().wrapAndApplyHeader(blank(), 0, HEADER).session(session);
+        var logon = new LogonEncoder()
+                .wrapAndApplyHeader(blank(), 0, HEADER)
+                .startedMicros(0)
+                .session(session);
         var cursors = logon.cursorsCount(resuming && session > 0 ? ScriptedVenue.SHARDS : 0);
         for (int shard = 0; resuming && session > 0 && shard < ScriptedVenue.SHARDS; shard++) {
             cursors.next().shard(shard).position(cursorPositions[shard]).reportNumber(cursorNumbers[shard]);

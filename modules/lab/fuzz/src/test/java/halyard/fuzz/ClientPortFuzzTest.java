@@ -30,8 +30,10 @@ class ClientPortFuzzTest {
         var header = new MessageHeaderEncoder();
         byte[] logon = Trader.logon(SESSION);
         byte[] resumingLogon = Frames.encode(frame -> {
-            var message =
-                    new LogonEncoder().wrapAndApplyHeader(frame, 0, header).session(SESSION);
+            var message = new LogonEncoder()
+                    .wrapAndApplyHeader(frame, 0, header)
+                    .startedMicros(0)
+                    .session(SESSION);
             message.cursorsCount(1).next().shard(0).position(3).reportNumber(0);
             return message.key(FuzzedVenue.KEY).limit();
         });
@@ -92,7 +94,7 @@ class ClientPortFuzzTest {
     private static boolean supersedesTheTrader(byte[] frame) {
         var bytes = new UnsafeBuffer(frame);
         int body = MessageHeaderDecoder.ENCODED_LENGTH;
-        return frame.length >= body + LogonDecoder.BLOCK_LENGTH
+        return frame.length >= body + LogonDecoder.startedMicrosEncodingOffset()
                 && new MessageHeaderDecoder().wrap(bytes, 0).templateId() == LogonDecoder.TEMPLATE_ID
                 && bytes.getShort(body) == Trader.SESSION;
     }

@@ -20,7 +20,10 @@ final class PlainFrames {
     private final SubmitEncoder submit = new SubmitEncoder();
 
     int logon(MutableDirectBuffer frame, String key, int session) {
-        var out = new LogonEncoder().wrapAndApplyHeader(frame, 0, header).session(session);
+        var out = new LogonEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .startedMicros(0)
+                .session(session);
         out.cursorsCount(0);
         return out.key(key).limit();
     }

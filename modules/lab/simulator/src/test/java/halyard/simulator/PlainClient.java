@@ -53,7 +53,10 @@ final class PlainClient implements LinkHandler {
         link = loop.connect(venue.gateway(gateway).node.address(), 64 << 10, this);
         venue.await("a connection", SimulatedVenue.SECOND, link::isOpen);
         send(frame -> {
-            var logon = new LogonEncoder().wrapAndApplyHeader(frame, 0, out).session(session);
+            var logon = new LogonEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .startedMicros(0)
+                    .session(session);
             logon.cursorsCount(0);
             return logon.key(SimulatedVenue.KEY).limit();
         });

@@ -4,7 +4,6 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.simulator.SimulatedClient.Answer;
@@ -18,7 +17,6 @@ final class ReplayedReceiptTest extends Scenario {
     }
 
     @Test
-    @KnownBug("replayed-report-is-no-repeat")
     void duringTheReplayItsReceiptIsARepeat() {
         for (long pauseNs = 0; pauseNs < 2 * MS; pauseNs += MS / 50) {
             assertThat(resubmitAfterARestart(pauseNs).repeat())

@@ -4,14 +4,12 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 
 /** Two programs use one session by mistake. */
 final class RivalClientsTest extends PlainScenario {
     @Test
-    @KnownBug("older-client-wins-by-moving")
     void theOlderDoesNotStopTheNewerByComingHome() {
         venue.acceptLoss(); // So that a client which is stopped says so, and doesn't end the run.
         venue.gateway(Site.NORTH).loop().kill();

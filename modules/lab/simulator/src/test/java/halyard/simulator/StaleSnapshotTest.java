@@ -8,7 +8,6 @@ import halyard.client.BookSnapshot;
 import halyard.client.FeedListener;
 import halyard.client.FeedUpdate;
 import halyard.client.Subscription;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +18,6 @@ final class StaleSnapshotTest extends Scenario {
     private final List<Long> snapshotPositions = new ArrayList<>();
 
     @Test
-    @KnownBug("known-09-stale-snapshot")
     void westsSnapshotHasWhatNorthHasJustAcked() {
         SimulatedClient reader = connectInWest();
         long acked = trade(north, 1).position();
@@ -30,7 +28,6 @@ final class StaleSnapshotTest extends Scenario {
     }
 
     @Test
-    @KnownBug("known-09-stale-snapshot")
     void aSiteThatIsCutOffServesNoOldSnapshot() {
         SimulatedClient reader = connectInWest();
         isolate(west);

@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements LinkHandler, Client {
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
 
-    /** A client pings at least once a second. */
-    private static final long RESPONSIVE_NS = 1_500_000_000;
-
     /** Rejects are cheap, and a connection's cancels wait behind them. */
     private static final int SHEDDING_READ_BYTES = 256 << 10;
 
@@ -65,7 +62,7 @@ final class Connection implements LinkHandler, Client {
         this.moved = moved;
         this.server = server;
         this.link = link;
-        ticket = server.logonOrder.issue();
+        ticket = server.logonOrder.issue(this::silenceNs);
         heardNs = server.core.awakeNs();
     }
 
@@ -196,6 +193,14 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
+    public void onEarlierAck(EventReader event) {
+        if (Objects.requireNonNull(logon).startedMicros() != 0) {
+            server.reports.earlier(link);
+        }
+        onAck(event, false);
+    }
+
+    @Override
     public void onMassCancelled(long request, MassCancelResult result) {
         server.reports.massCancelled(link, request, result);
     }
@@ -207,7 +212,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public boolean isResponsive() {
-        return silenceNs() <= RESPONSIVE_NS;
+        return silenceNs() <= LogonOrder.RESPONSIVE_NS;
     }
 
     @Override
@@ -277,19 +282,30 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        CloseCode code = switch (cause) {
+        if (cause == EndCause.SUPERSEDED) {
+            superseded = true;
+            server.superseded.add(() -> closeAsSuperseded(reason));
+        } else {
+            close(codeOf(cause), reason);
+        }
+    }
+
+    private static CloseCode codeOf(EndCause cause) {
+        return switch (cause) {
             case TOO_SLOW -> CloseCode.TOO_SLOW;
             case SUPERSEDED -> CloseCode.SUPERSEDED;
             case BAD_CURSOR -> CloseCode.BAD_CURSOR;
             case REVOKED -> CloseCode.BAD_KEY;
             case OUTDATED, UNAVAILABLE -> CloseCode.UNAVAILABLE;
         };
-        if (code == CloseCode.SUPERSEDED) {
-            superseded = true;
-            server.superseded.add(() -> closeAsSuperseded(reason));
-        } else {
-            close(code, reason);
+    }
+
+    private boolean takesSession(Login login, RequestReader.Logon logon) {
+        LogonOrder.Refusal refusal = ticket.take(login, logon.session(), logon.startedMicros(), server.core.awakeNs());
+        if (refusal != null) {
+            close(codeOf(refusal.cause()), refusal.reason());
         }
+        return refusal == null;
     }
 
     private void closeAsSuperseded(String reason) {
@@ -312,9 +328,7 @@ final class Connection implements LinkHandler, Client {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
         } else if (server.core.isFullFor(login)) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
-        } else if (!ticket.take(login, logon.session())) {
-            close(CloseCode.UNAVAILABLE, LogonOrder.OUTRUN);
-        } else {
+        } else if (takesSession(login, logon)) {
             this.logon = logon;
             isOfVersion2 = logon.isOfVersion2();
             server.forgetStranger(this);

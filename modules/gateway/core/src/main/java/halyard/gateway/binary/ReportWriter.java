@@ -3,6 +3,7 @@ package halyard.gateway.binary;
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.CauseCode;
+import halyard.clientprotocol.sbe.EarlierEncoder;
 import halyard.clientprotocol.sbe.FillReportEncoder;
 import halyard.clientprotocol.sbe.InvalidEncoder;
 import halyard.clientprotocol.sbe.KindCode;
@@ -39,6 +40,7 @@ final class ReportWriter {
 
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final AckEncoder ack = new AckEncoder();
+    private final EarlierEncoder earlier = new EarlierEncoder();
     private final OriginalEncoder original = new OriginalEncoder();
     private final FillReportEncoder fill = new FillReportEncoder();
     private final RejectEncoder reject = new RejectEncoder();
@@ -69,6 +71,11 @@ final class ReportWriter {
                 .cancelCause(CancelCauseCode.get((short) cause.ordinal()));
         int refId = Frames.putId(frame, ack.limit(), action.clientId);
         link.commit(Frames.putId(frame, refId, action.refId));
+    }
+
+    void earlier(Link link) {
+        link.commit(
+                earlier.wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header).limit());
     }
 
     void original(Link link) {

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestReader {
     private static final int OLDEST_VERSION = 2;
 
-    record Logon(int session, List<Cursor> cursors, String key, boolean isOfVersion2) {}
+    record Logon(int session, long startedMicros, List<Cursor> cursors, String key, boolean isOfVersion2) {}
 
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
@@ -43,7 +43,7 @@ final class RequestReader {
     private static final int ID_PREFIX = SubmitDecoder.clientIdHeaderLength();
     private static final Layout LOGON = new Layout(
             "Logon",
-            LogonDecoder.BLOCK_LENGTH,
+            LogonDecoder.startedMicrosEncodingOffset(),
             List.of(LogonDecoder.CursorsDecoder.sbeBlockLength()),
             1,
             LogonDecoder.keyHeaderLength());
@@ -116,7 +116,8 @@ final class RequestReader {
             cursors.add(
                     new Cursor(cursor.shard(), cursor.position(), cursor.reportNumber(), cursor.era(), cursor.seen()));
         }
-        return new Logon(logon.session(), cursors, logon.key(), header.version() == OLDEST_VERSION);
+        long startedMicros = header.blockLength() < LogonDecoder.BLOCK_LENGTH ? 0 : Math.max(0, logon.startedMicros());
+        return new Logon(logon.session(), startedMicros, cursors, logon.key(), header.version() == OLDEST_VERSION);
     }
 
     void dispatch(Session session, Connection connection) {

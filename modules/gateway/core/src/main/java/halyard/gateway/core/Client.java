@@ -34,6 +34,11 @@ public interface Client {
         onAck(event, true);
     }
 
+    /** In place of a report's {@link #onAck}, if the action was sequenced before this session sent any to its shard. */
+    default void onEarlierAck(EventReader event) {
+        onAck(event, false);
+    }
+
     /** One party's side of {@code event.fill}. */
     void onFill(EventReader event, OwnFill own, boolean repeat);
 

@@ -1,7 +1,7 @@
 package halyard.gateway.core;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a reader only from a cursor that lies in the shard's present history, and refuses any other. */
@@ -9,23 +9,43 @@ final class CursorCheck {
     /** Far longer than a replica's status takes to show what it has told a client. */
     private static final long AHEAD_LIMIT_NS = 2_000_000_000L;
 
-    private static final class Claim {
-        final Reader reader;
-        final Cursor cursor;
-        /** Since when all three replicas have served without reaching it. */
-        long aheadSinceNs;
+    private static final long UNCONFIRMED = Long.MAX_VALUE;
+    private static final String AHEAD = "lies ahead of all that the shard has done";
 
-        Claim(Reader reader, Cursor cursor, long nowNs) {
+    /** A cursor, and what has been learned about it. */
+    final class Claim {
+        private final Reader reader;
+        private final Cursor cursor;
+        private final long cameNs = clock.nowNs();
+        /** No client had seen anything past this when the cursor came. */
+        private long freshPosition = UNCONFIRMED;
+        // Of the last report that was left out because the cursor's number covers it, or 0.
+        private long skippedPosition;
+        private long skippedNumber;
+
+        private Claim(Reader reader, Cursor cursor) {
             this.reader = reader;
             this.cursor = cursor;
-            aheadSinceNs = nowNs;
+        }
+
+        void onSkipped(long position, long reportNumber) {
+            skippedPosition = position;
+            skippedNumber = reportNumber;
+            claims.add(this);
+        }
+
+        private void onFresh(long position) {
+            freshPosition = position;
+            claims.add(this);
         }
     }
 
     private final AwakeClock clock;
     private final Shard shard;
     private final EraSurvey survey;
-    private final List<Claim> claims = new ArrayList<>();
+    /** Those that need another look. */
+    private final Set<Claim> claims = new LinkedHashSet<>();
+
     private long nextLookNs;
 
     CursorCheck(Context context, Shard shard, Queries queries) {
@@ -43,8 +63,15 @@ final class CursorCheck {
             return;
         }
         reader.seen = cursor.seen();
-        if (!shard.streams.isStarted() || cursor.era() != shard.era() || !startAndSettle(reader, cursor)) {
-            claims.add(new Claim(reader, cursor, clock.nowNs()));
+        var claim = new Claim(reader, cursor);
+        reader.claim = cursor.reportNumber() > 0 ? claim : null;
+        if (reader.claim != null || cursor.seen() > Math.max(0, shard.streams.position())) {
+            shard.fresh.await(reader, claim::onFresh);
+        }
+        if (shard.streams.isStarted() && cursor.era() == shard.era()) {
+            start(reader);
+        } else {
+            claims.add(claim);
         }
     }
 
@@ -57,27 +84,43 @@ final class CursorCheck {
         return claims.isEmpty() || !shard.streams.isStarted() ? Long.MAX_VALUE : Streams.POLL_NS;
     }
 
-    /** Returns whether nothing is left to find out. */
+    /** Returns whether nothing is left to find out for now. */
     private boolean settle(Claim claim) {
-        Cursor cursor = claim.cursor;
-        if (cursor.era() < shard.era()) {
-            return settleEarlierEra(claim.reader, cursor);
+        Reader reader = claim.reader;
+        if (claim.cursor.era() > shard.era()) {
+            return settleLaterEra(claim);
         }
-        boolean laterEra = cursor.era() > shard.era();
-        if (!laterEra && startAndSettle(claim.reader, cursor)) {
+        if (claim.cursor.era() == shard.era()) {
+            start(reader); // One that is ahead of this gateway waits for it in the stream.
+        } else if (reader.doubted && !settleEarlierEra(reader, claim.cursor)) {
+            return false;
+        }
+        return reader.ended || settleInHistory(claim);
+    }
+
+    private boolean settleInHistory(Claim claim) {
+        if (claim.freshPosition == UNCONFIRMED) {
             return true;
         }
-        if (shard.replicas.allServeBefore(laterEra ? Long.MAX_VALUE : cursor.seen())) {
-            return clock.since(claim.aheadSinceNs) > AHEAD_LIMIT_NS
-                    && refuse(claim.reader, "lies ahead of all that the shard has done");
+        if (claim.cursor.seen() > claim.freshPosition) {
+            return refuse(claim.reader, AHEAD);
         }
-        claim.aheadSinceNs = clock.nowNs();
-        if (laterEra) {
-            claim.reader.session.end(
-                    EndCause.OUTDATED,
-                    "this gateway has yet to hear of shard " + shard.index + "'s era " + cursor.era());
+        boolean lacksItsReport = claim.skippedNumber != 0 && claim.skippedNumber < claim.cursor.reportNumber();
+        if (claim.skippedPosition > claim.freshPosition
+                || (lacksItsReport && shard.streams.positionOf(claim.reader) >= claim.freshPosition)) {
+            return refuse(claim.reader, "has a report number that its session had not reached");
         }
-        return laterEra;
+        return !lacksItsReport;
+    }
+
+    private boolean settleLaterEra(Claim claim) {
+        if (shard.replicas.allServe()) {
+            return clock.since(claim.cameNs) > AHEAD_LIMIT_NS && refuse(claim.reader, AHEAD);
+        }
+        claim.reader.session.end(
+                EndCause.OUTDATED,
+                "this gateway has yet to hear of shard " + shard.index + "'s era " + claim.cursor.era());
+        return true;
     }
 
     /** An override changes only a history's end, so what a client saw is intact if its last position lies before that. */
@@ -91,12 +134,6 @@ final class CursorCheck {
         }
         survey.lookInto(cursor.era(), cursor.seen(), shard.streams.position());
         return false;
-    }
-
-    /** A cursor that is ahead of this gateway waits for it in the stream. */
-    private boolean startAndSettle(Reader reader, Cursor cursor) {
-        start(reader);
-        return cursor.seen() <= shard.streams.position();
     }
 
     private void start(Reader reader) {

@@ -96,6 +96,17 @@ final class GuardedClient implements Client {
     }
 
     @Override
+    public void onEarlierAck(EventReader event) {
+        try {
+            if (!failed) {
+                client.onEarlierAck(event);
+            }
+        } catch (RuntimeException failure) {
+            fail(failure);
+        }
+    }
+
+    @Override
     public void onMassCancelled(long request, MassCancelResult result) {
         tell(() -> client.onMassCancelled(request, result));
     }

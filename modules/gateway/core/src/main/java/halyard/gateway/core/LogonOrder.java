@@ -1,42 +1,67 @@
 package halyard.gateway.core;
 
 import halyard.orders.SessionKey;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each session to its connection that was opened last. A logon can be read long after it was sent, when its program
- * has ended or dialled again, and a client that it superseded would stop for a rival that isn't there.
+ * Gives each session to its client that started last, or else to its connection that was opened last. A logon can be read
+ * long after it was sent, when its program has ended or dialled again, and a client that it superseded would stop for a
+ * rival that isn't there.
  */
 public final class LogonOrder {
-    public static final String OUTRUN = "a newer connection has this session; to take it, connect again";
+    /** A client pings at least once a second. */
+    public static final long RESPONSIVE_NS = 1_500_000_000;
+
+    /** A dead client's last bytes may arrive this long after its successor's logon. */
+    private static final long IN_FLIGHT_NS = 100_000_000;
+
+    /** Why a logon doesn't get its session. */
+    public record Refusal(EndCause cause, String reason) {}
+
+    private static final Refusal OUTRUN =
+            new Refusal(EndCause.UNAVAILABLE, "a newer connection has this session; to take it, connect again");
+    private static final Refusal DISPUTED =
+            new Refusal(EndCause.UNAVAILABLE, "a client that started later has this session, unless it has ended");
+    private static final Refusal REPLACED =
+            new Refusal(EndCause.SUPERSEDED, "a client that started later has this session");
 
     private final Int2ObjectHashMap<Ticket> holders = new Int2ObjectHashMap<>();
     private long lastSerial;
 
-    /** For a connection that has just opened. */
-    public Ticket issue() {
-        return new Ticket();
+    /** For a connection that has just opened. {@code silenceNs} is the time since it last brought anything. */
+    public Ticket issue(LongSupplier silenceNs) {
+        return new Ticket(silenceNs);
     }
 
     /** One connection's place in the order. */
     public final class Ticket {
         private final long serial = ++lastSerial;
+        private final LongSupplier silenceNs;
         private int key;
+        private long startedMicros;
+        // The latest client to be refused for this one's sake, and since when.
+        private long refusedStartMicros;
+        private long refusedNs;
 
-        private Ticket() {}
+        private Ticket(LongSupplier silenceNs) {
+            this.silenceNs = silenceNs;
+        }
 
-        /** Returns false if a connection that was opened later has the session. */
-        public boolean take(Login login, int number) {
+        /** Returns null if it now has the session. {@code startedMicros} is 0 for a client that doesn't say. */
+        public @Nullable Refusal take(Login login, int number, long startedMicros, long nowNs) {
             if (number == 0) {
-                return true;
+                return null;
             }
             key = SessionKey.of(login.firm().id(), number);
+            this.startedMicros = startedMicros;
             Ticket holder = holders.get(key);
-            if (holder != null && holder.serial > serial) {
-                return false;
+            Refusal refusal = holder == null ? null : holder.judge(this, nowNs);
+            if (refusal == null) {
+                holders.put(key, this);
             }
-            holders.put(key, this);
-            return true;
+            return refusal;
         }
 
         public void release() {
@@ -46,6 +71,21 @@ public final class LogonOrder {
         /** For one that was superseded: whether some connection still has its session. */
         public boolean hasRival() {
             return holders.containsKey(key);
+        }
+
+        /** Clients' clocks may be wrong, so a holder stops another for good only by a sign of life since it came. */
+        private @Nullable Refusal judge(Ticket other, long nowNs) {
+            if (startedMicros == 0 || other.startedMicros == 0 || startedMicros == other.startedMicros) {
+                return serial > other.serial ? OUTRUN : null;
+            }
+            if (other.startedMicros > startedMicros || silenceNs.getAsLong() > RESPONSIVE_NS) {
+                return null;
+            }
+            if (refusedStartMicros != other.startedMicros) {
+                refusedStartMicros = other.startedMicros;
+                refusedNs = nowNs;
+            }
+            return nowNs - refusedNs - silenceNs.getAsLong() > IN_FLIGHT_NS ? REPLACED : DISPUTED;
         }
     }
 }

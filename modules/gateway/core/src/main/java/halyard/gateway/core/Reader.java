@@ -1,5 +1,6 @@
 package halyard.gateway.core;
 
+import halyard.events.EventReader;
 import halyard.orders.StatusChange;
 import halyard.shardprotocol.Topic;
 import java.util.Arrays;
@@ -22,11 +23,17 @@ final class Reader {
     Place place;
 
     long reportNumber;
+    /** Its cursor's report number, until a report has been sent. */
+    CursorCheck.@Nullable Claim claim;
+
     /** It has yet to pass the {@link CursorCheck}, so it is in no stream. */
     boolean doubted;
 
     /** How far its cursor claims to have seen. Until the live stream is there too, the cursor may yet be refused. */
     long seen;
+
+    /** Its session's attempts can only be sequenced after this position. */
+    long attemptsAfter = Long.MAX_VALUE;
 
     /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
     boolean isCopy;
@@ -95,6 +102,14 @@ final class Reader {
 
     boolean lacks(long position, long blockOffset) {
         return position > place().position() && blockOffset >= place().offset();
+    }
+
+    void tellAck(EventReader event) {
+        if (event.position <= attemptsAfter && !event.action.clientId.isEmpty()) {
+            session.client.onEarlierAck(event);
+        } else {
+            session.client.onAck(event, false);
+        }
     }
 
     void tell(StatusChange change) {

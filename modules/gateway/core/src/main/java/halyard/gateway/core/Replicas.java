@@ -97,14 +97,8 @@ final class Replicas {
         chooseSource();
     }
 
-    /** Whether all three are serving, and none has come as far as a position. */
-    boolean allServeBefore(long position) {
-        for (ReplicaLink link : links) {
-            if (!link.isServing() || link.position >= position) {
-                return false;
-            }
-        }
-        return true;
+    boolean allServe() {
+        return Arrays.stream(links).allMatch(ReplicaLink::isServing);
     }
 
     void close() {

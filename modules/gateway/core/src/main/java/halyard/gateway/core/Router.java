@@ -383,6 +383,8 @@ final class Router {
     private void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
         table.renumber(attempt);
         attempt.epoch = epoch;
+        Reader reports = attempt.owner().reports(shard);
+        reports.attemptsAfter = Math.min(reports.attemptsAfter, to.position);
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
         attempt.connection = isOrdered ? rivals.announcementOf(attempt.owner(), to) : 0;
         attempt.followsMassCancel = isOrdered && holds.hasMassCancelBefore(attempt);

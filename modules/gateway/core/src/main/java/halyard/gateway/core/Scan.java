@@ -138,7 +138,7 @@ final class Scan {
             Reader reader = audience.reportsOf(event.action.session);
             sentAck = reader != null && takes(reader, event.reportNumber);
             if (reader != null && sentAck) {
-                reader.session.client.onAck(event, false);
+                reader.tellAck(event);
                 checkBacklog(reader);
             }
             copy(event.action.session, null);
@@ -186,9 +186,16 @@ final class Scan {
     }
 
     private boolean takes(Reader reader, long reportNumber) {
-        if (reportNumber <= reader.reportNumber || !reader.lacks(event.position, offset)) {
+        if (!reader.lacks(event.position, offset)) {
             return false;
         }
+        if (reportNumber <= reader.reportNumber) {
+            if (reader.claim != null) {
+                reader.claim.onSkipped(event.position, reportNumber);
+            }
+            return false;
+        }
+        reader.claim = null;
         reader.reportNumber = reportNumber;
         return true;
     }

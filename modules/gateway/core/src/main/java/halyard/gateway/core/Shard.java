@@ -14,6 +14,7 @@ final class Shard implements Scan.Observer {
     final Interests interests;
     final Replicas replicas;
     final Queries queries;
+    final FreshRounds fresh;
     final Holds holds;
     final Rivals rivals;
     final Router router;
@@ -40,6 +41,7 @@ final class Shard implements Scan.Observer {
         interests = new Interests();
         replicas = new Replicas(context, this);
         queries = new Queries(context, index, replicas);
+        fresh = new FreshRounds(queries);
         rules = new ShardRules(context, index);
         holds = new Holds(interests);
         rivals = new Rivals(context, this, sessions);

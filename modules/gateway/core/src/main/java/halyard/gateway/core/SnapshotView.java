@@ -25,6 +25,14 @@ final class SnapshotView extends View {
         shard.streams.expect(reader);
     }
 
+    /** Like a query's answer, it must hold all that was acked before now. */
+    void start() {
+        shard.fresh.await(reader, position -> {
+            freshPosition = position;
+            shard.queries.start(this);
+        });
+    }
+
     private static Scope scopeOf(int @Nullable [] instruments) {
         if (instruments != null && instruments.length == 0) {
             return Scope.noOrders();

@@ -30,10 +30,9 @@ final class Subscription {
             Reader reader = Reader.ofFeed(session, instruments.length == 0 ? null : chosen, cursor);
             readers[shard.index] = reader;
             if (snapshot && cursor == null) {
-
                 var view = new SnapshotView(shard, reader, snapshots);
                 snapshots.add(view);
-                shard.queries.start(view);
+                view.start();
             } else {
                 shard.cursors.admit(reader, cursor);
             }

@@ -17,6 +17,7 @@ public enum Field {
     SESSION,
     SCOPE,
     CANCEL_ON_DISCONNECT_MS,
+    STARTED_MICROS,
     KEY,
     VENUE_ID,
     CURSOR,

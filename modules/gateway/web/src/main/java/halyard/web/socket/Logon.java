@@ -13,8 +13,9 @@ import java.util.List;
  * A WebSocket's first message.
  *
  * @param graceMs for cancel-on-disconnect, or 0
+ * @param startedMicros when its client started, or 0
  */
-record Logon(String key, int session, List<Cursor> cursors, boolean sameVenue, long graceMs) {
+record Logon(String key, int session, List<Cursor> cursors, boolean sameVenue, long graceMs, long startedMicros) {
     /** Throws {@link BadRequest}. */
     static Logon read(Fields fields, long venueId) {
         if (!fields.text(Field.TYPE).equals("logon")) {
@@ -25,8 +26,8 @@ record Logon(String key, int session, List<Cursor> cursors, boolean sameVenue, l
                 (int) fields.number(Field.SESSION, 0, SessionKey.MAX_NUMBER, 0),
                 Requests.cursors(fields),
                 fields.number(Field.VENUE_ID, Long.MIN_VALUE, Long.MAX_VALUE, venueId) == venueId,
-                fields.number(
-                        Field.CANCEL_ON_DISCONNECT_MS, Setting.Guard.MIN_GRACE_MS, Setting.Guard.MAX_GRACE_MS, 0));
+                fields.number(Field.CANCEL_ON_DISCONNECT_MS, Setting.Guard.MIN_GRACE_MS, Setting.Guard.MAX_GRACE_MS, 0),
+                fields.number(Field.STARTED_MICROS, 0, Long.MAX_VALUE, 0));
         fields.requireAllRead();
         if (logon.session == 0 && logon.graceMs != 0) {
             throw new BadRequest("session 0 has no orders to cancel on disconnect");

@@ -1,6 +1,7 @@
 package halyard.web.socket;
 
 import halyard.gateway.core.Cursor;
+import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.gateway.core.LogonOrder;
@@ -65,7 +66,7 @@ final class SocketConnection implements Peer.Protocol {
         this.decoder = decoder;
         this.server = server;
         this.peer = peer;
-        ticket = server.logonOrder.issue();
+        ticket = server.logonOrder.issue(peer::silenceNs);
     }
 
     void send(JsonOut message) {
@@ -207,8 +208,9 @@ final class SocketConnection implements Peer.Protocol {
         if (login == null) {
             return;
         }
-        if (!ticket.take(login, logon.session())) {
-            close(Closing.UNAVAILABLE, LogonOrder.OUTRUN);
+        LogonOrder.Refusal refusal = ticket.take(login, logon.session(), logon.startedMicros(), peer.clockNs());
+        if (refusal != null) {
+            close(refusal.cause() == EndCause.SUPERSEDED ? Closing.SUPERSEDED : Closing.UNAVAILABLE, refusal.reason());
             return;
         }
         Venue venue = server.host.venue().current();

@@ -10,6 +10,7 @@ import halyard.gateway.core.Expiry;
 import halyard.gateway.core.FeedUpdate;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
+import halyard.gateway.core.LogonOrder;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
@@ -44,7 +45,6 @@ import org.jspecify.annotations.Nullable;
 /** A WebSocket that has logged on. It turns messages into calls on its session, and the core's answers into messages. */
 final class SocketSession implements Client {
     private static final long NO_REQUEST = -1;
-    private static final long RESPONSIVE_NS = 1_500_000_000;
 
     private record StatusQuery(long request, Requests.OrderName name) {}
 
@@ -53,6 +53,7 @@ final class SocketSession implements Client {
     private final GatewayCore core;
     private final Session session;
     private final Login login;
+    private final boolean saysItsStart;
     private final ChainFollower actions;
     private final LateCancels lateCancels = new LateCancels();
     /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
@@ -69,6 +70,7 @@ final class SocketSession implements Client {
         this.connection = connection;
         this.core = core;
         this.login = login;
+        saysItsStart = logon.startedMicros() != 0;
         session = core.open(login, logon.session(), logon.cursors(), this);
         actions = new ChainFollower(server.chains, core, login, session, this, server.shardCount, lateCancels::add);
         if (logon.graceMs() != 0) {
@@ -113,22 +115,27 @@ final class SocketSession implements Client {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        onAck(event, repeat, false);
+        onAck(event, repeat, null);
     }
 
     @Override
     public void onOriginalAck(EventReader event) {
-        onAck(event, true, true);
+        onAck(event, true, "original");
     }
 
-    private void onAck(EventReader event, boolean repeat, boolean original) {
+    @Override
+    public void onEarlierAck(EventReader event) {
+        onAck(event, false, saysItsStart ? "earlier" : null);
+    }
+
+    private void onAck(EventReader event, boolean repeat, @Nullable String flag) {
         lateCancels.onAck(event.action);
         actions.onAck(event);
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
             JsonOut ack = Reports.ack(event, instrument, shardOf(instrument), repeat)
                     .wide("report_number", repeat ? 0 : event.reportNumber);
-            connection.send(original ? ack.flag("original", true) : ack);
+            connection.send(flag == null ? ack : ack.flag(flag, true));
         }
     }
 
@@ -148,7 +155,7 @@ final class SocketSession implements Client {
 
     @Override
     public boolean isResponsive() {
-        return connection.peer.silenceNs() <= RESPONSIVE_NS;
+        return connection.peer.silenceNs() <= LogonOrder.RESPONSIVE_NS;
     }
 
     @Override
