@@ -9,7 +9,7 @@ Each order now has one expiry time, which the gateway checks, and the primary ch
 | --- | --- | --- |
 | the client's deadline, in the gateway's clock | the whole way | only clients of binary version 3 give one |
 | when the socket was last found empty (`runtime/InputClock`) | the gateway's socket, buffers and accept queue | it is only a bound, and can't see a slow network |
-| the client's wall clock, such as FIX's SendingTime | the whole way | not used: a wrong clock would reject every order, or none |
+| the client's wall clock, such as FIX's SendingTime | the whole way | used [only against the same connection's earlier times](bugs/known-26-late-order.md), since a wrong clock would reject every order, or none |
 | the kernel's receive timestamps | the gateway's socket | not used: Netty doesn't give them for TCP |
 
 A socket counts as empty when a poll has passed it over, or a turn read under 32 KiB. An empty socket after a larger read proves

@@ -1,4 +1,4 @@
-# Open: in West, a storm of FIX cancels of ended orders holds up the session's reports
+# In West, a storm of FIX cancels of ended orders held up the session's reports
 
 **Found by** the model tester of the FIX and client fixes. The fix that gives a late cancel [its order's real end](known-07-reports-lack-history.md) causes it. We kept that, since a made-up status does more harm than a late one.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each such refusal waits for a fresh query, and the shard's later reports wait behind it. Only 256 are asked at a time, and each takes West's round trip.
 
-**Fix to try.** The refusal is final already, so any replica at its position knows how the order ended. Ask without the read barrier.
+**Fix.** The refusal is final already, so any replica that has reached its position knows how the order ended. The query names that position, and makes no trip to a second site.
 
-**Test.** `LateFixCancelsTest`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `LateFixCancelsTest`.

@@ -1,4 +1,4 @@
-# Open: an order with no deadline can enter the market seconds late
+# A FIX order could enter the market seconds late
 
 ## Found by
 
@@ -15,15 +15,19 @@ Without a deadline, an order's age counts from when the gateway's socket was las
 
 ## Fix
 
-None was attempted, for lack of time. For FIX we would keep each connection's quickest trip by SendingTime, as `TransitClock` does, and age an order by how much slower it was. A duplicate would count from its OrigSendingTime.
-A step in the client's clock must not then reject its orders for long.
+`SenderClock` keeps each connection's quickest trip by SendingTime, and an order expires a second after it would have arrived by that. A duplicate counts from its OrigSendingTime.
+
+A clock that is set back looks just like a network that has become slow. Waiting for the lateness to pass would reject every order, and accepting it after a while would let a slow network through.
+So a late message causes a TestRequest. Its answer left the client after the question left the gateway, which bounds the clocks' offset whatever the network does.
+A SendingTime that is far from the venue's clock counts only once it has changed, since the manual allows a constant.
 
 A request that carries no time at all can't be fixed: one that was held up is the same bytes, at the same moment, as one that was sent later.
+That leaves HTTP, and binary and WebSocket orders with no deadline. The README's limits say so.
 
 ## Cost
 
-None, since nothing was changed.
+A client whose clock is set back, or stops, has its orders rejected for one round trip. A timestamp is parsed for each message whose SendingTime differs from the last.
 
 ## Test
 
-`LateOrdersTest.anOrderThatWasHeldUpOnItsWayIsRejected` in the FIX gateway, which is expected to fail. The resent order has no test.
+`LateOrdersTest` in the FIX gateway. Its case of a late order had a constant SendingTime, and now has a clock.

@@ -3,7 +3,6 @@ package halyard.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.testbed.ClusterFolder;
@@ -33,7 +32,6 @@ class LateFixCancelsTest {
     }
 
     @Test
-    @KnownBug(value = "fix-late-cancels-hold-all-reports", race = true)
     void cancelsOfAnEndedOrderAreAnsweredInTime() throws IOException, InterruptedException {
         ClusterFolder cluster = ClusterFolder.openOrCreate(folder, new ClusterPlan(1, null, null, null).onFreePorts());
         Run.of("up", "--dir", folder).succeeds();

@@ -31,6 +31,7 @@ final class Connection extends ByteToMessageDecoder {
 
     final long acceptedNs;
     final Outbox outbox;
+    final SenderClock senderClock;
 
     private final FixServer server;
     private final SocketChannel channel;
@@ -55,6 +56,7 @@ final class Connection extends ByteToMessageDecoder {
         this.channel = channel;
         inputClock = InputClock.of(channel);
         gate = ReadGate.of(channel);
+        senderClock = new SenderClock(server.loop);
         acceptedNs = server.loop.nanoTime();
         outbox = new Outbox(channel, server::flushSoon);
         Sockets.limitReadsPerTurn(channel);
@@ -75,10 +77,12 @@ final class Connection extends ByteToMessageDecoder {
         return logonSinceNs;
     }
 
-    /** Until when an order that is being read now may be sequenced. */
-    long expiryNs() {
+    /** Until when an order in the message that is being read now may be sequenced. */
+    long expiryNs(FIXMessage message) {
         long sinceNs = inputClock.sinceNs();
-        return queue.sheds(sinceNs, server.loop.nanoTime()) ? Expiry.SHED : Expiry.ofInputSince(inputSinceNs());
+        return queue.sheds(sinceNs, server.loop.nanoTime())
+                ? Expiry.SHED
+                : Math.min(Expiry.ofInputSince(inputSinceNs()), senderClock.expiryNs(message));
     }
 
     /** Reads what came behind the Logon, which has now been answered. */
@@ -183,6 +187,9 @@ final class Connection extends ByteToMessageDecoder {
         FIXMessage message = server.reader.next(input.skipBytes(skipped));
         excessBytes += message == null ? 0 : server.reader.excessBytes();
         garbledBytes += server.reader.garbledBytes();
+        if (message != null) {
+            senderClock.onMessage(message);
+        }
         if (session == null && garbledBytes > 0) {
             logOut("the first message must be a FIX.4.4 Logon, with the right BodyLength and CheckSum");
         } else if (server.reader.sawAnotherVersion()) {

@@ -97,7 +97,7 @@ final class Desk extends QuietClient {
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (seat.server().loop.nanoTime() >= expiresNs && mayBeShed(message)) {
             noteIfReplace(message, number);
-            refusals.retry(message, number, RejectCause.OVERLOAD, "it may have waited too long to be read");
+            refusals.retry(message, number, RejectCause.OVERLOAD, "it may have been too long on its way");
             return;
         }
         try {

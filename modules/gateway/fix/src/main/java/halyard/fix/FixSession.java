@@ -86,6 +86,7 @@ final class FixSession {
             connection.logOut("tag 34 (MsgSeqNum) must be a number from 1 up");
             return;
         }
+        checkSendersClock(message);
         try {
             requireCompId(message, Tag.SENDER_COMP_ID, logon.senderCompId());
             requireCompId(message, Tag.TARGET_COMP_ID, logon.targetCompId());
@@ -93,7 +94,7 @@ final class FixSession {
                 Logon again = Logon.read(message, logon.key());
                 connection.startAgain(message, again.withSession(logon.session()), core);
             } else if (sequencing.admits(message, number, heardNs)) {
-                dispatch(message, number, connection.expiryNs());
+                dispatch(message, number, connection.expiryNs(message));
             }
         } catch (Malformed e) {
             desk.refusals.malformed(message, number, e);
@@ -142,6 +143,19 @@ final class FixSession {
         if (!stirred) {
             stirred = true;
             server.stir(advance);
+        }
+    }
+
+    /** Out of turn, since a gap must not keep a clock that was set back from being noticed. */
+    private void checkSendersClock(FIXMessage message) {
+        FIXValue answered = MsgType.of(message) == MsgType.HEARTBEAT ? message.valueOf(Tag.TEST_REQ_ID) : null;
+        if (answered != null) {
+            connection.senderClock.onTestAnswered(answered);
+        }
+        String question = connection.senderClock.question();
+        if (question != null) {
+            sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, question);
+            sender.send();
         }
     }
 

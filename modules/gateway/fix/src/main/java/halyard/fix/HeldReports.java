@@ -4,6 +4,7 @@ import halyard.events.EventReader;
 import halyard.fix.ReportWriter.Delivery;
 import halyard.gateway.core.Name;
 import halyard.gateway.core.OwnFill;
+import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Fill;
@@ -17,8 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The refusal of an amendment that found no open order doesn't say how that order ended, or whether there was one. If
- * the session has not seen its end, the refusal waits until the venue has said, and the shard's later reports behind it.
+ * The refusal of an amendment doesn't say how its order ended, or whether there was one. Nor does one that is sent again
+ * say what the client has heard since, and it has no ExecID to be dropped by. Such a refusal waits until the venue has
+ * given its order's state, and the shard's later reports behind it.
  */
 final class HeldReports {
     /** Past this, the session's streams wait too. */
@@ -33,7 +35,7 @@ final class HeldReports {
         @Nullable
         OwnFill own;
 
-        /** It is such a refusal, and {@link #order} is what the venue has said of its order, if there was one. */
+        /** It is such a refusal, and {@link #order} is what the venue has said of its order, or of one that has its ID elsewhere. */
         boolean wasQueried;
 
         @Nullable
@@ -72,19 +74,18 @@ final class HeldReports {
     /** Returns false if the report can go at once. Otherwise it comes to the outlet in its turn. */
     boolean takes(EventReader event, @Nullable OwnFill own, Delivery delivery) {
         ArrayDeque<Held> line = byShard.get(seat.shardOf(event.action.instrument));
-        boolean lacksOrder = own == null && delivery != Delivery.NONE && lacksItsOrder(event);
-        if (line.isEmpty() && !lacksOrder) {
+        Name name = own == null && delivery != Delivery.NONE ? orderToAskAbout(event, delivery) : null;
+        if (line.isEmpty() && name == null) {
             return false;
         }
         Held held = copyOf(event, own, delivery);
         line.add(held);
         count++;
         marks.of(event.action.instrument).onOwed(event.position);
-        if (lacksOrder) {
-            Name name = nameOf(held.event);
+        if (name != null) {
             held.wasQueried = true;
             held.awaitsOrder = true;
-            queries.ask(name, () -> true, (status, state) -> {
+            queries.ask(name, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
                 held.order = state.orderId == 0 ? null : Order.asQueried(name, state.side, status, state, 0);
                 held.awaitsOrder = false;
                 release(line);
@@ -103,13 +104,25 @@ final class HeldReports {
     }
 
     /** A drop copy gets no refusals of amendments. */
-    private boolean lacksItsOrder(EventReader event) {
-        if (event.result.outcome != Outcome.REFUSED_NO_OPEN_ORDER
+    private @Nullable Name orderToAskAbout(EventReader event, Delivery delivery) {
+        Action action = event.action;
+        Outcome outcome = event.result.outcome;
+        if (!action.hasRef()
+                || !(outcome.isRefusal() || outcome == Outcome.RESERVED)
                 || seat.logon().dropCopy()) {
-            return false;
+            return null;
         }
-        Order known = orders.anyNamed(nameOf(event));
-        return known == null || known.open > 0;
+        Name name = seat.server().memory.name(action.account, action.instrument, action.refId.copy());
+        Order known = orders.anyNamed(name);
+        boolean mayBeOutdated = delivery != Delivery.FIRST;
+        if (event.result.openQuantity > 0) {
+            return mayBeOutdated ? name : null;
+        }
+        Order meant = known == null && mayBeOutdated ? orders.elsewhere(action, action.refId) : null;
+        if (meant != null) {
+            return meant.name;
+        }
+        return outcome == Outcome.REFUSED_NO_OPEN_ORDER && (known == null || known.open > 0) ? name : null;
     }
 
     private Held copyOf(EventReader event, @Nullable OwnFill own, Delivery delivery) {
@@ -131,9 +144,5 @@ final class HeldReports {
         copy.timeMicros = event.timeMicros;
         copy.reportNumber = event.reportNumber;
         return held;
-    }
-
-    private Name nameOf(EventReader event) {
-        return seat.server().memory.name(event.action.account, event.action.instrument, event.action.refId);
     }
 }

@@ -18,7 +18,8 @@ final class OrderQueries {
     /** The core takes no more of one session, and the client's own need room. */
     private static final int MAX_ASKED = 256;
 
-    private record Query(Name order, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {}
+    private record Query(
+            Name order, long from, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {}
 
     private final Seat seat;
     private final Session session;
@@ -36,9 +37,9 @@ final class OrderQueries {
         return number < 0;
     }
 
-    /** It may be called from inside the core. The caller bounds how many wait. */
-    void ask(Name order, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
-        unasked.add(new Query(order, isWanted, listener));
+    /** It may be called from inside the core. The caller bounds how many wait. See {@link Session#queryOrder} for {@code from}. */
+    void ask(Name order, long from, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
+        unasked.add(new Query(order, from, isWanted, listener));
         seat.stir().run();
     }
 
@@ -48,7 +49,7 @@ final class OrderQueries {
             Query query = unasked.remove();
             if (query.isWanted.getAsBoolean()) {
                 asked.put(--lastNumber, query);
-                session.queryOrder(lastNumber, query.order.account, query.order.instrument, query.order.id);
+                session.queryOrder(lastNumber, query.order.account, query.order.instrument, query.order.id, query.from);
             }
         }
         return !unasked.isEmpty();

@@ -159,6 +159,11 @@ final class Progress {
         return position <= maybeSentUpTo;
     }
 
+    /** No connection of the session has been told of anything later. */
+    long toldUpTo() {
+        return Math.max(maybeSentUpTo, lastReport);
+    }
+
     /** A repeat may come ahead of the report itself. */
     void onRepeat(long position) {
         maybeSentUpTo = Math.max(maybeSentUpTo, position);

@@ -123,7 +123,7 @@ final class ReportWriter {
         Order finished = known != null && known.open == 0 ? known : null;
         long id = known != null && !stays ? known.id : event.result.orderId;
         char status = known != null ? known.status : Order.REJECTED;
-        if (stays) {
+        if (stays && known == null) {
             status = event.result.filledQuantity == 0 ? Order.NEW : Order.PARTLY_FILLED;
         } else if (meant != null) {
             status = meant.status;

@@ -46,7 +46,8 @@ final class Reports {
                 ? known.latestId
                 : Objects.requireNonNullElse(namedId, name.id);
         if (result.outcome.isRefusal() || result.outcome == Outcome.RESERVED) {
-            onRefused(event, previousId, orders.anyNamed(name));
+            Order named = result.openQuantity > 0 ? null : orders.anyNamed(name);
+            onRefused(event, previousId, named);
             return;
         }
         long filled = result.fillCount == 0 ? result.filledQuantity : result.filledBefore;
@@ -74,11 +75,17 @@ final class Reports {
         afterStep(event, order, result.fillCount == 0, repeat);
     }
 
-    /** {@code named} is the order that the amendment names, as far as it is known. */
-    void onRefused(EventReader event, ClientId previousId, @Nullable Order named) {
+    /** {@code order} is the one that the amendment names or was meant for, if that says more than the event does. */
+    void onRefused(EventReader event, ClientId previousId, @Nullable Order order) {
         Action action = event.action;
-        boolean mayBeAstray = named == null && event.result.orderId == 0;
-        writer.refusedAmendment(event, previousId, named, mayBeAstray ? orders.elsewhere(action, action.refId) : null);
+        if (order == null) {
+            Order meant = event.result.orderId == 0 ? orders.elsewhere(action, action.refId) : null;
+            writer.refusedAmendment(event, previousId, null, meant);
+        } else if (order.name.account == action.account && order.name.instrument == action.instrument) {
+            writer.refusedAmendment(event, previousId, order, null);
+        } else {
+            writer.refusedAmendment(event, previousId, null, order);
+        }
     }
 
     void onFill(EventReader event, OwnFill own, boolean repeat) {

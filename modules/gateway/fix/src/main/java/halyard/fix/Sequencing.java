@@ -79,7 +79,7 @@ final class Sequencing {
         if (inTurn) {
             lastInTurn = expected++;
             progressNs = nowNs;
-        } else if (held.add(new Held(number, reader.frame(), connection.expiryNs()))) {
+        } else if (held.add(new Held(number, reader.frame(), connection.expiryNs(message)))) {
             askForGap(number, nowNs);
         } else {
             connection.logOut("over " + HeldMessages.MAX_BYTES + " bytes came behind the gap at " + expected);

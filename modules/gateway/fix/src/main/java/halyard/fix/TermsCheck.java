@@ -48,7 +48,7 @@ final class TermsCheck {
             end(replace, terms, terms.fit(first.action.side, first.action.timeInForce));
         } else {
             replace.awaitsTerms = true;
-            queries.ask(name, () -> !replace.released, (status, state) -> {
+            queries.ask(name, Session.NO_POSITION, () -> !replace.released, (status, state) -> {
                 boolean open = status == OrderStatus.OPEN;
                 end(replace, terms, !open || terms.fit(state.side, state.postOnly, state.forTheDay));
             });

@@ -3,13 +3,18 @@ package halyard.fix;
 import static halyard.fix.RawClient.order;
 import static halyard.orders.Site.NORTH;
 
-import halyard.fakeruntime.KnownBug;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LateOrdersTest {
+    private static final DateTimeFormatter FORMAT = DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss.SSS");
+    private static final long START_NS = System.nanoTime();
+
     @Test
     void aFrozenGatewayRejectsTheOrdersThatWaited(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
@@ -28,19 +33,72 @@ class LateOrdersTest {
     }
 
     @Test
-    @KnownBug("known-26-late-order")
     void anOrderThatWasHeldUpOnItsWayIsRejected(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var client = venue.trader(NORTH)) {
             String symbol = venue.newSymbol();
+            client.clock = () -> timeAt(Duration.ofHours(5));
             client.ask(order("resting", 1, symbol, "buy", "1", "5")).has("150=0");
 
-            // Its SendingTime is that of the order before it.
             String heldUp = client.frame(order("late", 1, symbol, "buy", "1", "5"));
             RawClient.pause(2500);
             client.sendBytes(heldUp);
 
+            client.next().has("35=j|379=late|20020=OVERLOAD");
+            client.ask(order("late", 1, symbol, "buy", "1", "5")).has("150=0");
+        }
+    }
+
+    @Test
+    void aDuplicateIsAsOldAsItsFirstSending(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            client.clock = () -> timeAt(Duration.ofHours(5));
+            String again = "|43=Y|122=" + timeAt(Duration.ofHours(5).minusSeconds(3));
+
+            client.send(order("late", 1, symbol, "buy", "1", "5") + again);
             client.next().has("35=j|379=late");
         }
+    }
+
+    @Test
+    void aClockThatIsSetBackOrStopsCostsOneReject(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            client.clock = () -> timeAt(Duration.ofHours(5));
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+
+            client.clock = () -> timeAt(Duration.ofHours(4));
+            client.send(order("b", 1, symbol, "buy", "1", "5"));
+            client.next().has("35=j|20020=OVERLOAD");
+            client.send(order("b", 1, symbol, "buy", "1", "5"));
+            client.next().has("150=0");
+
+            client.clock = () -> "20270105-06:00:00.001";
+            client.send(order("c", 1, symbol, "buy", "1", "5"));
+            client.next().has("35=j|20020=OVERLOAD");
+            RawClient.pause(1200);
+            client.send(order("c", 1, symbol, "buy", "1", "5"));
+            client.next().has("150=0");
+        }
+    }
+
+    @Test
+    void aConstantSendingTimeCostsNone(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            RawClient.pause(2200);
+
+            client.send(order("a", 1, venue.newSymbol(), "buy", "1", "5"));
+            client.next().has("150=0");
+        }
+    }
+
+    /** By a clock that is this far ahead of the one that the client logged on with. */
+    private static String timeAt(Duration ahead) {
+        LocalDateTime start = LocalDateTime.parse(RawClient.TIME, FORMAT);
+        return FORMAT.format(start.plus(ahead).plusNanos(System.nanoTime() - START_NS));
     }
 }

@@ -110,7 +110,6 @@ class OrderStateTest extends SharedVenue {
     }
 
     @Test
-    @KnownBug("fix-replayed-cancel-reject-revives-order")
     void aReplayedRefusalDoesNotMakeAFilledOrderLive() {
         String symbol = venue().newSymbol();
         var first = venue().trader(NORTH);

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Supplier;
 import javax.net.SocketFactory;
 import quickfix.ConfigError;
 import quickfix.DataDictionary;
@@ -27,6 +28,9 @@ final class RawClient implements AutoCloseable {
     static final Path PUBLISHED = Path.of(System.getProperty("halyard.root"), "docs", "fix");
 
     static final String TIME = "20270105-06:00:00.000";
+
+    /** Gives each message its SendingTime. */
+    Supplier<String> clock = () -> TIME;
 
     private static final List<DataDictionary> DICTIONARIES = dictionaries();
 
@@ -96,8 +100,8 @@ final class RawClient implements AutoCloseable {
 
     /** The fields start with the MsgType, and leave the rest of the header out. */
     String frame(String fields) {
-        String header = "|49=" + sender + "|56=" + target + "|34=" + number++ + "|52=" + TIME
-                + (fields.contains("|43=Y") ? "|122=" + TIME : "");
+        String header = "|49=" + sender + "|56=" + target + "|34=" + number++ + "|52=" + clock.get()
+                + (fields.contains("|43=Y") && !fields.contains("|122=") ? "|122=" + TIME : "");
         return wrap(fields.replaceFirst("^[^|]*", "$0" + header));
     }
 

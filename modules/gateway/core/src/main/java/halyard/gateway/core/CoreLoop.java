@@ -17,7 +17,9 @@ record CoreLoop(Loop loop, Consumer<RuntimeException> onFailure) implements Forw
             if (frame.getClassName().equals(GuardedClient.class.getName())) {
                 return false; // It catches, so the core's frames below it go on.
             }
-            if (frame.getClassName().startsWith(CoreLoop.class.getPackageName() + ".")) {
+            // A default method of Client runs as part of its adapter.
+            if (frame.getClassName().startsWith(CoreLoop.class.getPackageName() + ".")
+                    && !frame.getClassName().equals(Client.class.getName())) {
                 return true;
             }
         }

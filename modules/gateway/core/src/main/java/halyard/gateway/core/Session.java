@@ -204,12 +204,17 @@ public final class Session {
     }
 
     public void queryOrder(long request, int account, int instrument, ClientId id) {
+        queryOrder(request, account, instrument, id, NO_POSITION);
+    }
+
+    /** The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later. */
+    public void queryOrder(long request, int account, int instrument, ClientId id, long from) {
         if (id.isEmpty()) {
             client.onInvalid(request, "the client ID must be 1 to 36 printable ASCII characters");
         } else if (admitAccount(request, account)
                 && admitInstrument(request, instrument)
                 && admitQuery(request, core.shardOf(instrument))) {
-            new StatusQuery(this, core.shardOf(instrument), request, account, instrument, id.copy()).start();
+            new StatusQuery(this, core.shardOf(instrument), request, account, instrument, id.copy()).start(from);
         }
     }
 

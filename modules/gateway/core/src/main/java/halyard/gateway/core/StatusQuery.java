@@ -29,8 +29,12 @@ final class StatusQuery extends Query implements Freshness {
         this.clientId = clientId;
     }
 
-    void start() {
-        FreshQuery.start(session, shard, this);
+    void start(long from) {
+        if (from == Session.NO_POSITION) {
+            FreshQuery.start(session, shard, this);
+        } else {
+            onConfirmed(from);
+        }
     }
 
     @Override

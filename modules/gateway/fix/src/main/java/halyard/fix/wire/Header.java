@@ -2,13 +2,16 @@ package halyard.fix.wire;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** FIX's rules for the standard header. */
 public final class Header {
@@ -50,9 +53,18 @@ public final class Header {
 
     /** To the second, since an engine may give the two times with different precisions. */
     public static void checkOriginalTime(FIXMessage duplicate) {
-        LocalDateTime first = time(duplicate, Tag.ORIG_SENDING_TIME);
+        Instant first = time(duplicate, Tag.ORIG_SENDING_TIME);
         if (first.isAfter(time(duplicate, Tag.SENDING_TIME))) {
             throw new Malformed(Tag.ORIG_SENDING_TIME, Malformed.WRONG_TIME, "is later than SendingTime");
+        }
+    }
+
+    /** Null if it is no UTC timestamp. */
+    public static @Nullable Instant instantOf(CharSequence time) {
+        try {
+            return LocalDateTime.parse(time.toString(), TIME).toInstant(ZoneOffset.UTC);
+        } catch (DateTimeParseException e) {
+            return null;
         }
     }
 
@@ -76,12 +88,11 @@ public final class Header {
                 || tag == Tag.SENDING_TIME;
     }
 
-    private static LocalDateTime time(FIXMessage message, int tag) {
-        try {
-            return LocalDateTime.parse(Fields.required(message, tag).toString(), TIME)
-                    .truncatedTo(ChronoUnit.SECONDS);
-        } catch (DateTimeParseException e) {
+    private static Instant time(FIXMessage message, int tag) {
+        Instant time = instantOf(Fields.required(message, tag));
+        if (time == null) {
             throw new Malformed(tag, Malformed.WRONG_FORMAT, "must be a UTC timestamp");
         }
+        return time.truncatedTo(ChronoUnit.SECONDS);
     }
 }
