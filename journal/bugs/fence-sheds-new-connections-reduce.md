@@ -6,6 +6,8 @@
 
 **Cause.** West's gateway hears of the old connection's fence only after the new connection's input, and so takes the new one for the one that was left.
 
-**Fix to try.** Let a connection that was opened after the fence was raised wait and prove itself, in place of the refusal.
+**Why it stays.** A gateway can't order a fence and a connection's opening within the trip between the sites, and the primary refuses what was sent before the gateway heard anyway.
+We weighed two fixes. Letting a young connection go on after 100 ms would sequence an abandoned one's action late whenever its close is lost.
+Waiting for later input, as proof that it is in use, keeps the order, but turns an idle client's prompt reject into one after 400 ms. A retryable reject does the least harm.
 
 **Test.** `ReconnectOrderTest.theNewConnectionIsNotShedForTheOldOnesFence`, which is expected to fail. The audit's check of cancels first also fails on it.

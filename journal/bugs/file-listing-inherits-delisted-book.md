@@ -1,4 +1,4 @@
-# Open: a symbol that is added to the venue file can get a delisted instrument's orders
+# A symbol that was added to the venue file could get a delisted instrument's orders
 
 ## Found by
 
@@ -15,13 +15,15 @@ A gateway's later definition of a new symbol with ID 2 was journaled, and the ol
 
 ## Fix
 
-None was attempted, for lack of time. We would have the primary take a listing for a used ID only in the shard's first seed.
-Bringing a delisted instrument back after that would need an operator's command that says so. Until then, give each new symbol an ID that was never used, as `instrument list` does.
+After a shard's first seed, its primary takes no listing from a gateway for an ID that has had an action, and logs why (`SeedCheck`). Gateways don't wait for such a listing.
+An operator's command that would list an instrument from its own file refuses any ID that may have been used.
+
+Cancelling the old orders and listing it anyway would leave the old client IDs and sequence numbers under the new symbol.
 
 ## Cost
 
-None, since nothing was changed.
+An instrument that was taken out on 0.1.0, and not put back before the upgrade's first start, can come back only under a new ID. A mass cancel still takes its old orders.
 
 ## Test
 
-`SeedCheckTest.aSymbolThatIsAddedToTheFileDoesNotGetTheOrdersOfADelistedInstrument`, which is expected to fail.
+`SeedCheckTest.aSymbolThatIsAddedToTheFileDoesNotGetTheOrdersOfADelistedInstrument`. The command's refusal has no test.

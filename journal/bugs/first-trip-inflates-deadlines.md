@@ -1,4 +1,4 @@
-# Open: on a link whose first trips are slow, an order can pass its deadline
+# On a link whose first trips were slow, an order could pass its deadline
 
 ## Found by
 
@@ -15,13 +15,15 @@ After one prompt trip, an order that is held up past its deadline is rejected.
 
 ## Fix
 
-None was attempted, for lack of time. Trips in one direction can't tell a delay from an offset of the clocks.
-We would put the replica's clock in its statuses, and have the gateway give each expiry in that clock, as clients do with heartbeats. A slow status then shortens a deadline, which is safe. The test's link would have to speak that too.
+Trips in one direction can't tell a delay from an offset of the clocks, but a round trip can. A replica's status has its clock, and the gateway's pings say how far ahead that is at least.
+The first of them goes before any attempt. `TransitClock` takes no trip for free that is over 200 ms longer than this allows.
+
+Giving each expiry in the replica's clock would need no such allowance, but would take West's 35 ms from every deadline, and more whenever a status waits behind events.
 
 ## Cost
 
-None, since nothing was changed.
+8 bytes in a status and in a ping. While a link's statuses have all been over 200 ms late, its deadlines are shorter by the excess.
 
 ## Test
 
-`AdmissionTest.anOrderThatOutlivesItsDeadlineIsRejectedOnALinkWhoseFirstTripWasAsSlow`, which is expected to fail.
+`AdmissionTest.anOrderThatOutlivesItsDeadlineIsRejectedOnALinkWhoseFirstTripWasAsSlow`, whose link now says what it knows of the clock.

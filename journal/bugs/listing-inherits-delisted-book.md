@@ -16,8 +16,7 @@ The command looked for a free ID only in the file and the listings. 0.1.0 journa
 ## Fix
 
 A replica's answer to `QueryRules` gives the highest ID that has had an action, and a new listing goes above it. A venue file that names such an ID
-still lists it with its old book, since that is the only way to give a delisted instrument its terms back. So put delisted instruments back in the
-file before the upgrade.
+[is refused too](file-listing-inherits-delisted-book.md), after the first seed.
 
 ## Cost
 

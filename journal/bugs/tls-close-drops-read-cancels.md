@@ -1,4 +1,4 @@
-# Open: over TLS, cancels that a client sends just before it leaves can be dropped
+# Over TLS, cancels that a client sent just before it left could be dropped
 
 **Found by** the model tester of the gateway's fixes. The [shares of a port's time](strangers-pings-freeze-port.md) cause it; 7131027 carries them all out.
 
@@ -6,6 +6,8 @@
 
 **Cause**, by reading. What a firm's 10 ms don't cover waits for a later turn. TLS sees the end at once, the next write fails, and `Peer.close` drops what was waiting.
 
-**Fix to try.** When a write fails, stop writing, and close only once the cancels that have been read are handled.
+**Fix.** When a firm's connection breaks, the requests that have been decoded are handled before it closes, and the firm pays for that in later turns. They are those of one read at most.
 
-**Test.** None yet. One that reset a plain connection in place of ending TLS passed three times, so it was dropped. The web module's test venue has no TLS.
+**Cost.** Such a connection may hold its port's thread for one read's worth beyond its share, once.
+
+**Test.** `PeersTest.whatWasReadBeforeAConnectionBrokeIsStillHandled`, which raises the failure of the write itself, since the web module's test venue has no TLS.

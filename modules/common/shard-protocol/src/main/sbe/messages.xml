@@ -44,6 +44,7 @@
   </sbe:message>
   <sbe:message name="Ping" id="2" description="Sent at least twice a second, and by a gateway three times in each takeover timeout. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
     <field name="sentNs" id="1" type="int64" sinceVersion="2" description="The sender's own clock, so that a held-up attempt shows on a link that was idle."/>
+    <field name="aheadNs" id="2" type="int64" sinceVersion="3" description="The replica's clock is ahead of the sender's by this much at least: its last status's clockNs, less the time when that was read. The null value if that isn't known."/>
   </sbe:message>
   <sbe:message name="Submits" id="3" description="Attempts, in order. Each ends in the event stream, in a Reject, in a Repeat, or with its epoch. Those with an epoch need credit.">
     <field name="epoch" id="1" type="int32" description="Only the primary of this epoch may sequence them. With 0, any replica just looks the IDs up."/>
@@ -148,6 +149,7 @@
     <field name="diskRoomBytes" id="21" type="int64" sinceVersion="2" description="How much more its disk may take before it is nearly full."/>
     <field name="handedOver" id="22" type="Bool" sinceVersion="2" description="It led this epoch and has named a successor, which is only moments away."/>
     <field name="silenceNs" id="23" type="int64" sinceVersion="2" description="How long it has heard nothing on this link."/>
+    <field name="clockNs" id="24" type="int64" sinceVersion="3" description="The replica's own clock, for the next Ping."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

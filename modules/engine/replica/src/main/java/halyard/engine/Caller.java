@@ -125,7 +125,7 @@ final class Caller implements LinkHandler {
             fences.tell(replies, desk.matcher.progress.position, nowNs);
         }
         if (relayed != null) {
-            replies.status(phase, desk.replication, desk.matcher.progress, openOrders, nowNs - heardNs, note);
+            replies.status(phase, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, note);
             statusDue = false;
         }
     }
@@ -238,6 +238,9 @@ final class Caller implements LinkHandler {
             case PingDecoder.TEMPLATE_ID -> {
                 maxSilenceNs = MAX_SILENCE_AFTER_PING_NS;
                 transit.measure(request.as(ping).sentNs(), heardNs);
+                if (ping.aheadNs() != PingDecoder.aheadNsNullValue()) {
+                    transit.bound(ping.aheadNs(), heardNs);
+                }
             }
             case GatewayLinkDecoder.TEMPLATE_ID -> {
                 requireGateway();

@@ -72,6 +72,7 @@ abstract class PeerCall implements LinkHandler {
                 send(new PingEncoder()
                         .wrapAndApplyHeader(claim(), 0, header)
                         .sentNs(nowNs)
+                        .aheadNs(PingEncoder.aheadNsNullValue())
                         .limit());
             }
             proceed(nowNs);

@@ -89,9 +89,10 @@ final class Queries {
     void queryRules() {
         MatchedState state = parts.matcher().state();
         if (parts.isServing() && !replies.isBackedUp()) {
-            var lastUsed = new MutableInteger();
-            state.books.forEachSequence((instrument, sequence) -> lastUsed.set(instrument));
-            replies.rules(state.position, lastUsed.get(), state.books.rules().forOperators());
+            replies.rules(
+                    state.position,
+                    lastUsedInstrument(state),
+                    state.books.rules().forOperators());
         } else {
             replies.queryFailed(0);
         }
@@ -115,7 +116,10 @@ final class Queries {
             }
             rulesDue = false;
             sentRules = rules.gatewayHash();
-            replies.rules(state.position, 0, rules.forGateways(rules == sentOf ? sentDefinitions : 0));
+            replies.rules(
+                    state.position,
+                    lastUsedInstrument(state),
+                    rules.forGateways(rules == sentOf ? sentDefinitions : 0));
             sentOf = rules;
             sentDefinitions = rules.definitions().all().size();
         }
@@ -209,5 +213,11 @@ final class Queries {
                 replies.queryFailed(request);
             }
         }
+    }
+
+    private static int lastUsedInstrument(MatchedState state) {
+        var lastUsed = new MutableInteger();
+        state.books.forEachSequence((instrument, sequence) -> lastUsed.set(instrument));
+        return lastUsed.get();
     }
 }

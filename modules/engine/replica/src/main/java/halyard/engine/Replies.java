@@ -151,7 +151,14 @@ final class Replies {
         commitBlocks(events.wrapAndApplyHeader(claim(length), 0, header).historyOffset(offset), offset, blocks, length);
     }
 
-    void status(Phase phase, Replication replication, Progress state, long openOrders, long silenceNs, String note) {
+    void status(
+            Phase phase,
+            Replication replication,
+            Progress state,
+            long openOrders,
+            long heardNs,
+            long nowNs,
+            String note) {
         status.wrapAndApplyHeader(claim(note.length() * 3), 0, header)
                 .phase(phase)
                 .epoch(replication.epoch())
@@ -162,7 +169,8 @@ final class Replies {
                 .orderCapacity(replication.capacities().ordersOfShard())
                 .diskRoomBytes(replication.capacities().orderRoomBytes())
                 .handedOver(replication.hasHandedOver() ? Bool.YES : Bool.NO)
-                .silenceNs(silenceNs)
+                .silenceNs(nowNs - heardNs)
+                .clockNs(nowNs)
                 .note(note);
         link.commit(status.limit());
     }

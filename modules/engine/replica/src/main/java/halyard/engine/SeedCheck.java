@@ -5,14 +5,20 @@ import halyard.orders.Setting;
 import halyard.venue.InvalidVenueException;
 import halyard.venue.Seed;
 import halyard.venue.Venue;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Holds this engine's venue file against the journal, and against the seed that a gateway offers. */
 final class SeedCheck {
+    private static final int MAX_OBJECTIONS = 1000;
+
     private final MatcherParts parts;
+    /** Those that have been logged, since gateways offer the same again and again. */
+    private final Set<String> objections = new HashSet<>();
+
     private Seed own;
     private boolean caughtUp;
-    private String lastObjection = "";
 
     /** Throws {@link InvalidVenueException} if the file contradicts the checkpoint. */
     SeedCheck(MatcherParts parts) {
@@ -41,7 +47,9 @@ final class SeedCheck {
 
     /** What may be journaled of a gateway's definitions. */
     List<Setting> newsIn(List<Setting> offered) {
-        return admits(offered) ? withoutKnown(offered) : List.of();
+        return admits(offered)
+                ? withoutKnown(offered).stream().filter(this::startsAfresh).toList()
+                : List.of();
     }
 
     /** The first seed gives all older entries their meaning, so one machine's file is not enough for it. */
@@ -54,13 +62,27 @@ final class SeedCheck {
             }
             return true;
         } catch (InvalidVenueException e) {
-            String objection = "takes no seed from a gateway whose venue file differs; with it, this would hold: "
-                    + e.getMessage();
-            if (!objection.equals(lastObjection)) {
-                lastObjection = objection;
-                parts.loop().log(objection);
-            }
+            object("takes no seed from a gateway whose venue file differs; with it, this would hold: "
+                    + e.getMessage());
             return false;
+        }
+    }
+
+    /** 0.1.0 journaled no listings, so after the first seed, an ID with a past and no listing is a delisted instrument's. */
+    private boolean startsAfresh(Setting setting) {
+        if (setting instanceof Setting.Listing listing
+                && journal().isSeeded()
+                && parts.matcher().state().books.sequence(listing.instrument()) > 0) {
+            object("won't list %s, because a delisted instrument has used its ID; give it another than %d"
+                    .formatted(listing.symbol(), listing.instrument()));
+            return false;
+        }
+        return true;
+    }
+
+    private void object(String objection) {
+        if (objections.size() < MAX_OBJECTIONS && objections.add(objection)) {
+            parts.loop().log(objection);
         }
     }
 

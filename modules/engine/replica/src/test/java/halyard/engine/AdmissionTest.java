@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -217,8 +216,8 @@ class AdmissionTest {
     }
 
     @Test
-    @KnownBug("first-trip-inflates-deadlines")
     void anOrderThatOutlivesItsDeadlineIsRejectedOnALinkWhoseFirstTripWasAsSlow() {
+        world.runFor(MS); // For the replica's first status, before which no gateway sends an attempt.
         link.lifeNs = 100 * MS;
         link.delayNs = 500 * MS;
         link.ping();

@@ -3,7 +3,6 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Setting;
 import halyard.orders.Side;
@@ -82,7 +81,6 @@ class SeedCheckTest {
     }
 
     @Test
-    @KnownBug("file-listing-inherits-delisted-book")
     void aSymbolThatIsAddedToTheFileDoesNotGetTheOrdersOfADelistedInstrument() {
         Action left = TestShard.order(1, "left-resting", Side.SELL, 5, 250);
         left.instrument = 2;
@@ -95,5 +93,8 @@ class SeedCheckTest {
         assertThat(primary.rules().contains(added) ? primary.openOrders() : List.of())
                 .as("the orders that the new symbol starts with")
                 .isEmpty();
+        var unused = new Setting.Listing(3, "SILVER", "1", "100");
+        primary.define(List.of(added, unused));
+        assertThat(primary.rules()).contains(unused);
     }
 }

@@ -45,6 +45,7 @@ import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
+import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.SubmitsEncoder;
@@ -77,6 +78,9 @@ final class ShardLink implements LinkHandler {
     int lastUsedInstrument;
     /** How long each attempt and ping from now on seems to have been held up on its way. */
     long delayNs;
+
+    private long aheadNs = PingEncoder.aheadNsNullValue();
+
     /** How long after they are sent its orders may be sequenced. */
     long lifeNs = Long.MAX_VALUE;
     /** Whether the attempts from now on share the fate of their session's last mass cancel. */
@@ -180,6 +184,7 @@ final class ShardLink implements LinkHandler {
         send(frame -> new PingEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .sentNs(loop.nanoTime() - delayNs)
+                .aheadNs(aheadNs)
                 .limit());
     }
 
@@ -338,6 +343,11 @@ final class ShardLink implements LinkHandler {
     public void onFrame(Link from, DirectBuffer frame, int length) {
         var bytes = new UnsafeBuffer();
         switch (in.wrap(frame, 0).templateId()) {
+            case ReplicaStatusDecoder.TEMPLATE_ID ->
+                aheadNs = new ReplicaStatusDecoder()
+                                .wrapAndApplyHeader(frame, 0, in)
+                                .clockNs()
+                        - loop.nanoTime();
             case RepeatDecoder.TEMPLATE_ID -> {
                 var repeat = new RepeatDecoder().wrapAndApplyHeader(frame, 0, in);
                 repeat.wrapEvents(bytes);

@@ -239,6 +239,7 @@ final class ScriptedReplica implements Duty {
             send(frame -> new ShardRulesEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
                     .position(matchedPosition)
+                    .lastUsedInstrument(0)
                     .putSettings(settings, 0, settings.length)
                     .limit());
         }
@@ -252,6 +253,7 @@ final class ScriptedReplica implements Duty {
                     .historyOffset(matchedLength)
                     .handedOver(handedOver ? Bool.YES : Bool.NO)
                     .silenceNs(0)
+                    .clockNs(loop.nanoTime())
                     .note("")
                     .limit());
         }

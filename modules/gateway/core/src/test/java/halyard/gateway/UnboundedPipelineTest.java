@@ -34,7 +34,6 @@ class UnboundedPipelineTest {
     }
 
     @Test
-    @KnownBug("known-25-pipelined-answers-over-2s")
     void aLongPipelineIsAnsweredOrClosedWithinTwoSeconds() {
         assertAnsweredOrClosedWithinTwoSeconds(40_000);
     }

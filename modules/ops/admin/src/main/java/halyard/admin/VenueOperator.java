@@ -247,6 +247,10 @@ public final class VenueOperator {
             return Stream.empty();
         }
         allRules(); // Another shard may have the symbol.
+        if (instrument.id() <= new ShardRules(venue, shardOf(instrument.id())).lastUsedInstrument()) {
+            throw new ClusterException("a delisted instrument may have used the ID of " + instrument.symbol()
+                    + "; give it a higher one, or copy the venue file to a gateway, which lists it if that is safe");
+        }
         return Stream.of(instrument.toListing());
     }
 

@@ -31,7 +31,7 @@ public final class BinaryServer {
     final LogonOrder logonOrder = new LogonOrder();
     final Superseded superseded = new Superseded();
     final FeedDesk feeds;
-    private final Loop loop;
+    final Loop loop;
 
     /** Connections that have not logged on, oldest first. */
     private final Set<Connection> strangers = new LinkedHashSet<>();

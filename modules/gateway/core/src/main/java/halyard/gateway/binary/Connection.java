@@ -82,6 +82,15 @@ final class Connection implements LinkHandler, Client {
         return sheds;
     }
 
+    /** An order that is read before its deadline shows that the queue is short enough for its client. */
+    void shed(long request, long deadlineNs) {
+        if (deadlineNs <= server.loop.nanoTime() && queue.isOverrun(server.core.awakeNs())) {
+            close(CloseCode.UNAVAILABLE, SocketQueue.OVERRUN);
+        } else {
+            Objects.requireNonNull(session).shed(request);
+        }
+    }
+
     long defaultExpiryNs() {
         return Expiry.ofInputSince(link.inputSinceNs());
     }

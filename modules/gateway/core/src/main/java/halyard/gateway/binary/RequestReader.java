@@ -157,9 +157,10 @@ final class RequestReader {
         }
         action.kind = KINDS[submit.kindRaw()];
         boolean resubmission = submit.resubmission() == Bool.YES;
+        long deadlineNs = hasDeadlines() ? submit.deadlineNs() : 0;
         boolean sheds = connection.sheds();
         if (sheds && !resubmission && !action.kind.isUrgent()) {
-            session.shed(submit.request());
+            connection.shed(submit.request(), deadlineNs);
             return;
         }
         boolean isNew = action.kind == ActionKind.NEW;
@@ -173,7 +174,6 @@ final class RequestReader {
         if (!isNew) {
             readId(refId, action.refId);
         }
-        long deadlineNs = hasDeadlines() ? submit.deadlineNs() : 0;
         long expiresNs = deadlineNs == 0 ? connection.defaultExpiryNs() : Math.max(0, deadlineNs);
         session.submit(
                 submit.request(), action, resubmission, sheds && !action.kind.isUrgent() ? Expiry.SHED : expiresNs);

@@ -19,6 +19,7 @@ import halyard.shardprotocol.sbe.FencesToldDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
@@ -34,6 +35,7 @@ final class ReplicaLink implements LinkHandler {
     private static final int MAX_FRAME_LENGTH = 80 << 20;
     private static final long MAX_PING_INTERVAL_NS = 300_000_000;
     private static final RejectCause[] CAUSES = RejectCause.values();
+    private static final long UNKNOWN = PingEncoder.aheadNsNullValue();
     private static final String SILENT = "it is silent";
     private static final String CLOSED = "it closed";
 
@@ -80,6 +82,9 @@ final class ReplicaLink implements LinkHandler {
 
     /** Its last status said that this gateway's pings are overdue. */
     private boolean isUnheard;
+
+    /** How far the replica's clock is ahead of this loop's, at least. */
+    private long aheadNs = UNKNOWN;
 
     private long repeatedAttempt = -1;
     private String lastTrouble = "";
@@ -132,7 +137,7 @@ final class ReplicaLink implements LinkHandler {
 
     private void ping() {
         pingedNs = clock.turnNs();
-        requests.ping(context.loop().nanoTime());
+        requests.ping(context.loop().nanoTime(), aheadNs);
     }
 
     /** Gives the link up. Another is tried soon. */
@@ -146,6 +151,7 @@ final class ReplicaLink implements LinkHandler {
         generation++;
         filterVersion = 0;
         phase = Phase.RECOVERING;
+        aheadNs = UNKNOWN;
         repeatedAttempt = -1;
         dialSoon();
         shard.onReplicaChanged(this);
@@ -265,6 +271,11 @@ final class ReplicaLink implements LinkHandler {
         statusNs = clock.nowNs();
         isUnheard = status.silenceNs() > 2 * pingIntervalNs();
         answeredNs = isUnheard ? answeredNs : statusNs;
+        boolean isFirst = aheadNs == UNKNOWN;
+        aheadNs = status.clockNs() - context.loop().nanoTime();
+        if (isFirst) {
+            ping(); // Ahead of any attempt, whose deadline it makes true.
+        }
         refusing = false;
         hasHandedOver = status.handedOver() == Bool.YES && site == Site.owning(epoch);
         lastTrouble = isAbsence(lastTrouble) ? "" : lastTrouble;
@@ -286,7 +297,7 @@ final class ReplicaLink implements LinkHandler {
         int start = rules.limit() + ShardRulesDecoder.settingsHeaderLength();
         List<Setting> settings = Setting.readAll(new ByteReader().wrap(rules.buffer(), start, rules.settingsLength()));
         if (answersClients()) {
-            shard.rules.onRules(rules.position(), settings);
+            shard.rules.onRules(rules.position(), rules.lastUsedInstrument(), settings);
         }
     }
 

@@ -128,8 +128,11 @@ final class ReplicaRequests {
                 .limit());
     }
 
-    void ping(long sentNs) {
-        commit(ping.wrapAndApplyHeader(claim(ROOM), 0, header).sentNs(sentNs).limit());
+    void ping(long sentNs, long aheadNs) {
+        commit(ping.wrapAndApplyHeader(claim(ROOM), 0, header)
+                .sentNs(sentNs)
+                .aheadNs(aheadNs)
+                .limit());
     }
 
     /** It leaves with the rest of this turn's, at {@link #flushAttempts} or once they fill a message. */

@@ -298,7 +298,7 @@ final class Router {
     private boolean leavesLine(Attempt attempt) {
         long nowNs = context.loop().nanoTime();
         if (nowNs >= attempt.expiresNs
-                || context.clock().busyNs() - attempt.arrivedNs > LINE_LIMIT_NS
+                || (!attempt.action.kind.isUrgent() && context.clock().busyNs() - attempt.arrivedNs > LINE_LIMIT_NS)
                 || !attempt.owner().isOpen()) {
             turnAway(attempt, ownCause());
             return true;

@@ -25,6 +25,7 @@ final class Seeding {
 
         int comparedCount;
         boolean hasAgreed;
+        boolean awaitsListings;
         List<Setting.Definition> missingAccounts = List.of();
         List<Setting.Definition> missingListings = List.of();
     }
@@ -66,8 +67,7 @@ final class Seeding {
 
     /** Whether the shard has been seeded, and no listing of the file is still on its way there. */
     boolean isSettled(int shard) {
-        return shards[shard].rules.definitions.isSeeded()
-                && (contradicts || standings[shard].missingListings.isEmpty());
+        return shards[shard].rules.definitions.isSeeded() && (contradicts || !standings[shard].awaitsListings);
     }
 
     /** Whether a client that is told the instruments now would miss none but those of a shard that is away. */
@@ -109,6 +109,9 @@ final class Seeding {
         standing.comparedCount = journal.all().size();
         standing.missingAccounts = seed.accountsMissingFrom(journal);
         standing.missingListings = seed.listingsMissingFrom(journal, shard);
+        standing.awaitsListings = standing.missingListings.stream()
+                .anyMatch(each -> !(each instanceof Setting.Listing listing)
+                        || !shards[shard].rules.mayHaveRetired(listing.instrument()));
         try {
             seed.requireAgreesWith(journal);
             standing.hasAgreed |= journal.isSeeded();

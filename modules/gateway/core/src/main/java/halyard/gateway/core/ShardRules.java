@@ -20,6 +20,7 @@ final class ShardRules {
     private final int shard;
     private final Int2IntHashMap ratesByFirm = new Int2IntHashMap(0);
     private long position = UNKNOWN;
+    private int lastUsedInstrument;
 
     ShardRules(Context context, int shard) {
         this.context = context;
@@ -28,6 +29,11 @@ final class ShardRules {
 
     boolean isKnown() {
         return position != UNKNOWN;
+    }
+
+    /** Whether a delisted instrument may have used this ID, in which case the primary won't list it. */
+    boolean mayHaveRetired(int instrument) {
+        return instrument <= lastUsedInstrument;
     }
 
     /** Whether the feed shows a journaled setting. A listing that lost its ID or symbol to an earlier one had no effect. */
@@ -48,7 +54,7 @@ final class ShardRules {
     }
 
     /** Throws {@link MalformedDataException} before it acts. A replica that lags is not believed about rates. */
-    void onRules(long truePosition, List<Setting> settings) {
+    void onRules(long truePosition, int lastUsed, List<Setting> settings) {
         List<Instrument> listed = settings.stream()
                 .filter(setting -> setting instanceof Setting.Listing listing && definitions.admits(listing))
                 .map(setting -> instrumentOf((Setting.Listing) setting))
@@ -63,6 +69,7 @@ final class ShardRules {
             return;
         }
         position = truePosition;
+        lastUsedInstrument = lastUsed;
         ratesByFirm.clear();
         for (Setting setting : settings) {
             if (setting instanceof Setting.Rate rate && !rate.isDefault()) {

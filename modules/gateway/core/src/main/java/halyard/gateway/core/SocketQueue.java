@@ -3,12 +3,19 @@ package halyard.gateway.core;
 /**
  * Sheds for a gateway whose own thread is full. Its queue is then in its clients' sockets, where no cancel can pass. So
  * a connection that has not been read to its end for long gets its new orders rejected until it has. A quiet one always has.
+ * If even the rejects come too late, closing it is the only answer left.
  */
 public final class SocketQueue {
+    public static final String OVERRUN =
+            "the client sends faster than the gateway can answer; bound what is unanswered";
+
     private static final long BURST_NS = 120_000_000;
     private static final long STANDING_LIMIT_NS = 5_000_000;
     /** It outlasts the pause that shed clients are given, or their return would count as a new burst. */
     private static final long CALM_NS = 500_000_000;
+
+    /** The rest of the promised 2 seconds is for the close to reach the client. */
+    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
 
     /** Text is slow to read, so a batch of this many requests is a burst however long it takes. */
     private static final int TEXT_BATCH = 1024;
@@ -30,6 +37,11 @@ public final class SocketQueue {
     /** Whether the socket was not found empty in the last turn, as of the latest request. */
     public boolean isFilled(long awakeNs) {
         return awakeNs > filledSinceNs;
+    }
+
+    /** For a new order that is being shed: whether what lies behind it may get no answer in time. */
+    public boolean isOverrun(long awakeNs) {
+        return awakeNs - filledSinceNs > ANSWER_LIMIT_NS;
     }
 
     public static SocketQueue ofText() {

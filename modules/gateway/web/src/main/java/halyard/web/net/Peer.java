@@ -62,6 +62,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     private @Nullable Protocol protocol;
     private boolean handling = true;
     private boolean resuming;
+    private boolean ending;
     /** Bytes that have yet to enter the pipeline. */
     private @Nullable ByteBuf gathered;
 
@@ -290,6 +291,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        handleTheRest();
         close();
     }
 
@@ -301,6 +303,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
                 && !(cause.getCause() instanceof IOException)) {
             channelRead(context, problem);
         } else if (open) {
+            handleTheRest();
             abort();
         }
     }
@@ -319,6 +322,18 @@ public final class Peer extends ChannelInboundHandlerAdapter {
             peers.fail(failure);
         } finally {
             ReferenceCountUtil.release(message);
+        }
+    }
+
+    /** A firm may leave right behind its cancels. It pays in later turns for what it had no time for in this one. */
+    private void handleTheRest() {
+        if (!isStranger() && !ending) {
+            ending = true;
+            gate.charge(() -> {
+                while (open && handling && !unhandled.isEmpty()) {
+                    handle(unhandled.remove());
+                }
+            });
         }
     }
 

@@ -8,6 +8,7 @@ import halyard.runtime.NettyLoop;
 import halyard.venue.Firm;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.FixedLengthFrameDecoder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,6 +20,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +32,7 @@ class PeersTest {
     private final List<Socket> sockets = new ArrayList<>();
     private int port;
 
-    /** A message is one byte: first the number of a firm, and then megabytes to hold. A zero makes it throw. */
+    /** A message is one byte: first the number of a firm, and then megabytes to hold. A zero makes it throw, and -1 takes a whole turn. */
     private final class Script implements Peer.Protocol {
         private final Peer peer;
 
@@ -43,6 +45,12 @@ class PeersTest {
             int number = ((ByteBuf) message).readByte();
             if (number == 0) {
                 throw new IllegalStateException("a protocol's bug");
+            } else if (number == -1) {
+                LockSupport.parkNanos(30_000_000);
+                // As when TLS has read the client's end behind its requests, and the first answer can't be written.
+                peer.channel()
+                        .eventLoop()
+                        .execute(() -> peer.channel().pipeline().fireExceptionCaught(new IOException()));
             } else if (peer.isStranger()) {
                 peer.admit(new Login(new Firm(number, "firm", 1, 1, List.of()), "key"));
             } else {
@@ -80,7 +88,7 @@ class PeersTest {
             loop.sockets().listenForText(new Address("127.0.0.1", port), channel -> {
                 Peer peer = peers.accept(channel);
                 peer.speak(new Script(peer));
-                channel.pipeline().addLast(peer);
+                channel.pipeline().addLast(new FixedLengthFrameDecoder(1), peer);
             });
             return peers::work;
         });
@@ -115,6 +123,16 @@ class PeersTest {
         assertThat(next()).contains("a protocol's bug");
         assertThat(next()).isEqualTo("closed one of firm 2");
         send(sound, 1);
+    }
+
+    @Test
+    void whatWasReadBeforeAConnectionBrokeIsStillHandled() throws Exception {
+        connect(1).getOutputStream().write(new byte[] {-1, -1, -1, -1});
+
+        for (int i = 0; i < 4; i++) {
+            assertThat(next()).isEqualTo("done");
+        }
+        assertThat(next()).isEqualTo("closed one of firm 1");
     }
 
     private Socket connect(int firm) throws Exception {
