@@ -80,7 +80,7 @@ interface, and the primary never sees a replace that a gateway rejected. So the 
 
 1. Acks, and what a lookup finds.
 2. A new in flight with that ID. Waiting for its ack would add a round trip to every amendment that is sent close behind its order.
-3. Only after the primary has missed the ID, an amendment that has had no ack. A rejected replace's ID may since have been used for another order.
+3. Only after the primary has missed the ID, an amendment that has had no ack. A rejected replace's ID may since have been used for another order. Over FIX, an invalid one [counts only for its connection](bugs/invalid-replace-misleads-cancel.md).
 
 The second is a guess, since the new may be a repeat, and so is a miss, which may be stale or a deposed primary's. Such an attempt is flagged, and the primary rejects it if the ID has been
 sequenced and isn't a recent new's. The gateway then looks a cancel up again, and passes any other's reject on. A check of the epoch or a read barrier would still miss a replace that comes through another gateway.

@@ -14,7 +14,7 @@ FIX forgot a replace as soon as it was rejected, and took the lookup's miss for 
 
 ## Fix
 
-FIX uses [the shared search](../http.md#any-id-of-a-chain), which remembers every amendment until it is acked, invalid and shed ones included. The text of `RESERVED` now says that only a *new order* with that ID will never trade.
+FIX uses [the shared search](../http.md#any-id-of-a-chain), which remembers every amendment until it is acked, shed ones included. Invalid ones [count only for their connection](invalid-replace-misleads-cancel.md). The text of `RESERVED` now says that only a *new order* with that ID will never trade.
 Refusing a replace whose ID is reserved would have left the order alive.
 
 ## Cost

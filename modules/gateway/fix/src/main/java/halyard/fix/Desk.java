@@ -40,6 +40,8 @@ final class Desk extends QuietClient {
     private final BooleanSupplier responsive;
     private final Session session;
     private final Orders orders;
+    private final OpenRequests openRequests;
+    private final FirstIds firstIds;
     private final OrderQueries queries;
     private final HeldReports heldReports;
     private final ReportedIds reportedIds;
@@ -69,7 +71,10 @@ final class Desk extends QuietClient {
         queries = new OrderQueries(seat, session);
         heldReports = new HeldReports(seat, orders, marks, queries, this::deliver);
         reportedIds = new ReportedIds(seat);
-        requests = new Requests(seat, session, orders, marks, refusals, queries, this::addInvalid);
+        openRequests = new OpenRequests(seat.server().memory);
+        firstIds = new FirstIds(seat, session, orders);
+        requests =
+                new Requests(seat, session, orders, openRequests, firstIds, marks, refusals, queries, this::addInvalid);
         invalidRequests = new InvalidRequests(seat, session, requests, refusals);
         reader = new RequestReader(seat);
         writer = new ReportWriter(seat);
@@ -93,6 +98,10 @@ final class Desk extends QuietClient {
         }
         if (number > seat.logon().number()) {
             reportedIds.onResendsOver();
+        }
+        Name reused = firstIds.invalidIds.isEmpty() ? null : reader.ownName(message);
+        if (reused != null) {
+            firstIds.invalidIds.forget(reused);
         }
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (seat.server().loop.nanoTime() >= expiresNs && mayBeShed(message)) {
@@ -126,6 +135,7 @@ final class Desk extends QuietClient {
     void close() {
         session.close();
         orders.clear();
+        firstIds.invalidIds.clear();
     }
 
     @Override
@@ -217,7 +227,7 @@ final class Desk extends QuietClient {
         if (state.orderId == 0 && requests.askAgain(number)) {
             return;
         }
-        Request request = requests.take(number);
+        Request request = openRequests.get(number);
         if (request == null) {
             return;
         }
@@ -226,8 +236,13 @@ final class Desk extends QuietClient {
         Order order = Order.asQueried(name, seen == null ? request.action.side : seen.side, status, state, position);
         order.latestId = request.action.clientId;
         Order meant = order.id == 0 ? orders.elsewhere(request.action, request.firstId()) : null;
+        if (request.flaw != null && meant != null) {
+            refuseWithStatusOf(meant.name, request);
+            return;
+        }
+        requests.take(number);
         if (request.flaw != null) {
-            refusals.invalid(request, (meant == null ? order : meant).status, order.id);
+            refusals.invalid(request, order.status, order.id);
         } else if (meant != null) {
             refusals.invalid(request, seat.whereIs(meant));
         } else {
@@ -267,6 +282,15 @@ final class Desk extends QuietClient {
         invalidRequests.add(request);
     }
 
+    /** The session's reports don't show whether another session has ended the order. */
+    private void refuseWithStatusOf(Name meant, Request invalid) {
+        queries.ask(meant, marks.of(meant.instrument).toldUpTo(), () -> openRequests.has(invalid), (status, state) -> {
+            if (requests.take(invalid.number) != null) {
+                refusals.invalid(invalid, Order.asQueried(meant, state.side, status, state, 0).status, 0);
+            }
+        });
+    }
+
     private void deliver(HeldReports.Held held) {
         EventReader event = held.event;
         pausesStreams = heldReports.isFull();
@@ -302,13 +326,13 @@ final class Desk extends QuietClient {
     private boolean isInUse(FIXMessage message) {
         var id = new ClientId();
         return Fields.readId(message, Tag.CL_ORD_ID, id)
-                && (orders.hasOpenOrderWithId(id) || requests.hasOrderWithId(id) || reportedIds.mayHave(id));
+                && (orders.hasOpenOrderWithId(id) || openRequests.hasOrderWithId(id) || reportedIds.mayHave(id));
     }
 
     private void noteIfReplace(FIXMessage message, long number) {
         if (MsgType.of(message) == MsgType.REPLACE) {
             try {
-                requests.note(reader.read(message, number));
+                firstIds.note(reader.read(message, number));
             } catch (Refusals.Invalid | Malformed e) {
                 // It names no order, and is told why when it comes again.
             }

@@ -11,6 +11,7 @@ import halyard.orders.Fill;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -74,24 +75,33 @@ final class HeldReports {
     /** Returns false if the report can go at once. Otherwise it comes to the outlet in its turn. */
     boolean takes(EventReader event, @Nullable OwnFill own, Delivery delivery) {
         ArrayDeque<Held> line = byShard.get(seat.shardOf(event.action.instrument));
-        Name name = own == null && delivery != Delivery.NONE ? orderToAskAbout(event, delivery) : null;
-        if (line.isEmpty() && name == null) {
+        List<Name> names = own == null && delivery != Delivery.NONE ? ordersToAskAbout(event, delivery) : List.of();
+        if (line.isEmpty() && names.isEmpty()) {
             return false;
         }
         Held held = copyOf(event, own, delivery);
         line.add(held);
         count++;
         marks.of(event.action.instrument).onOwed(event.position);
-        if (name != null) {
+        if (!names.isEmpty()) {
             held.wasQueried = true;
             held.awaitsOrder = true;
-            queries.ask(name, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
-                held.order = state.orderId == 0 ? null : Order.asQueried(name, state.side, status, state, 0);
-                held.awaitsOrder = false;
-                release(line);
-            });
+            askForFirstThatExists(names, held, line);
         }
         return true;
+    }
+
+    private void askForFirstThatExists(List<Name> names, Held held, ArrayDeque<Held> line) {
+        Name name = names.get(0);
+        queries.ask(name, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
+            if (state.orderId == 0 && names.size() > 1) {
+                askForFirstThatExists(names.subList(1, names.size()), held, line);
+                return;
+            }
+            held.order = state.orderId == 0 ? null : Order.asQueried(name, state.side, status, state, 0);
+            held.awaitsOrder = false;
+            release(line);
+        });
     }
 
     private void release(ArrayDeque<Held> line) {
@@ -104,25 +114,29 @@ final class HeldReports {
     }
 
     /** A drop copy gets no refusals of amendments. */
-    private @Nullable Name orderToAskAbout(EventReader event, Delivery delivery) {
+    private List<Name> ordersToAskAbout(EventReader event, Delivery delivery) {
         Action action = event.action;
         Outcome outcome = event.result.outcome;
         if (!action.hasRef()
                 || !(outcome.isRefusal() || outcome == Outcome.RESERVED)
                 || seat.logon().dropCopy()) {
-            return null;
+            return List.of();
         }
         Name name = seat.server().memory.name(action.account, action.instrument, action.refId.copy());
-        Order known = orders.anyNamed(name);
-        boolean mayBeOutdated = delivery != Delivery.FIRST;
         if (event.result.openQuantity > 0) {
-            return mayBeOutdated ? name : null;
+            return delivery == Delivery.FIRST ? List.of() : List.of(name);
         }
-        Order meant = known == null && mayBeOutdated ? orders.elsewhere(action, action.refId) : null;
+        Order known = orders.anyNamed(name);
+        List<Name> names = new ArrayList<>();
+        if (outcome == Outcome.REFUSED_NO_OPEN_ORDER && (known == null || known.open > 0)) {
+            names.add(name);
+        }
+        // The session's reports don't show whether another session has ended it.
+        Order meant = known == null ? orders.elsewhere(action, action.refId) : null;
         if (meant != null) {
-            return meant.name;
+            names.add(meant.name);
         }
-        return outcome == Outcome.REFUSED_NO_OPEN_ORDER && (known == null || known.open > 0) ? name : null;
+        return names;
     }
 
     private Held copyOf(EventReader event, @Nullable OwnFill own, Delivery delivery) {

@@ -12,6 +12,7 @@ final class Memory {
     // An order takes about 500 bytes, so the two hold a sixth of the heap at most.
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
+    private static final int MAX_INVALID_IDS = 131_072;
 
     final ChainResolver chains;
 
@@ -26,6 +27,7 @@ final class Memory {
 
     private int openOrders;
     private int laterIds;
+    private int invalidIds;
 
     Memory(long seed) {
         this.seed = seed;
@@ -64,6 +66,14 @@ final class Memory {
     /** Of open orders. Each takes about a fifth of an order's memory. */
     boolean hasTooManyLaterIds() {
         return laterIds > MAX_OPEN_ORDERS;
+    }
+
+    void addInvalidIds(int change) {
+        invalidIds += change;
+    }
+
+    boolean hasTooManyInvalidIds() {
+        return invalidIds >= MAX_INVALID_IDS;
     }
 
     boolean isOverfull() {

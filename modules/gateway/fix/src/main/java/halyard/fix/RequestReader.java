@@ -6,6 +6,7 @@ import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.core.Name;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -16,6 +17,7 @@ import halyard.orders.TimeInForce;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a client's request. It throws {@link Malformed} or {@link Invalid} for one that must not be sent on, unless its
@@ -89,6 +91,22 @@ final class RequestReader {
             request.flaw = new Request.Flaw(e, Echo.of(message));
         }
         return request;
+    }
+
+    /** The ClOrdID that an order or amendment gives itself, whatever else is wrong with it. Null if there is none. */
+    @Nullable
+    Name ownName(FIXMessage message) {
+        char type = MsgType.of(message);
+        var id = new ClientId();
+        try {
+            return (type == MsgType.NEW_ORDER || Echo.amends(type)) && Fields.readId(message, Tag.CL_ORD_ID, id)
+                    ? seat.server()
+                            .memory
+                            .name(readAccount(message), readInstrument(message).id(), id)
+                    : null;
+        } catch (Invalid | Malformed e) {
+            return null;
+        }
     }
 
     private MassCancel readMassCancel(FIXMessage message, Action action) {

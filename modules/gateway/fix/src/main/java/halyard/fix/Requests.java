@@ -1,27 +1,18 @@
 package halyard.fix;
 
-import halyard.events.EventReader;
-import halyard.gateway.core.ChainResolver;
-import halyard.gateway.core.Lookup;
-import halyard.gateway.core.Name;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
-import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's unanswered requests. They go to the core in the order that they came, each once it is known by which ID
- * the venue names its order: FIX names an order by its latest ClOrdID, and the venue by its first.
+ * Sends a session's requests to the core in the order that they came, each once it is known by which ID the venue names
+ * its order.
  */
 final class Requests {
     private static final int MAX_WAITING = 16_384;
@@ -39,10 +30,10 @@ final class Requests {
 
     private final Seat seat;
     private final Session session;
-    private final Orders orders;
     private final Marks marks;
     private final Refusals refusals;
-    private final ChainResolver chains;
+    private final OpenRequests open;
+    private final FirstIds firstIds;
     private final TermsCheck termsCheck;
     /** Takes over a request that has turned out to have a flaw. */
     private final Consumer<Request> onInvalid;
@@ -62,65 +53,52 @@ final class Requests {
     /** Sent on after a wait. */
     private final List<Request> delayed = new ArrayList<>();
 
-    private final Long2ObjectHashMap<Request> byNumber = new Long2ObjectHashMap<>();
-    /** The newest with each ID, of those that an ack answers. */
-    private final Map<Name, Request> byName = new HashMap<>();
-
-    /** The newest with each ID, of those that are invalid. */
-    private final Map<Name, Request> invalidByName = new HashMap<>();
-
-    private final OpenIds<Request> byId;
-
     private int waitingCount;
-    private int invalidCount;
     private long lookAgainNs;
 
     Requests(
             Seat seat,
             Session session,
             Orders orders,
+            OpenRequests open,
+            FirstIds firstIds,
             Marks marks,
             Refusals refusals,
             OrderQueries queries,
             Consumer<Request> onInvalid) {
         this.onInvalid = onInvalid;
-        termsCheck = new TermsCheck(seat, session, orders, queries, byName::get);
+        termsCheck = new TermsCheck(seat, session, orders, queries, open::newest);
         this.seat = seat;
         this.session = session;
-        this.orders = orders;
         this.marks = marks;
         this.refusals = refusals;
-        byId = seat.server().memory.newOpenIds();
-        chains = seat.server().memory.chains;
+        this.open = open;
+        this.firstIds = firstIds;
         for (int shard = 0; shard < seat.shardCount(); shard++) {
             aside.add(new ArrayDeque<>());
         }
     }
 
     boolean isEmpty() {
-        return byNumber.isEmpty();
+        return open.size() == 0;
     }
 
     long firstUnanswered(long nextNumber) {
-        long first = nextNumber;
-        for (Request request : byNumber.values()) {
-            first = Math.min(first, request.number);
-        }
-        return first;
+        return open.firstNumber(nextNumber);
     }
 
     void add(Request request, long arrivedNs) {
         // Orders leave half of the room to cancels.
         int share = request.action.kind.isUrgent() || request.massCancel != null ? 1 : 2;
-        if (waitingCount >= MAX_WAITING / share || byNumber.size() >= MAX_UNANSWERED / share) {
-            note(request);
+        if (waitingCount >= MAX_WAITING / share || open.size() >= MAX_UNANSWERED / share) {
+            firstIds.note(request);
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return;
         }
         request.arrivedNs = arrivedNs;
-        byNumber.put(request.number, request);
+        open.add(request);
         if (request.isQuestion()) {
-            request.after = sharingAnId(request);
+            request.after = open.sharingAnId(request);
             askAboutOrder(request);
         } else if (request.isAction()) {
             addAction(request);
@@ -129,13 +107,6 @@ final class Requests {
         }
         if (release()) {
             seat.stir().run();
-        }
-    }
-
-    /** Whatever becomes of a request, a later one may name its order by its ID. */
-    void note(Request request) {
-        if (request.isAction()) {
-            chains.note(seat.core(), session, request.action);
         }
     }
 
@@ -151,14 +122,14 @@ final class Requests {
      * that has been looked into. A search that begins only now finds all that was acked before the question.
      */
     boolean askAgain(long number) {
-        Request request = byNumber.get(number);
+        Request request = open.get(number);
         if (request == null || request.askedOnce) {
             return false;
         }
         request.askedOnce = true;
         seat.server().stir(() -> {
             if (isUnanswered(request)) {
-                request.search = chains.seek(seat.core(), session, request.action, seat.stir());
+                firstIds.seek(request);
                 enqueue(questions, request);
                 seat.stir().run();
             }
@@ -166,13 +137,9 @@ final class Requests {
         return true;
     }
 
-    boolean hasOrderWithId(ClientId id) {
-        return byId.elsewhere(0, 0, id) != null;
-    }
-
     /** Leaves the requests with an action's ID to its report in the stream, which has yet to reach this position. */
     void leaveToReplay(Action acked, long position) {
-        for (Request request = byName.get(nameOf(acked, acked.clientId)); request != null; request = request.twin) {
+        for (Request request = open.newest(acked, acked.clientId); request != null; request = request.twin) {
             if (request.released && request.reportAt == 0) {
                 request.reportAt = position;
                 leftToReplay.add(request);
@@ -184,22 +151,20 @@ final class Requests {
 
     /** Counts an invalid request as unanswered, without sending it on. Returns false if it was rejected instead. */
     boolean setAside(Request request) {
-        note(request);
-        if (invalidCount >= MAX_WAITING) {
+        firstIds.note(request);
+        if (open.invalidCount() >= MAX_WAITING) {
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return false;
         }
         request.arrivedNs = seat.core().awakeNs();
-        request.after = sharingAnId(request);
-        byNumber.put(request.number, request);
-        invalidByName.put(nameOf(request.action, request.action.clientId), request);
-        invalidCount++;
+        request.after = open.sharingAnId(request);
+        open.add(request);
         delayed.add(request);
         return true;
     }
 
     boolean isUnanswered(Request request) {
-        return byNumber.containsKey(request.number);
+        return open.has(request);
     }
 
     boolean awaitsEarlier(Request request) {
@@ -211,7 +176,7 @@ final class Requests {
         if (!unresolvedCancels.isEmpty() && seat.core().awakeNs() >= lookAgainNs) {
             lookAgainNs = seat.core().awakeNs() + LOOK_AGAIN_NS;
             unresolvedCancels.removeIf(cancel -> cancel.released || !cancel.isUnresolved());
-            unresolvedCancels.forEach(this::lookAgainIfFailed);
+            unresolvedCancels.forEach(firstIds::lookAgainIfFailed);
         }
         for (int shard = 0; shard < aside.size(); shard++) {
             release(aside.get(shard));
@@ -229,13 +194,13 @@ final class Requests {
             if (overdue && take(request.number) != null) {
                 refusals.inDoubt(request);
             }
-            return !byNumber.containsKey(request.number);
+            return !open.has(request);
         });
     }
 
     /** The core has no more answers for the requests with an action's ID, and its ack has to wait. */
     void onAckHeld(Action acked) {
-        for (Request request = byName.get(nameOf(acked, acked.clientId)); request != null; request = request.twin) {
+        for (Request request = open.newest(acked, acked.clientId); request != null; request = request.twin) {
             delayed.add(request);
         }
     }
@@ -248,7 +213,7 @@ final class Requests {
             queue.remove();
             waitingCount--;
             request.released = true;
-            if (byNumber.containsKey(request.number)) {
+            if (open.has(request)) {
                 send(request);
             }
         }
@@ -257,20 +222,9 @@ final class Requests {
     /** Forgets a request that is being answered. Null if it has been already. */
     @Nullable
     Request take(long number) {
-        Request request = byNumber.remove(number);
-        if (request == null) {
-            return null;
-        }
-        byId.remove(request.byId);
-        request.byId = null;
-        request.perhapsMeant = null;
-        marks.onAnswer(request.action.instrument);
-        if (request.flaw != null) {
-            invalidByName.remove(nameOf(request.action, request.action.clientId), request);
-            invalidCount--;
-        } else if (request.isAction()) {
-            byName.computeIfPresent(
-                    nameOf(request.action, request.action.clientId), (name, newest) -> without(request, newest));
+        Request request = open.remove(number);
+        if (request != null) {
+            marks.onAnswer(request.action.instrument);
         }
         return request;
     }
@@ -278,7 +232,7 @@ final class Requests {
     /** The same, for the oldest request with an acked action's ID. One that has gone to the core comes first. */
     @Nullable
     Request take(Action acked) {
-        Request newest = byName.get(nameOf(acked, acked.clientId));
+        Request newest = open.newest(acked, acked.clientId);
         Request answered = newest;
         for (Request twin = newest; twin != null && answered != null; twin = twin.twin) {
             answered = twin.released || !answered.released ? twin : answered;
@@ -292,20 +246,19 @@ final class Requests {
 
     private void addAction(Request request) {
         Action action = request.action;
-        Name name = nameOf(action, action.clientId);
-        Request invalid = invalidCount == 0 ? null : invalidByName.get(name);
-        if (invalid != null && invalid.number < request.number) {
+        Request invalid = open.invalidBefore(request);
+        if (invalid != null) {
             request.after = List.of(invalid);
         }
         if (isFromBeforeLogon(request)) {
             request.terms = null;
-            note(request);
-            lookUpOwnId(request);
-        } else if (request.namedId == null || takesFirstIdFromReports(request)) {
-            note(request);
+            firstIds.note(request);
+            firstIds.lookUpOwnId(request);
+        } else if (request.namedId == null || firstIds.takeFromReports(request)) {
+            firstIds.note(request);
         } else {
-            request.perhapsMeant = namedElsewhere(request);
-            request.search = chains.follow(seat.core(), session, action, () -> {
+            request.perhapsMeant = open.namedElsewhere(request);
+            firstIds.follow(request, () -> {
                 termsCheck.begin(request);
                 seat.stir().run();
             });
@@ -315,28 +268,18 @@ final class Requests {
         }
         if (request.isCancel()
                 && (request.isUnresolved() || !marks.of(action.instrument).isStarted())) {
-            request.follows = request.namedId == null ? null : byName.get(nameOf(action, request.namedId));
+            request.follows = request.namedId == null ? null : open.newest(action, request.namedId);
             unresolvedCancels.add(request);
             enqueue(aside.get(seat.shardOf(action.instrument)), request);
         } else {
             enqueue(waiting, request);
         }
-        request.byId = request.isCancel() ? null : byId.add(name.id, name, request);
-        request.twin = byName.put(name, request);
+        open.addOwnId(request);
     }
 
     private void enqueue(ArrayDeque<Request> queue, Request request) {
         queue.add(request);
         waitingCount++;
-    }
-
-    private List<Request> sharingAnId(Request request) {
-        Stream<Request> inItsScope = Stream.of(request.action.clientId, request.namedId)
-                .filter(Objects::nonNull)
-                .map(id -> byName.get(nameOf(request.action, id)));
-        return Stream.concat(inItsScope, Stream.ofNullable(namedElsewhere(request)))
-                .filter(other -> other != null && other.number < request.number)
-                .toList();
     }
 
     /** When it need not, its order's first ID or its failure is known. */
@@ -371,63 +314,12 @@ final class Requests {
     }
 
     private boolean namesOwnRequest(Request request) {
-        return request.perhapsMeant != null && byName.containsKey(nameOf(request.action, request.action.refId));
+        return request.perhapsMeant != null && open.newest(request.action, request.action.refId) != null;
     }
 
     /** It may have had a reject that the client has acted on, so it is never sequenced now. */
     private boolean isFromBeforeLogon(Request request) {
         return seat.logon().follows(request.number, request.type);
-    }
-
-    private boolean takesFirstIdFromReports(Request request) {
-        Order order = orders.anyNamed(nameOf(request.action, request.action.refId));
-        if (order != null) {
-            request.action.refId.set(order.name.id);
-        }
-        return order != null;
-    }
-
-    private @Nullable Request namedElsewhere(Request request) {
-        Action action = request.action;
-        return request.namedId == null ? null : byId.elsewhere(action.account, action.instrument, request.namedId);
-    }
-
-    private void lookAgainIfFailed(Request cancel) {
-        if (cancel.search != null && cancel.search.failure() != null) {
-            cancel.search.tryAgain();
-        } else if (cancel.awaitsLookup && cancel.failure != null) {
-            lookUpOwnId(cancel);
-        }
-    }
-
-    private void lookUpOwnId(Request request) {
-        request.awaitsLookup = true;
-        request.failure = null;
-        session.lookUp(Lookup.probe(request.action, request.action.clientId), new Lookup() {
-            @Override
-            public void onFound(EventReader event) {
-                if (event.action.hasRef() && request.namedId != null) {
-                    request.action.refId.set(event.action.refId);
-                }
-                end();
-            }
-
-            @Override
-            public void onMissing() {
-                request.missing = true;
-                end();
-            }
-
-            @Override
-            public void onFailed(RejectCause cause) {
-                request.failure = cause;
-            }
-
-            private void end() {
-                request.awaitsLookup = false;
-                seat.stir().run();
-            }
-        });
     }
 
     /** The stream's report answers one request. Another with its ID can now have a repeat, which passes nothing. */
@@ -457,28 +349,15 @@ final class Requests {
             refusals.inDoubt(request);
         } else if (request.misfit != null) {
             take(request.number);
+            firstIds.withdraw(request);
             onInvalid.accept(request.asInvalid(request.misfit));
         } else if (request.massCancel != null) {
             session.massCancel(request.number, request.massCancel);
         } else if (request.isQuestion()) {
-            takesFirstIdFromReports(request);
+            firstIds.takeFromReports(request);
             session.queryOrder(request.number, action.account, action.instrument, action.refId);
         } else {
             session.submit(request.number, action, request.resubmission, request.expiresNs);
         }
-    }
-
-    private Name nameOf(Action action, ClientId id) {
-        return seat.server().memory.name(action.account, action.instrument, id);
-    }
-
-    private static @Nullable Request without(Request gone, Request newest) {
-        if (gone.equals(newest)) {
-            return gone.twin;
-        }
-        for (Request at = newest; at != null; at = at.twin) {
-            at.twin = gone.equals(at.twin) ? gone.twin : at.twin;
-        }
-        return newest;
     }
 }

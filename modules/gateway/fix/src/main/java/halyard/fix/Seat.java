@@ -26,7 +26,7 @@ record Seat(FixServer server, Connection connection, GatewayCore core, Login log
 
     /** For the answer to a request that names an order's ID with the wrong account or symbol. */
     String whereIs(Order order) {
-        return "this account and symbol have no such order; one with this ID is still open in account "
+        return "this account and symbol have no such order; one with this ID is in account "
                 + order.name.account + " and "
                 + instrument(order.name.instrument).symbol();
     }

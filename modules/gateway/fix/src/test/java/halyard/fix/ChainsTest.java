@@ -58,6 +58,61 @@ class ChainsTest extends SharedVenue {
     }
 
     @Test
+    void anInvalidReplaceGivesItsIdUpToAnOrderThatIsNeverSequenced() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(replace("r", "a", symbol, "5.01")).has("35=9|39=0");
+            client.ask(order("r", 1, symbol, "buy", "1", "5") + "|99=4").has("35=3");
+
+            client.ask(cancel("c", "r", symbol)).has("35=9|20007=RESERVED");
+            client.ask(status("a", symbol)).has("150=I|39=0");
+        }
+    }
+
+    @Test
+    void theIdOfAnInvalidReplaceNamesNothingOnAnotherConnection() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(NORTH)) {
+            owner.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            owner.ask(replace("offTick", "a", symbol, "5.01")).has("35=9|39=0");
+            owner.ask(replace("otherSide", "a", symbol, "6") + "|54=2").has("35=9|39=0");
+
+            other.ask(cancel("c1", "offTick", symbol)).has("35=9|20007=RESERVED");
+            other.ask(cancel("c2", "otherSide", symbol)).has("35=9|20007=RESERVED");
+            owner.ask(status("a", symbol)).has("150=I|39=0");
+        }
+    }
+
+    @Test
+    void anotherSessionsInvalidReplaceDoesNotTurnACancelToItsOrder() {
+        String symbol = venue().newSymbol();
+        try (var first = venue().trader(NORTH);
+                var second = venue().trader(NORTH)) {
+            first.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            second.ask(order("b", 1, symbol, "buy", "1", "5")).has("150=0");
+            first.ask(replace("r", "a", symbol, "5.01")).has("35=9|39=0");
+            second.ask(replace("r", "b", symbol, "5.01")).has("35=9|39=0");
+
+            first.ask(cancel("c", "r", symbol)).has("150=4|20010=a");
+        }
+    }
+
+    @Test
+    void anOrderThatTookTheIdOfAnInvalidReplaceElsewhereIsTheOneCancelled() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH);
+                var other = venue().trader(SOUTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(replace("r", "a", symbol, "5.01")).has("35=9|39=0");
+            other.ask(order("r", 1, symbol, "buy", "1", "5")).has("150=0");
+
+            client.ask(cancel("c", "r", symbol)).has("150=4|20010=r");
+        }
+    }
+
+    @Test
     void theIdOfAReplaceThatWasLostWithItsGatewayStillNamesItsOrder() {
         String symbol = venue().newSymbol();
         var first = venue().trader(NORTH);

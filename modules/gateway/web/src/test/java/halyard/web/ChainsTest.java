@@ -58,6 +58,16 @@ class ChainsTest extends VenueTest {
     }
 
     @Test
+    void anInvalidOrderTakesTheIdOfAnInvalidReplaceOver() {
+        north.place(170, "I3", "a", "buy", "5", "1");
+        north.post("/v1/orders/replace", with(action(170, "b", "a"), "'quantity':5,'price':'1.00001'"))
+                .refuses(400, "price");
+        north.post("/v1/orders", order(170, "I3", "b", "buy", "5", "1.00001")).refuses(400, "price");
+
+        assertHas(north.post("/v1/orders/cancel", action(170, "c", "b")).ok(), "{'outcome':'reserved','ref_id':'b'}");
+    }
+
+    @Test
     void nothingOvertakesAnActionThatIsBeingLookedUp() throws IOException {
         try (var socket = new RawSocket(north.address())) {
             socket.write(RawSocket.post("/v1/orders/cancel", action(103, "c", "a"))

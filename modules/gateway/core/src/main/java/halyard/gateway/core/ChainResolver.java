@@ -31,6 +31,13 @@ public final class ChainResolver {
 
     private record Fact(ClientId firstId, int era) {}
 
+    /** IDs that belong to a chain for one client only. They count before other clients' unacked amendments. */
+    public interface Aliases {
+        /** If the action names one, an earlier ID of its chain. */
+        @Nullable
+        ClientId earlierId(Action action);
+    }
+
     /** An action that has had no ack. */
     static final class Attempted {
         private final long atNs;
@@ -77,20 +84,27 @@ public final class ChainResolver {
      * inside the core, if the search ends after this call.
      */
     public OrderSearch follow(GatewayCore core, Session session, Action amendment, Runnable onOver) {
-        return new OrderSearch(this, core, session, amendment, remember(core, session.firmId(), amendment), onOver)
-                .start();
+        return follow(core, session, amendment, action -> null, onOver);
+    }
+
+    public OrderSearch follow(GatewayCore core, Session session, Action amendment, Aliases aliases, Runnable onOver) {
+        Attempted own = remember(core, session.firmId(), amendment);
+        return new OrderSearch(this, core, session, amendment, own, aliases, onOver).start();
     }
 
     /** The same for a question about an order. It is never sent to the primary, so it must look a new's ID up too. */
-    public OrderSearch seek(GatewayCore core, Session session, Action question, Runnable onOver) {
-        return new OrderSearch(this, core, session, question, null, onOver).start();
+    public OrderSearch seek(GatewayCore core, Session session, Action question, Aliases aliases, Runnable onOver) {
+        return new OrderSearch(this, core, session, question, null, aliases, onOver).start();
+    }
+
+    /** Takes back the note of an action that will not be sent. */
+    public void forget(Session session, Action action) {
+        forget(session.firmId(), action);
     }
 
     public void onAck(GatewayCore core, EventReader event) {
         Action action = event.action;
-        if (attemptsOf(SessionKey.firm(action.session)).remove(nameOf(action, action.clientId)) != null) {
-            attemptCount--;
-        }
+        forget(SessionKey.firm(action.session), action);
         if (action.kind != ActionKind.CANCEL && event.result.orderId != 0) {
             learn(core, action, action.clientId, action.hasRef() ? action.refId : action.clientId);
         }
@@ -129,6 +143,12 @@ public final class ChainResolver {
             attemptCount--;
         }
         return attempt;
+    }
+
+    private void forget(int firm, Action action) {
+        if (attemptsOf(firm).remove(nameOf(action, action.clientId)) != null) {
+            attemptCount--;
+        }
     }
 
     /** Oldest first. */

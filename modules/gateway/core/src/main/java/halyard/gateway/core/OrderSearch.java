@@ -22,6 +22,7 @@ public final class OrderSearch implements Lookup {
     /** Null for a question. */
     private final @Nullable Attempted own;
 
+    private final ChainResolver.Aliases aliases;
     private final Runnable onOver;
     /** The IDs that it has left behind, since a client's may form a ring. */
     private @Nullable Set<String> passed;
@@ -40,12 +41,14 @@ public final class OrderSearch implements Lookup {
             Session session,
             Action action,
             @Nullable Attempted own,
+            ChainResolver.Aliases aliases,
             Runnable onOver) {
         this.resolver = resolver;
         this.core = core;
         this.session = session;
         this.action = action;
         this.own = own;
+        this.aliases = aliases;
         this.onOver = onOver;
     }
 
@@ -102,7 +105,10 @@ public final class OrderSearch implements Lookup {
         }
         unproven = true;
         Attempted attempt = resolver.attemptNamedBy(session, action);
-        if (attempt == null || attempt.named == null) {
+        ClientId earlier = aliases.earlierId(action);
+        if (earlier != null) {
+            stepTo(earlier);
+        } else if (attempt == null || attempt.named == null) {
             end(true);
         } else {
             through = through == null ? attempt : through;

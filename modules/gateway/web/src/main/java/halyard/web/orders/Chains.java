@@ -32,14 +32,14 @@ public final class Chains {
 
     /**
      * Reads an action's request and passes it on. If either finds it invalid, its IDs are still noted where they can be read, since the client may
-     * already have sent a cancel that names it.
+     * already have sent a cancel that names it. An order's are too, or its ID could still name an earlier replace's order.
      */
     public void take(ActionKind kind, Fields fields, GatewayCore core, Login login, Consumer<Requests.Attempt> then) {
         try {
             then.accept(Requests.attempt(kind, fields, core));
         } catch (BadRequest e) {
             Action named = Requests.withoutTerms(kind, Requests.orderName(fields, core), fields);
-            if (named.hasRef() && login.firm().owns(named.account)) {
+            if (login.firm().owns(named.account)) {
                 resolver.note(core, login.firm().id(), named);
             }
             throw e;
