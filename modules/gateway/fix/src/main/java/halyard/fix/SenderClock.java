@@ -8,6 +8,7 @@ import halyard.gateway.core.Expiry;
 import halyard.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +112,7 @@ final class SenderClock {
                     : !instant.equals(first);
             first = first == null ? instant : first;
             // Some engines fill the fraction with zeros.
-            resolutionNs = instant.getNano() == 0 ? TimeUnit.SECONDS.toNanos(1) : 0;
+            resolutionNs = instant.get(ChronoField.NANO_OF_SECOND) == 0 ? TimeUnit.SECONDS.toNanos(1) : 0;
             sentNs = sinceFirst(instant);
         }
     }
