@@ -8,9 +8,8 @@
 
 **Fix.** Disconnects and blocks are not paced, and those of up to 16,384 orders share one scan, whatever their firms. A larger one has its own, so that the small don't wait for its cancels.
 
-A list of each session's orders would spare the scan. It was not tried: it adds two links and their cache misses to every order.
+That still took about 20 ms for each million resting orders. So each session's orders are now linked (`book/SessionLists`), and a sweep of sessions follows those lists when that is shorter than the scan.
 
-**Cost.** The scan takes the matcher's spare time, about 20 ms for a million resting orders by estimate. A disconnect may wait for one scan before its own. So past about 3 million orders on a shard, 250 ms may still be missed.
+**Cost.** 8 bytes an order, and up to two cache misses when it leaves the book.
 
-**Test.** `ScanShareTest.manyFirmsBlocksTakeOneScanAndDoNotWaitForTheAllowanceThatMassCancelsSpent`. `aSessionsOneOrderIsFoundWithoutPassingAllOthers` shows what is still open.
-On a very busy machine the find's orders now went after 0.90 s, of which 0.64 passed before the scan.
+**Test.** `ScanShareTest.manyFirmsBlocksTakeOneScanAndDoNotWaitForTheAllowanceThatMassCancelsSpent` and `aSessionsOneOrderIsFoundWithoutPassingAllOthers`, and `OrderViewTest.soDoViewsOfAFewSessionsAmongMany`.

@@ -178,7 +178,7 @@
     <field name="state" id="3" type="uint8" description="The ordinal of OrderStatus"/>
     <field name="orderId" id="4" type="int64"/>
     <field name="filledQuantity" id="5" type="int64"/>
-    <data name="openOrder" id="6" type="Bytes" description="OpenOrder.write, if the order is open"/>
+    <data name="openOrder" id="6" type="Bytes" description="OpenOrder.write if the order is open, and else TradedValue.write, which may be left out if it is 0"/>
   </sbe:message>
   <sbe:message name="ViewStart" id="27">
     <field name="request" id="1" type="int64"/>

@@ -17,7 +17,10 @@ public final class EventWriter {
         void onBlock(DirectBuffer block, int length);
     }
 
-    private static final int MAX_EVENT_LENGTH = Action.MAX_ENCODED_LENGTH + Result.MAX_ENCODED_LENGTH + 16;
+    /** Stored histories' blocks end where this made them, so a trail's room is asked for apart. */
+    private static final int MAX_EVENT_LENGTH = Action.MAX_ENCODED_LENGTH + Result.MAX_LENGTH_WITHOUT_TRAIL + 16;
+
+    private static final int TRAIL_LENGTH = Result.MAX_ENCODED_LENGTH - Result.MAX_LENGTH_WITHOUT_TRAIL;
 
     private final BlockSink sink;
     private final EventBlock header = new EventBlock();
@@ -46,7 +49,7 @@ public final class EventWriter {
 
     /** See {@link EventReader#positionsInDoubt}. */
     public void epochStart(int positionsInDoubt) {
-        makeRoom();
+        makeRoom(false);
         if (positionsInDoubt == 0) {
             out.writeByte(EventKind.EPOCH_START_TAG);
         } else {
@@ -58,7 +61,7 @@ public final class EventWriter {
 
     /** The result's fills must follow. Returns where the event starts in its block. */
     public int action(Action action, Result result, long reportNumber) {
-        makeRoom();
+        makeRoom(result.trail.exists);
         int start = out.offset();
         action.write(out);
         endAction(result, reportNumber);
@@ -67,7 +70,7 @@ public final class EventWriter {
 
     /** The same for an action that lies encoded between two offsets, which a reader has passed. */
     public int action(ByteReader entries, int from, int to, Result result, long reportNumber) {
-        makeRoom();
+        makeRoom(result.trail.exists);
         int start = out.offset();
         out.copy(entries, from, to);
         endAction(result, reportNumber);
@@ -81,7 +84,7 @@ public final class EventWriter {
 
     /** The same, with the report for the session whose order another session's replace has made trade. */
     public int fill(Fill fill, long takerReportNumber, int owner, long ownerReportNumber, long makerReportNumber) {
-        makeRoom();
+        makeRoom(fill.makerTrail.exists);
         int start = out.offset();
         out.writeByte(--fillsLeft == 0 ? EventKind.LAST_FILL_TAG : EventKind.FILL_TAG);
         fill.write(out);
@@ -98,7 +101,7 @@ public final class EventWriter {
 
     /** A cancel that the venue made, which is read as an action. Returns where the event starts in its block. */
     public int venueCancel(CancelCause cause, Action cancel, Result result, long reportNumber) {
-        makeRoom();
+        makeRoom(result.trail.exists);
         int start = out.offset();
         out.writeByte(EventKind.VENUE_CANCEL_TAG);
         out.writeByte(cause.ordinal());
@@ -114,7 +117,7 @@ public final class EventWriter {
 
     /** Returns where the event starts in its block. */
     public int control(Control control) {
-        makeRoom();
+        makeRoom(false);
         int start = out.offset();
         control.write(out);
         endGroupIfDone();
@@ -137,8 +140,8 @@ public final class EventWriter {
         endGroupIfDone();
     }
 
-    private void makeRoom() {
-        if (out.offset() > EventBlock.MAX_LENGTH - MAX_EVENT_LENGTH) {
+    private void makeRoom(boolean forTrail) {
+        if (out.offset() > EventBlock.MAX_LENGTH - MAX_EVENT_LENGTH - (forTrail ? TRAIL_LENGTH : 0)) {
             flush();
         }
         if (out.offset() == 0) {

@@ -27,6 +27,7 @@ class SkimTest {
             writer.action(anyAction(), result, anyNumber());
             for (int left = result.fillCount; left > 0; left--) {
                 var fill = new Fill();
+                fill.price = 1;
                 fill.makerId.setText("maker");
                 writer.fill(fill, 1, 1);
             }

@@ -2,7 +2,10 @@ package halyard.orders;
 
 /** One trade against a resting order, the maker. Mutable and reused. */
 public final class Fill {
-    public static final int MAX_ENCODED_LENGTH = 96;
+    public static final int MAX_ENCODED_LENGTH = 96 + Trail.MAX_ENCODED_LENGTH;
+
+    /** It comes before the price of a fill that ends with a trail. No price is 0. */
+    private static final int HAS_TRAIL = 0;
 
     public long price;
     public long quantity;
@@ -17,7 +20,13 @@ public final class Fill {
     /** What the maker has filled in its whole life, this fill included. */
     public long makerFilledQuantity;
 
+    /** The maker's, just before this fill. */
+    public final Trail makerTrail = new Trail();
+
     public void write(ByteWriter out) {
+        if (makerTrail.exists) {
+            out.writeByte(HAS_TRAIL);
+        }
         out.writeVarLong(price);
         out.writeVarLong(quantity);
         out.writeVarLong(makerOrderId);
@@ -26,10 +35,15 @@ public final class Fill {
         makerId.write(out);
         out.writeVarLong(makerOpenQuantity);
         out.writeVarLong(makerFilledQuantity - quantity);
+        if (makerTrail.exists) {
+            makerTrail.write(out);
+        }
     }
 
     public void read(ByteReader in) {
         price = in.readVarLong();
+        boolean hasTrail = price == HAS_TRAIL;
+        price = hasTrail ? in.readVarLong() : price;
         quantity = in.readVarLong();
         makerOrderId = in.readVarLong();
         makerAccount = in.readVarInt();
@@ -37,5 +51,10 @@ public final class Fill {
         makerId.read(in);
         makerOpenQuantity = in.readVarLong();
         makerFilledQuantity = in.readVarLong() + quantity;
+        if (hasTrail) {
+            makerTrail.read(in);
+        } else {
+            makerTrail.clear(makerFilledQuantity - quantity);
+        }
     }
 }

@@ -2,7 +2,7 @@ package halyard.orders;
 
 /** A resting order, as queries and checkpoints see it. Mutable and reused. */
 public final class OpenOrder {
-    public static final int MAX_ENCODED_LENGTH = 112;
+    public static final int MAX_ENCODED_LENGTH = 112 + Trail.MAX_ENCODED_LENGTH;
 
     public int instrument;
     public int account;
@@ -19,9 +19,10 @@ public final class OpenOrder {
     public long price;
     public long openQuantity;
     public long filledQuantity;
+    public final Trail trail = new Trail();
 
     public void write(ByteWriter out) {
-        out.writeByte(side.ordinal() | (postOnly ? 2 : 0) | (forTheDay ? 4 : 0));
+        out.writeByte(side.ordinal() | (postOnly ? 2 : 0) | (forTheDay ? 4 : 0) | (trail.exists ? 8 : 0));
         out.writeVarLong(instrument);
         out.writeVarLong(account);
         out.writeVarLong(session);
@@ -31,6 +32,9 @@ public final class OpenOrder {
         out.writeVarLong(price);
         out.writeVarLong(openQuantity);
         out.writeVarLong(filledQuantity);
+        if (trail.exists) {
+            trail.write(out);
+        }
     }
 
     public void read(ByteReader in) {
@@ -47,5 +51,10 @@ public final class OpenOrder {
         price = in.readVarLong();
         openQuantity = in.readVarLong();
         filledQuantity = in.readVarLong();
+        if ((flags & 8) != 0) {
+            trail.read(in);
+        } else {
+            trail.clear(filledQuantity);
+        }
     }
 }

@@ -2,7 +2,12 @@ package halyard.orders;
 
 /** What matching made of one action. Mutable and reused. */
 public final class Result {
-    public static final int MAX_ENCODED_LENGTH = 48;
+    public static final int MAX_LENGTH_WITHOUT_TRAIL = 48;
+    public static final int MAX_ENCODED_LENGTH =
+            MAX_LENGTH_WITHOUT_TRAIL + 1 + Trail.MAX_ENCODED_LENGTH + TradedValue.MAX_ENCODED_LENGTH;
+
+    /** It comes before the flags of a result that ends with a trail. No outcome has this number. */
+    private static final int HAS_TRAIL = 0xF;
 
     private static final Outcome[] OUTCOMES = Outcome.values();
     private static final BookChange[] CHANGES = BookChange.values();
@@ -29,7 +34,16 @@ public final class Result {
     /** If a replace made fills, the session that sent the order's new. It is not encoded. */
     public int orderSession;
 
+    /** The order's, just before this action. From format 5, it also exists if the action made fills. */
+    public final Trail trail = new Trail();
+
+    /** Of all the order's fills, this action's included. */
+    public final TradedValue value = new TradedValue();
+
     public void write(ByteWriter out) {
+        if (trail.exists) {
+            out.writeByte(HAS_TRAIL);
+        }
         out.writeByte(outcome.ordinal() | change.ordinal() << 4 | side.ordinal() << 7);
         out.writeVarLong(sequence);
         out.writeVarLong(orderId == 0 ? 0 : sequence - orderId + 1);
@@ -39,11 +53,19 @@ public final class Result {
             out.writeVarLong(fillCount);
             out.writeVarLong(filledBefore);
         }
+        if (trail.exists) {
+            trail.write(out);
+            if (fillCount > 0) {
+                value.write(out);
+            }
+        }
     }
 
-    /** Passes over a result. If it has fills, it stops anywhere and returns false. */
+    /** Passes over a result. If it has fills or a trail, it stops anywhere and returns false. */
     public static boolean skipIfUnfilled(ByteReader in) {
-        in.skip(1);
+        if (in.readByte() == HAS_TRAIL) {
+            return false;
+        }
         in.skipVarLongs(3);
         boolean hasFills = (in.peekByte() & 1) != 0;
         in.skipVarLongs(1);
@@ -52,6 +74,8 @@ public final class Result {
 
     public void read(ByteReader in) {
         int flags = in.readByte();
+        boolean hasTrail = flags == HAS_TRAIL;
+        flags = hasTrail ? in.readByte() : flags;
         outcome = ByteReader.constant(OUTCOMES, flags & 0xF);
         change = ByteReader.constant(CHANGES, flags >> 4 & 7);
         side = flags < 0x80 ? Side.BUY : Side.SELL;
@@ -63,5 +87,17 @@ public final class Result {
         filledQuantity = filled >>> 1;
         fillCount = (filled & 1) == 0 ? 0 : in.readVarInt();
         filledBefore = fillCount == 0 ? 0 : in.readVarLong();
+        if (hasTrail) {
+            trail.read(in);
+        } else {
+            trail.clear(fillCount == 0 ? filledQuantity : filledBefore);
+        }
+        if (fillCount == 0) {
+            value.set(trail.value);
+        } else if (hasTrail) {
+            value.read(in);
+        } else {
+            value.setUnknown();
+        }
     }
 }

@@ -16,7 +16,7 @@ public final class Books {
     public static final int PREFETCH_GROUP = 32;
 
     /** The direct memory that the books take at worst, for each order of the most that they ever held. */
-    public static final int MOST_BYTES_AN_ORDER = 256;
+    public static final int MOST_BYTES_AN_ORDER = 328;
 
     private final Rules rules = new Rules();
     private final Prefetcher prefetcher;
@@ -48,6 +48,15 @@ public final class Books {
     public void apply(Action action, Result result, FillListener fills) {
         matcher.apply(action, result, fills);
         Reference.reachabilityFence(resting);
+    }
+
+    /** From now on, orders get a {@link halyard.orders.Trail}. Journals from before format 5 must replay without. */
+    public void keepTrails() {
+        resting.trails().keep();
+    }
+
+    public boolean keepsTrails() {
+        return resting.trails().areKept();
     }
 
     /** What {@link #apply} refuses. They are no part of {@link #stateHash}. */
@@ -90,9 +99,8 @@ public final class Books {
         return resting.owners().byFirm();
     }
 
-    /** An upper bound, since sessions share counters. */
-    public int mostOpenOrdersOfSession(int session) {
-        return resting.owners().inSlot(OwnerCounts.slotOf(session));
+    public int openOrdersOfSession(int session) {
+        return resting.sessions().count(session);
     }
 
     public boolean isOpen(int account, int instrument, ClientId id) {

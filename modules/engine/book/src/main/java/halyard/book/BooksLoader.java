@@ -37,10 +37,14 @@ public final class BooksLoader {
             throw new MalformedDataException("order " + order.clientId + " has impossible terms");
         }
         OrderTable table = resting.table();
-        long at = table.at(table.create(
-                order.account, order.instrument, order.clientId, order.side, order.postOnly, order.forTheDay));
+        int created = table.create(
+                order.account, order.instrument, order.clientId, order.side, order.postOnly, order.forTheDay);
+        long at = table.at(created);
         int hash = resting.index().hash(order.account, order.instrument, order.clientId);
-        resting.admit(book, at, hash, order.session, order.orderId);
+        resting.admit(book, created, at, hash, order.session, order.orderId);
+        if (order.trail.exists) {
+            resting.trails().write(at, order.trail.latestId, order.trail.value);
+        }
         resting.place(
                 Book.ladder(book, order.side),
                 at,

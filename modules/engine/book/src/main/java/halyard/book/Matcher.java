@@ -5,6 +5,7 @@ import static halyard.book.Slab.NONE;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
+import halyard.orders.ClientId;
 import halyard.orders.Fill;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
@@ -12,6 +13,7 @@ import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradedValue;
 
 /** The matching rules. */
 final class Matcher {
@@ -21,13 +23,16 @@ final class Matcher {
     private final OrderIndex index;
     private final SweepPrefetcher sweeps;
     private final FillOrKill fillOrKill;
+    private final Trails trails;
     private final Fill fill = new Fill();
+    private final TradedValue makerValue = new TradedValue();
 
     Matcher(RestingOrders resting, Rules rules) {
         this.rules = rules;
         this.resting = resting;
         this.orders = resting.table();
         this.index = resting.index();
+        this.trails = resting.trails();
         this.sweeps = new SweepPrefetcher(resting);
         this.fillOrKill = new FillOrKill(resting);
     }
@@ -40,6 +45,8 @@ final class Matcher {
         result.filledQuantity = 0;
         result.fillCount = 0;
         result.filledBefore = 0;
+        result.trail.clear(0);
+        result.value.setZero();
         result.outcome =
                 action.kind == ActionKind.NEW ? enter(book, action, result, fills) : amend(book, action, result, fills);
     }
@@ -87,9 +94,12 @@ final class Matcher {
                 timeInForce.isForTheDay());
         long at = orders.at(order);
         int hash = index.hash(action.account, action.instrument, action.clientId);
-        resting.admit(book, at, hash, action.session, result.sequence);
+        resting.admit(book, order, at, hash, action.session, result.sequence);
         index.add(order, at);
         result.change = BookChange.ADDED;
+        if (result.fillCount > 0) {
+            extendTrail(at, result.trail.latestId, result.value);
+        }
         return rest(ladder, order, at, action.price, open, result);
     }
 
@@ -106,6 +116,8 @@ final class Matcher {
         result.orderId = Order.orderId(at);
         result.side = side;
         result.filledQuantity = Order.filledQuantity(at);
+        trails.read(at, result.trail);
+        result.value.set(result.trail.value);
         Outcome refusal = rules.refusal(action);
         if (refusal != null) {
             result.openQuantity = Order.openQuantity(at);
@@ -122,6 +134,7 @@ final class Matcher {
         if (action.kind == ActionKind.REDUCE
                 || (action.price == Ladder.price(ladder, resting.levelOf(at)) && open <= Order.openQuantity(at))) {
             resting.resize(ladder, order, at, open, result.filledQuantity);
+            extendTrail(at, action.clientId, result.value);
             result.change = BookChange.RESIZED;
             result.openQuantity = open;
             return Outcome.RESTED;
@@ -156,6 +169,7 @@ final class Matcher {
             result.change = BookChange.REMOVED;
             return endOfTrading(open);
         }
+        extendTrail(at, action.clientId, result.value);
         result.change = BookChange.MOVED;
         return rest(ladder, order, at, action.price, open, result);
     }
@@ -195,6 +209,8 @@ final class Matcher {
             fillMaker(book, makers, maker, at, traded);
             left -= traded;
             result.filledQuantity += traded;
+            result.value.add(fill.price, traded);
+            result.trail.exists = trails.areKept();
             result.fillCount++;
             fills.onFill(fill);
         }
@@ -211,11 +227,21 @@ final class Matcher {
         orders.readId(at, fill.makerId);
         fill.makerOpenQuantity = Order.openQuantity(at) - quantity;
         fill.makerFilledQuantity = Order.filledQuantity(at) + quantity;
+        trails.read(at, fill.makerTrail);
         if (fill.makerOpenQuantity > 0) {
             resting.resize(makers, maker, at, fill.makerOpenQuantity, fill.makerFilledQuantity);
+            makerValue.set(fill.makerTrail.value);
+            makerValue.add(fill.price, quantity);
+            extendTrail(at, fill.makerTrail.latestId, makerValue);
         } else {
             resting.withdraw(makers, maker, at);
             resting.discard(book, maker, at);
+        }
+    }
+
+    private void extendTrail(long at, ClientId latestId, TradedValue value) {
+        if (trails.areKept()) {
+            trails.write(at, latestId, value);
         }
     }
 

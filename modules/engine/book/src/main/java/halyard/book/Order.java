@@ -4,7 +4,7 @@ import halyard.orders.Side;
 
 /** The fields of a resting order's record, by its place in memory. {@link OrderTable} has those of its name. */
 final class Order {
-    static final int WORDS = 12;
+    static final int WORDS = 14;
     /** The account, the instrument and the flags. */
     static final int OWNER = 2;
 
@@ -25,6 +25,8 @@ final class Order {
     private static final int ORDER_ID = 9;
     private static final int PRIORITY = 10;
     private static final int STAMP = 11;
+    private static final int SIBLINGS = 12;
+    private static final int TRAIL = 13;
 
     private static final int PREVIOUS_HALF = 2 * LINKS;
     private static final int NEXT_HALF = 2 * LINKS + 1;
@@ -33,6 +35,8 @@ final class Order {
     private static final int LEVEL_HALF = 2 * PLACE;
     private static final int SESSION_HALF = 2 * PLACE + 1;
 
+    private static final int NEWER_HALF = 2 * SIBLINGS;
+    private static final int OLDER_HALF = 2 * SIBLINGS + 1;
     private static final Side[] SIDES = Side.values();
 
     private Order() {}
@@ -128,6 +132,32 @@ final class Order {
 
     static void setHash(long at, int hash) {
         Memory.setHalf(at, HASH_HALF, hash);
+    }
+
+    /** Its neighbours among its session's orders. See {@link SessionLists}. */
+    static int newer(long at) {
+        return Memory.getHalf(at, NEWER_HALF);
+    }
+
+    static int older(long at) {
+        return Memory.getHalf(at, OLDER_HALF);
+    }
+
+    static void setNewer(long at, int newer) {
+        Memory.setHalf(at, NEWER_HALF, newer);
+    }
+
+    static void setOlder(long at, int older) {
+        Memory.setHalf(at, OLDER_HALF, older);
+    }
+
+    /** Its record among the {@link Trails}, if it has one. */
+    static int trail(long at) {
+        return (int) Memory.get(at, TRAIL);
+    }
+
+    static void setTrail(long at, int trail) {
+        Memory.set(at, TRAIL, trail);
     }
 
     /** See {@link OpenViews}. */

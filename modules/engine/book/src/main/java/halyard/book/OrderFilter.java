@@ -40,7 +40,9 @@ public final class OrderFilter {
     }
 
     boolean selects(long at) {
-        return hasOwner(Order.account(at), Order.session(at)) && (!onlyForTheDay || Order.has(at, Order.FOR_THE_DAY));
+        return hasOwner(Order.account(at), Order.session(at))
+                && (!onlyForTheDay || Order.has(at, Order.FOR_THE_DAY))
+                && (instruments.length == 0 || Arrays.binarySearch(instruments, Order.instrument(at)) >= 0);
     }
 
     private boolean hasOwner(int account, int session) {
@@ -57,6 +59,14 @@ public final class OrderFilter {
         sessions.forEachInt(candidates::addSession);
         firms.forEachInt(candidates::addFirm);
         return candidates;
+    }
+
+    /** Its sessions in rising order, or none if it has other owners too. */
+    int[] onlySessions() {
+        boolean hasOthers = firstAccount <= lastAccount || !accounts.isEmpty() || !firms.isEmpty();
+        return hasOthers
+                ? new int[0]
+                : sessions.stream().mapToInt(Integer::intValue).sorted().toArray();
     }
 
     /** In rising order, each once. */

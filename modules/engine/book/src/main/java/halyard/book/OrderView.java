@@ -31,10 +31,20 @@ public final class OrderView implements AutoCloseable {
         this.filter = filter;
         this.consumer = consumer;
         this.generation = generation;
-        cursor =
-                filter.instruments().length == 0 ? new TableScan(resting) : new BookWalk(resting, filter.instruments());
+        cursor = cheapestTour(resting, filter);
         candidates = filter.candidatesIn(resting.owners());
         owed = candidates.anyLeft() ? cursor.orderCount() : 0;
+    }
+
+    private static OrderCursor cheapestTour(RestingOrders resting, OrderFilter filter) {
+        OrderCursor books =
+                filter.instruments().length == 0 ? new TableScan(resting) : new BookWalk(resting, filter.instruments());
+        int[] sessions = filter.onlySessions();
+        if (sessions.length == 0) {
+            return books;
+        }
+        OrderCursor own = new SessionWalk(resting, sessions);
+        return (long) own.orderCount() * own.stepNs() < (long) books.orderCount() * books.stepNs() ? own : books;
     }
 
     /** An estimate, the same on every machine, of the time that has gone on orders that it doesn't select. */

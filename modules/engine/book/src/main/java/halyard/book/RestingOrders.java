@@ -17,6 +17,8 @@ final class RestingOrders {
     private final Surveys surveys = new Surveys();
     private final Slab bookRecords = new Slab();
     private final OwnerCounts owners = new OwnerCounts();
+    private final SessionLists sessions = new SessionLists(orders);
+    private final Trails trails = new Trails();
     private final OrderIndex index;
     private int[] books = new int[4];
     private long stateHash;
@@ -52,6 +54,14 @@ final class RestingOrders {
 
     OwnerCounts owners() {
         return owners;
+    }
+
+    SessionLists sessions() {
+        return sessions;
+    }
+
+    Trails trails() {
+        return trails;
     }
 
     long stateHash() {
@@ -118,12 +128,15 @@ final class RestingOrders {
         out.price = Ladder.price(ladderOf(at), levelOf(at));
         out.openQuantity = Order.openQuantity(at);
         out.filledQuantity = Order.filledQuantity(at);
+        trails.read(at, out.trail);
     }
 
     /** Follows {@link OrderTable#create}. {@link OrderIndex#add}, {@link #place} and {@link #enqueue} must follow it. */
-    void admit(long book, long at, int hash, int session, long orderId) {
+    void admit(long book, int order, long at, int hash, int session, long orderId) {
         Order.setOrigin(at, session, orderId);
         Order.setHash(at, hash);
+        Order.setTrail(at, NONE);
+        sessions.add(order, at);
         views.stamp(at);
         Book.countOrders(book, 1);
         owners.add(Order.account(at), session);
@@ -194,6 +207,8 @@ final class RestingOrders {
     /** Forgets a withdrawn order. */
     void discard(long book, int order, long at) {
         owners.remove(Order.session(at));
+        sessions.remove(order, at);
+        trails.free(at);
         index.remove(order, at);
         orders.free(order, at);
         Book.countOrders(book, -1);

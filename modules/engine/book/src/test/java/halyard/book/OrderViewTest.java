@@ -41,6 +41,28 @@ class OrderViewTest {
         }
     }
 
+    @Property(tries = 150)
+    void soDoViewsOfAFewSessionsAmongMany(@ForAll long seed) {
+        var random = new SplittableRandom(~seed);
+        var flow = new RandomFlow(seed);
+        var books = new Books(seed);
+        var watches = new ArrayList<Watch>();
+        for (int i = 0; i < 1500 || !watches.isEmpty(); i++) {
+            Action action = flow.next();
+            action.session = SessionKey.of(1, 1 + random.nextInt(24));
+            Transcripts.apply(books, action);
+            if (i < 1500 && random.nextInt(20) == 0) {
+                watches.add(watchSessions(books, random));
+            }
+            for (Watch watch : List.copyOf(watches)) {
+                if (watch.view().advance(random.nextInt(30) == 0 ? 1 : 0)) {
+                    assertThat(watch.delivered().stream().sorted().toList()).isEqualTo(watch.expected());
+                    watches.remove(watch);
+                }
+            }
+        }
+    }
+
     @Test
     void aClosedViewDeliversNothingMore() {
         var market = new TestMarket();
@@ -118,6 +140,26 @@ class OrderViewTest {
         market.sell(1, "c", 10, 1);
         market.sell(1, "d", 10, 1);
         assertThat(view.advance(1)).isTrue();
+    }
+
+    private static Watch watchSessions(Books books, SplittableRandom random) {
+        List<Integer> sessions = random.ints(2, 1, 25)
+                .mapToObj(number -> SessionKey.of(1, number))
+                .toList();
+        int[] instruments = random.ints(random.nextInt(2) * 3, 1, RandomFlow.INSTRUMENTS + 1)
+                .toArray();
+        var expected = new ArrayList<String>();
+        books.view(new OrderFilter(1, Integer.MAX_VALUE, instruments), order -> {
+                    if (sessions.contains(order.session)) {
+                        expected.add(Transcripts.of(order));
+                    }
+                })
+                .advance(Integer.MAX_VALUE);
+        Collections.sort(expected);
+
+        var delivered = new ArrayList<String>();
+        var filter = new OrderFilter(List.of(), sessions, List.of(), instruments);
+        return new Watch(books.view(filter, seen -> delivered.add(Transcripts.of(seen))), delivered, expected);
     }
 
     /** Works out what the view must show by looking up every order ever made. */

@@ -51,15 +51,16 @@ final class Findings {
             Fill fill = event.fill;
             if (key.is(fill.makerAccount, key.instrument, fill.makerId)) { // See IdHasher for the instrument.
                 endedLater = true;
-                laterEnding.set(OrderStatus.FILLED, fill.makerOrderId, fill.makerFilledQuantity);
+                laterEnding.set(OrderStatus.FILLED, fill.makerOrderId, fill.makerFilledQuantity, fill.makerTrail.value);
+                laterEnding.value.add(fill.price, fill.quantity);
             }
         } else if (Place.kind(place) == Place.ACTION) {
             if (key.is(action.account, action.instrument, action.clientId)) {
                 actionPlace = place;
                 if (action.kind == ActionKind.NEW) {
-                    firstAck.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity);
+                    firstAck.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity, result.value);
                 } else {
-                    firstAck.set(OrderStatus.UNKNOWN, 0, 0);
+                    firstAck.set(OrderStatus.UNKNOWN);
                 }
             }
         } else if (key.is(action.account, action.instrument, action.refId)) {
@@ -67,7 +68,7 @@ final class Findings {
                 reserved = true;
             } else {
                 endedLater = true;
-                laterEnding.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity);
+                laterEnding.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity, result.value);
             }
         }
     }
@@ -87,7 +88,7 @@ final class Findings {
     /** For an order that is known not to be open. */
     void describeEnding(OrderEnding out) {
         if (actionPlace == NONE) {
-            out.set(reserved ? OrderStatus.RESERVED : OrderStatus.UNKNOWN, 0, 0);
+            out.set(reserved ? OrderStatus.RESERVED : OrderStatus.UNKNOWN);
         } else {
             out.set(endedLater ? laterEnding : firstAck);
         }

@@ -262,6 +262,11 @@ public final class History implements AutoCloseable {
         log.repair.repair(offset, blocks, at, length);
     }
 
+    /** Whether only the archive has the block at this offset. */
+    public boolean isArchived(long offset) {
+        return log.segments.stubs.at(offset) != null;
+    }
+
     /** Whether the archive can't be written, or lacks a file that is yet to be mended. Safe from any thread. */
     public boolean isArchiveFailing() {
         return log.isArchiveFailing();

@@ -1,6 +1,7 @@
 package halyard.history;
 
 import halyard.orders.OrderStatus;
+import halyard.orders.TradedValue;
 
 /** What became of an order that is not open. Mutable and reused. */
 public final class OrderEnding {
@@ -10,13 +11,23 @@ public final class OrderEnding {
 
     public long filledQuantity;
 
-    void set(OrderStatus status, long orderId, long filledQuantity) {
+    /** Of its fills. */
+    public final TradedValue value = new TradedValue();
+
+    /** For an ID that made no order. */
+    void set(OrderStatus status) {
+        set(status, 0, 0, value);
+        value.setZero();
+    }
+
+    void set(OrderStatus status, long orderId, long filledQuantity, TradedValue value) {
+        this.value.set(value);
         this.status = status;
         this.orderId = orderId;
         this.filledQuantity = filledQuantity;
     }
 
     void set(OrderEnding other) {
-        set(other.status, other.orderId, other.filledQuantity);
+        set(other.status, other.orderId, other.filledQuantity, other.value);
     }
 }

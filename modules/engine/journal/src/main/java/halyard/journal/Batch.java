@@ -72,6 +72,11 @@ public final class Batch {
         return hasDoubt ? MAX_START_RECORD_LENGTH : HEADER_LENGTH;
     }
 
+    /** For a start record: whether its epoch is of format 5 or later. */
+    public static boolean startsFormat5(DirectBuffer buffer, int batch) {
+        return entriesStart(buffer, batch) != HEADER_LENGTH;
+    }
+
     /** How many positions just before a start record may have held other entries in a history that is now lost. */
     public static int positionsInDoubt(DirectBuffer buffer, int batch) {
         return entriesStart(buffer, batch) == HEADER_LENGTH ? 0 : buffer.getInt(batch + HEADER_LENGTH + 1);
@@ -79,11 +84,9 @@ public final class Batch {
 
     /** One that has yet to be stamped. It fills its buffer. */
     public static MutableDirectBuffer newStartRecord(int positionsInDoubt) {
-        var record = new UnsafeBuffer(new byte[positionsInDoubt == 0 ? HEADER_LENGTH : MAX_START_RECORD_LENGTH]);
-        if (positionsInDoubt != 0) {
-            record.putByte(HEADER_LENGTH, DOUBT_TAG);
-            record.putInt(HEADER_LENGTH + 1, positionsInDoubt);
-        }
+        var record = new UnsafeBuffer(new byte[MAX_START_RECORD_LENGTH]);
+        record.putByte(HEADER_LENGTH, DOUBT_TAG);
+        record.putInt(HEADER_LENGTH + 1, positionsInDoubt);
         return record;
     }
 

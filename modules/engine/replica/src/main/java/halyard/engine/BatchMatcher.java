@@ -65,6 +65,9 @@ final class BatchMatcher {
         if (Batch.isStartRecord(buffer, batch)) {
             events.epochStart(Batch.positionsInDoubt(buffer, batch));
             state.position++;
+            if (Batch.startsFormat5(buffer, batch)) {
+                state.books.keepTrails();
+            }
         }
         int start = Batch.entriesStart(buffer, batch);
         entries.wrap(buffer, batch + start, length - start);

@@ -37,6 +37,7 @@ final class CheckpointFile {
     private static final int SETTING = 6;
     private static final int SWEEP = 7;
     private static final int OWNER = 20;
+    private static final int KEEPS_TRAILS = 21;
 
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
@@ -45,6 +46,7 @@ final class CheckpointFile {
     private final OpenOrder order = new OpenOrder();
     private final long[] header = new long[6];
     private long shardMark;
+    private boolean keepsTrails;
 
     private CheckpointFile(long hashSeed) {
         books = new BooksLoader(hashSeed);
@@ -65,6 +67,9 @@ final class CheckpointFile {
         }
         out.writeByte(OWNER);
         out.writeWord(state.shardMark, Long.BYTES);
+        if (state.books.keepsTrails()) {
+            out.writeByte(KEEPS_TRAILS);
+        }
         state.books.forEachSequence((instrument, sequence) -> writePair(out, SEQUENCE, instrument, sequence));
         state.reportNumbers.forEachLong((session, number) -> writePair(out, REPORTS, session, number));
         Rules rules = state.books.rules();
@@ -140,6 +145,7 @@ final class CheckpointFile {
             switch (in.readByte()) {
                 case HEADER -> Arrays.setAll(header, field -> in.readWord(Long.BYTES));
                 case OWNER -> shardMark = in.readWord(Long.BYTES);
+                case KEEPS_TRAILS -> keepsTrails = true;
                 case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
                 case REPORTS -> setReportNumber(in.readVarInt(), in.readVarLong());
                 case ORDER -> {
@@ -168,6 +174,9 @@ final class CheckpointFile {
         var state = new MatchedState(books.finish(), reportNumbers);
         settings.forEach(state.books.rules()::apply);
         sweeps.forEach(state.sweeps::add);
+        if (keepsTrails) {
+            state.books.keepTrails();
+        }
         if (state.books.stateHash() + state.controlsHash() != booksHash) {
             throw new MalformedDataException("the checkpoint's books are not the ones that it was made from");
         }

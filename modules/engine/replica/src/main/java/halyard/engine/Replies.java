@@ -193,8 +193,11 @@ final class Replies {
     }
 
     void endedOrder(long request, long position, OrderEnding ending) {
+        var bytes = new ExpandableArrayBuffer();
+        var out = new ByteWriter().wrap(bytes, 0);
+        ending.value.write(out);
         link.commit(orderState(request, position, ending.status, ending.orderId, ending.filledQuantity)
-                .putOpenOrder(new byte[0], 0, 0)
+                .putOpenOrder(bytes, 0, out.offset())
                 .limit());
     }
 

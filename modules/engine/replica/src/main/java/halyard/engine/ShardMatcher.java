@@ -142,7 +142,7 @@ final class ShardMatcher implements BatchMatcher.Sink {
     @Override
     public void onBlock(DirectBuffer block, int length, long historyOffset) {
         if (historyOffset < history.end()) {
-            historyCheck.expect(historyOffset, block, 0);
+            historyCheck.expectAgain(historyOffset, block, 0);
         }
         history.appendNoted(block, length, historyOffset);
         dealer.onBlock(block, length, historyOffset);

@@ -63,7 +63,7 @@ final class Sweep {
     /** No more of its owner's orders rest than this. */
     int mostOrders(Books books) {
         return request.scope() == MassCancel.Scope.SESSION
-                ? books.mostOpenOrdersOfSession(request.owner(firm()))
+                ? books.openOrdersOfSession(request.owner(firm()))
                 : books.firmOrderCounts().of(firm());
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.book.Books;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.Result;
 import halyard.orders.Side;
 import halyard.venue.Tuning;
@@ -30,7 +31,7 @@ class MemoryBudgetTest {
         var budget = MemoryBudget.divide(41_000 * MB, 8000 * MB, 4, Tuning.DEFAULT);
 
         assertThat(budget.idBytes()).isEqualTo(Tuning.DEFAULT.idMemoryMb() * MB);
-        assertThat(BookRoom.isNearlyFull(12_000_000, budget.orders())).isFalse();
+        assertThat(BookRoom.isNearlyFull(10_000_000, budget.orders())).isFalse();
     }
 
     @Test
@@ -42,18 +43,23 @@ class MemoryBudgetTest {
                 .hasMessageContaining("a heap of at least 128 MB");
     }
 
-    /** Each order has the longest ID and an account of its own, and its price needs a fork as well as a level. */
+    /** Each order has the longest ID, a trail and an account of its own, and its price needs a fork as well as a level. */
     @Test
     void theCostliestOrdersTakeNoMoreThanIsBudgeted() {
         int orders = 1 << 12;
         int instruments = 64;
         long before = directBytes();
         var books = new Books(1);
+        books.keepTrails();
         var result = new Result();
         for (int i = 0; i < instruments * orders; i++) {
             long price = 1L << 49 | Long.parseLong(Integer.toBinaryString(i % orders), 16);
-            Action order = TestShard.order(1 + i, "%035dx".formatted(i), Side.SELL, 1, price);
+            Action order = TestShard.order(1 + i, "%035dx".formatted(i), Side.SELL, 2, price);
             order.instrument = 1 + i / orders;
+            books.apply(order, result, fill -> {});
+            order.kind = ActionKind.REDUCE;
+            order.refId.set(order.clientId);
+            order.quantity = 1;
             books.apply(order, result, fill -> {});
         }
 

@@ -6,7 +6,6 @@ import halyard.book.Books;
 import halyard.book.OrderFilter;
 import halyard.book.OrderView;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
@@ -94,9 +93,7 @@ class ScanShareTest {
         assertThat(link.openOrders().size()).isEqualTo(DEPTH);
     }
 
-    /** So a disconnect's delay still grows with the books. */
     @Test
-    @KnownBug("disconnect-late-on-large-books")
     void aSessionsOneOrderIsFoundWithoutPassingAllOthers() {
         var books = new Books(1);
         ORDERS.forEach(order -> books.apply(order, new Result(), fill -> {}));

@@ -6,6 +6,8 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradedValue;
+import halyard.orders.Trail;
 import halyard.venue.Step;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -13,7 +15,7 @@ import java.util.ArrayDeque;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What FIX reports of an order. The venue's events give all but its latest ID and its average price. */
+/** What FIX reports of an order. Where its events have no {@link Trail}, its latest ID and average price come from those seen. */
 final class Order {
     // Values of OrdStatus.
     static final char NEW = '0';
@@ -77,6 +79,7 @@ final class Order {
             case CANCELLED -> order.end(CANCELLED, state.filledQuantity);
             default -> order.end(REJECTED, 0);
         }
+        order.takeValue(state.trail.value, order.filled);
         return order;
     }
 
@@ -91,6 +94,25 @@ final class Order {
         status = how;
         filled = finalFilled;
         open = 0;
+    }
+
+    /** For the trail of an event, before which the order had filled so much. */
+    void follow(Trail trail, long filledBefore) {
+        if (!trail.latestId.isEmpty() && !trail.latestId.equals(latestId)) {
+            latestId = trail.latestId.copy();
+        }
+        takeValue(trail.value, filledBefore);
+    }
+
+    boolean knowsValue() {
+        return seenQuantity == filled;
+    }
+
+    private void takeValue(TradedValue value, long total) {
+        if (value.isKnown() && total != seenQuantity) {
+            seenQuantity = total;
+            seenValue = new BigDecimal(value.toBigInteger());
+        }
     }
 
     void addFill(long fillPrice, long fillQuantity) {

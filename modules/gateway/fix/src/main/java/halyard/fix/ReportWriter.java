@@ -150,10 +150,10 @@ final class ReportWriter {
         send(out, event, action.session, event.reportNumber);
     }
 
-    /** {@code seen} is the order as the reports have shown it, which alone give its average price. */
+    /** {@code seen} is the order as the reports have shown it, which give its average price if the venue doesn't. */
     void status(Request request, Order order, @Nullable Order seen, long position) {
         delivery = Delivery.FIRST;
-        Draft out = execution(order, seen == null ? order : seen, STATUS, newStatusExecId())
+        Draft out = execution(order, seen == null || order.knowsValue() ? order : seen, STATUS, newStatusExecId())
                 .put(Tag.POSITION, position);
         if (order.id == 0) {
             out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER)

@@ -9,6 +9,7 @@ import halyard.orders.ClientId;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.Side;
+import halyard.orders.Trail;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +43,7 @@ final class Reports {
         }
         Name name = memory.name(action.account, action.instrument, action.refId);
         Order known = repeat ? null : orders.open(name);
-        ClientId previousId = known != null && !known.latestId.equals(name.id)
-                ? known.latestId
-                : Objects.requireNonNullElse(namedId, name.id);
+        ClientId previousId = previousIdOf(result.trail, known, Objects.requireNonNullElse(namedId, name.id));
         if (result.outcome.isRefusal() || result.outcome == Outcome.RESERVED) {
             Order named = result.openQuantity > 0 ? null : orders.anyNamed(name);
             onRefused(event, previousId, named);
@@ -56,6 +55,7 @@ final class Reports {
         if (otherView != null) {
             order.takeFillsFrom(otherView, filled);
         }
+        order.follow(result.trail, filled);
         if (!action.isByVenue()) {
             order.latestId = action.clientId.copy();
         }
@@ -94,6 +94,13 @@ final class Reports {
         if (order == null) {
             order = adopt(name, own.orderId, own.side, event, repeat);
         }
+        if (own.maker) {
+            order.follow(event.fill.makerTrail, event.fill.makerFilledQuantity - event.fill.quantity);
+        } else if (own.index == 0 && event.action.hasRef()) {
+            // The order's own session has had no ack, if the replace was another's.
+            order.follow(event.result.trail, event.result.filledBefore);
+            order.latestId = event.action.clientId.copy();
+        }
         order.price = own.maker ? event.fill.price : event.action.price;
         order.setQuantities(
                 own.maker ? event.fill.makerFilledQuantity : event.action.quantity - own.openQuantity,
@@ -101,6 +108,13 @@ final class Reports {
         order.addFill(event.fill.price, event.fill.quantity);
         writer.fill(event, order, own);
         afterStep(event, order, !own.maker && own.index == event.result.fillCount - 1, repeat);
+    }
+
+    private static ClientId previousIdOf(Trail trail, @Nullable Order known, ClientId otherwise) {
+        if (!trail.latestId.isEmpty()) {
+            return trail.latestId;
+        }
+        return known != null && !known.latestId.equals(known.name.id) ? known.latestId : otherwise;
     }
 
     private void onNew(EventReader event, boolean repeat) {

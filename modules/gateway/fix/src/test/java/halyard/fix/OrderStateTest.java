@@ -188,7 +188,6 @@ class OrderStateTest extends SharedVenue {
     }
 
     @Test
-    @KnownBug("known-07-reports-lack-history")
     void anotherSessionsReplaceLeavesTheAveragePriceAndTheClOrdIdRight() {
         String symbol = venue().newSymbol();
         try (var owner = venue().trader(NORTH);

@@ -190,7 +190,11 @@ final class TakeoverTest extends Scenario {
         runUntil("South's takeover", SECOND, () -> south.isIn(Phase.PRIMARY));
         FakeDisk beforeTheCut = north.disk.copy();
         world.runFor(MS);
-        send(south, 2); // With the start record, they end just where North's third order begins.
+        // With the start record, these two end just where North's third order begins.
+        send(south, 1);
+        Action shorter = order();
+        shorter.clientId.setText("eleven-long");
+        clientAt(south).submit(shorter, false);
         world.runFor(100 * MS);
         long end = journal(south).end();
         join(north, south);

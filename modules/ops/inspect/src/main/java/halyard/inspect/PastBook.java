@@ -109,6 +109,7 @@ public final class PastBook {
         order.write(out);
         var copy = new OpenOrder();
         copy.read(new ByteReader().wrap(bytes, 0, out.offset()));
+        copy.trail.clear(copy.filledQuantity); // A book doesn't show it, so it isn't kept up to date.
         return copy;
     }
 

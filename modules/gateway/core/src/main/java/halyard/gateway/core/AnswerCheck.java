@@ -6,6 +6,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
 import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
 import org.agrona.DirectBuffer;
 
 /**
@@ -41,6 +42,16 @@ final class AnswerCheck {
         for (in.wrap(buffer, offset, length); in.hasMore(); ) {
             order.read(in);
             requireText(order.clientId);
+        }
+    }
+
+    void requireOrderState(int status, DirectBuffer buffer, int offset, int length) {
+        in.wrap(buffer, offset, length);
+        if (status == OrderStatus.OPEN.ordinal()) {
+            order.read(in);
+            requireText(order.clientId);
+        } else if (in.hasMore()) {
+            order.trail.value.read(in);
         }
     }
 

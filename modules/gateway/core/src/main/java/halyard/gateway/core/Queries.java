@@ -233,7 +233,7 @@ final class Queries {
         Query query = waitingUnlessStale(state.request(), state.position());
         in.wrap(state.buffer(), state.limit() + OrderStateDecoder.openOrderHeaderLength(), state.openOrderLength());
         if (query != null) {
-            check.requireOrders(state.buffer(), in.offset(), state.openOrderLength());
+            check.requireOrderState(state.state(), state.buffer(), in.offset(), state.openOrderLength());
             query.onOrderState(state, in);
         }
     }

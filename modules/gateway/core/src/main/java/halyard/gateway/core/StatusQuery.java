@@ -75,11 +75,14 @@ final class StatusQuery extends Query implements Freshness {
         finish();
         session.pendingQueries--;
         var order = new OpenOrder();
-        if (openOrder.hasMore()) {
+        if (status == OrderStatus.OPEN) {
             order.read(openOrder);
         } else {
             order.orderId = state.orderId();
             order.filledQuantity = state.filledQuantity();
+            if (openOrder.hasMore()) {
+                order.trail.value.read(openOrder);
+            }
         }
         session.client.onOrderStatus(request, state.position(), status, order);
     }

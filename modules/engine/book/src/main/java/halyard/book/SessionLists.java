@@ -1,0 +1,56 @@
+package halyard.book;
+
+import static halyard.book.Slab.NONE;
+
+import org.agrona.collections.Long2LongHashMap;
+
+/** Links each session's resting orders, newest first, so that a disconnect finds them however large the books are. */
+final class SessionLists {
+    private static final long ONE_MORE = 1L << Integer.SIZE;
+
+    private final OrderTable orders;
+    /** The count in the high half, and the newest order in the low. */
+    private final Long2LongHashMap bySession = new Long2LongHashMap(0);
+
+    SessionLists(OrderTable orders) {
+        this.orders = orders;
+    }
+
+    int count(int session) {
+        return (int) (bySession.get(session) >>> Integer.SIZE);
+    }
+
+    int newest(int session) {
+        return (int) bySession.get(session);
+    }
+
+    void add(int order, long at) {
+        long list = bySession.get(Order.session(at));
+        int newest = (int) list;
+        Order.setNewer(at, NONE);
+        Order.setOlder(at, newest);
+        if (newest != NONE) {
+            Order.setNewer(orders.at(newest), order);
+        }
+        bySession.put(Order.session(at), list + ONE_MORE - newest + order);
+    }
+
+    void remove(int order, long at) {
+        long list = bySession.get(Order.session(at)) - ONE_MORE;
+        int newer = Order.newer(at);
+        int older = Order.older(at);
+        if (newer == NONE) {
+            list += older - order;
+        } else {
+            Order.setOlder(orders.at(newer), older);
+        }
+        if (older != NONE) {
+            Order.setNewer(orders.at(older), newer);
+        }
+        if (list == 0) {
+            bySession.remove(Order.session(at));
+        } else {
+            bySession.put(Order.session(at), list);
+        }
+    }
+}
