@@ -6,8 +6,8 @@
 
 **Cause.** The gateway sent it again to the new primary, which had inherited the first sending and answered with a repeat. The gateway passed that on.
 
-**Fix.** It is a repeat only if no earlier sending of this request may have been sequenced. Where the gateway can't tell, it says that it is none.
+**Fix.** The journal says [which request started a sweep](old-mass-cancel-called-new.md). The first fix counted the sendings that might have been sequenced, and so called some repeats new.
 
-**Cost.** None.
+**Cost.** That of the mark.
 
 **Test.** `MassCancelOrderTest.oneThatADeposedPrimarySequencedIsNoRepeat`.

@@ -9,8 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param target the account, or the session's number within the firm; 0 for the whole firm
  * @param instrument 0 means all
  * @param firstAccount with {@code lastAccount}, the only accounts that it touches
+ * @param mark a gateway's, by which it tells the sweep that this request started from an earlier one's with the same ID; or 0
  */
-public record MassCancel(Scope scope, int target, int instrument, ClientId id, int firstAccount, int lastAccount) {
+public record MassCancel(Scope scope, int target, int instrument, ClientId id, int firstAccount, int lastAccount, long mark) {
+    /** Above every mark, so that one fits in a stand-in's quantity. */
+    public static final long MARK_LIMIT = Action.MAX_QUANTITY;
+
     /** The order of the constants is stored and sent. */
     public enum Scope {
         ACCOUNT,
@@ -24,18 +28,24 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id, i
 
     /** In the stored scope: a range of accounts follows the ID. */
     private static final int HAS_ACCOUNTS = 0x40;
+    /** In the stored scope: a mark comes last. */
+    private static final int HAS_MARK = 0x20;
 
     public MassCancel {
         id = id.copy();
     }
 
     public MassCancel(Scope scope, int target, int instrument, ClientId id) {
-        this(scope, target, instrument, id, 1, Integer.MAX_VALUE);
+        this(scope, target, instrument, id, 1, Integer.MAX_VALUE, 0);
     }
 
     /** For a firm that has lost some of its accounts, whose orders must rest. */
     public MassCancel within(int first, int last) {
-        return new MassCancel(scope, target, instrument, id, first, last);
+        return new MassCancel(scope, target, instrument, id, first, last, mark);
+    }
+
+    public MassCancel marked(long newMark) {
+        return new MassCancel(scope, target, instrument, id, firstAccount, lastAccount, newMark);
     }
 
     public boolean touches(int account) {
@@ -66,6 +76,9 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id, i
         if (firstAccount < 1 || lastAccount < firstAccount) {
             return "its range of accounts is empty";
         }
+        if (mark < 0 || mark >= MARK_LIMIT) {
+            return "its mark is out of range";
+        }
         return switch (scope) {
             case ACCOUNT -> target >= 1 ? null : "the account must be at least 1";
             case SESSION -> target >= 1 && target <= SessionKey.MAX_NUMBER ? null : "the session must be 1 to 65535";
@@ -93,7 +106,7 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id, i
         action.instrument = (scope.ordinal() + 1) << SCOPE_SHIFT | instrument;
         action.clientId.set(id);
         action.refId.set(id);
-        action.quantity = 1;
+        action.quantity = 1 + mark;
         action.price = sparesAccounts() ? (long) firstAccount << Integer.SIZE | lastAccount : 0;
         action.reservation = false;
     }
@@ -109,18 +122,21 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id, i
             case SESSION -> SessionKey.number(action.account);
             case FIRM -> 0;
         };
-        var request = new MassCancel(scope, target, action.instrument & ((1 << SCOPE_SHIFT) - 1), action.clientId);
+        var request = new MassCancel(scope, target, action.instrument & ((1 << SCOPE_SHIFT) - 1), action.clientId).marked(action.quantity - 1);
         return action.price == 0 ? request : request.within((int) (action.price >>> Integer.SIZE), (int) action.price);
     }
 
     public void write(ByteWriter out) {
-        out.writeByte(scope.ordinal() | (sparesAccounts() ? HAS_ACCOUNTS : 0));
+        out.writeByte(scope.ordinal() | (sparesAccounts() ? HAS_ACCOUNTS : 0) | (mark != 0 ? HAS_MARK : 0));
         out.writeVarLong(target);
         out.writeVarLong(instrument);
         id.write(out);
         if (sparesAccounts()) {
             out.writeVarLong(firstAccount);
             out.writeVarLong(lastAccount);
+        }
+        if (mark != 0) {
+            out.writeVarLong(mark);
         }
     }
 
@@ -131,10 +147,13 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id, i
     /** Throws {@link MalformedDataException} unless it is well formed. */
     public static MassCancel read(ByteReader in) {
         int head = in.readByte();
-        Scope scope = ByteReader.constant(SCOPES, head & ~HAS_ACCOUNTS);
+        Scope scope = ByteReader.constant(SCOPES, head & ~(HAS_ACCOUNTS | HAS_MARK));
         var request = new MassCancel(scope, in.readVarInt(), in.readVarInt(), ControlCodec.readId(in));
         if ((head & HAS_ACCOUNTS) != 0) {
             request = request.within(in.readVarInt(), in.readVarInt());
+        }
+        if ((head & HAS_MARK) != 0) {
+            request = request.marked(in.readVarLong());
         }
         String problem = request.problem();
         if (problem != null) {

@@ -32,6 +32,7 @@ class CodecFuzzTest {
         var request = MassCancel.ofAccount(3, 1, ClientId.of("all"));
         Stream<Control> steps = Stream.of(
                 new Control.StartMassCancel(1, request),
+                new Control.StartMassCancel(1, request.within(2, 5).marked(MassCancel.MARK_LIMIT - 1)),
                 new Control.Disconnect(1),
                 new Control.CancelOrder(7, 3, 1, request.id()),
                 new Control.EndSweep(7),

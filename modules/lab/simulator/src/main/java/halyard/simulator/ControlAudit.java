@@ -170,7 +170,7 @@ final class ControlAudit {
 
         private void onControl(EventReader event, Control control) {
             if (control instanceof Control.StartMassCancel start) {
-                MassCancel request = start.request();
+                MassCancel request = start.request().marked(0);
                 require(started.add(request), request + " was sequenced twice");
                 start(event, CancelCause.MASS_CANCEL, request.instrument(), owner -> switch (request.scope()) {
                     case ACCOUNT -> owner.account() == request.target();
@@ -222,7 +222,7 @@ final class ControlAudit {
             uncounted -= swept.cancelled();
             require(uncounted == 0 || (uncounted > 0 && !sweeps.isEmpty()), swept + " has a wrong count");
             answered.add(new Answered(
-                    swept.request(),
+                    swept.request().marked(0),
                     new MassCancelResult.Shard(shard, swept.sweep(), event.position, event.epoch, swept.cancelled())));
             tally.add(Milestone.INHERITED_SWEEP, sweep.epoch == event.epoch ? 0 : 1);
             tally.add(

@@ -67,6 +67,23 @@ final class MassCancelOrderTest extends PlainScenario {
                 .containsExactly("all swept 1", "all swept 1 before");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void oneThatWasJustAnsweredElsewhereIsARepeatAtAGatewayThatHadYetToHearOfIt(int session) {
+        PlainClient far = logOn(Site.WEST, session);
+        PlainClient near = logOnWithOrder(Site.NORTH);
+        run(200);
+        near.cancelAll("all");
+        assertThat(near.awaitAnswer("all")).isEqualTo("all swept 1");
+        near.close();
+
+        far.cancelAll("all");
+        run(10);
+        venue.replica(Site.NORTH, 0).loop().pause();
+
+        assertThat(far.awaitAnswer("all")).isEqualTo("all swept 1 before");
+    }
+
     private void buyForAWhile(PlainClient client) {
         for (int i = 0; i < 600; i++) {
             client.buy("later" + i);

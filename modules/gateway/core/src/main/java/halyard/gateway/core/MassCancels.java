@@ -9,7 +9,6 @@ import halyard.orders.SessionKey;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +29,6 @@ final class MassCancels {
         final MassCancelCall call;
         final Action standIn = new Action();
         final long turn = holds.nextTurn();
-        /** What the stream had shown when it came. A sweep that started by then was another request's. */
-        final long cameAfter = owner.streams.position();
         /** The stream has shown its start, so where it is sent from now on no longer matters. */
         boolean started;
         /** Its session has gone on elsewhere, so it is not sent again. */
@@ -48,11 +45,6 @@ final class MassCancels {
 
         /** Its sendings that may have been sequenced. */
         int unrefuted;
-
-        /** Its outcome from the stream, while the primary is asked whose sending that was. */
-        MassCancelResult.@Nullable Shard ended;
-
-        long checkNumber;
 
         Part(MassCancelCall call) {
             this.call = call;
@@ -87,7 +79,6 @@ final class MassCancels {
     }
 
     private final Context context;
-    private final Shard owner;
     private final int shard;
     private final Replicas replicas;
     private final Router router;
@@ -101,7 +92,6 @@ final class MassCancels {
 
     MassCancels(Context context, Shard owner) {
         this.context = context;
-        this.owner = owner;
         shard = owner.index;
         replicas = owner.replicas;
         router = owner.router;
@@ -129,10 +119,7 @@ final class MassCancels {
 
     void onReject(long number) {
         Part part = sent.remove(number);
-        if (part != null && part.ended != null) {
-            parts.remove(part);
-            finish(part, part.ended, number == part.number && part.unrefuted == 1);
-        } else if (part != null) {
+        if (part != null) {
             part.count(part.epoch == Attempt.LOOKUP ? 0 : -1);
             part.link = null;
             part.notBeforeNs =
@@ -145,7 +132,7 @@ final class MassCancels {
         Control.Swept swept = event.endedMassCancel();
         if (part != null && swept != null && part.isFor(event.action)) {
             parts.remove(part);
-            finish(part, outcome(swept, event), number == part.number && wasNeverSequenced(part));
+            finish(part, swept, event);
         }
     }
 
@@ -160,14 +147,9 @@ final class MassCancels {
         }
         for (Iterator<Part> each = parts.iterator(); each.hasNext(); ) {
             Part part = each.next();
-            if (part.ended == null && part.isFor(event.action)) {
-                part.ended = outcome(swept, event);
-                if (part.unrefuted == 1 && awaitsPrimary(part)) {
-                    checkOrigin(part);
-                } else {
-                    each.remove();
-                    finish(part, part.ended, part.unrefuted == 0);
-                }
+            if (part.isFor(event.action)) {
+                each.remove();
+                finish(part, swept, event);
             }
         }
     }
@@ -195,11 +177,6 @@ final class MassCancels {
         }
     }
 
-    /** For a part whose latest sending was answered as a repeat. An earlier one may have been the original. */
-    private static boolean wasNeverSequenced(Part part) {
-        return part.unrefuted == (part.epoch == Attempt.LOOKUP ? 0 : 1);
-    }
-
     private static boolean isNamed(Part part) {
         return SessionKey.number(part.call.session.key) != 0;
     }
@@ -208,10 +185,6 @@ final class MassCancels {
         boolean late = context.clock().busyNs() - part.call.arrivedNs > ANSWER_LIMIT_NS
                 || (part.passed && part.unrefuted == 0)
                 || part.call.isRejected();
-        if (part.ended != null && (late || !awaitsPrimary(part))) {
-            finish(part, part.ended, false);
-            return true;
-        }
         if (!late) {
             return false;
         }
@@ -275,24 +248,11 @@ final class MassCancels {
                 && primary.epoch == part.epoch;
     }
 
-    /**
-     * A stream that lags can show the end of someone's earlier sending. The primary answers repeats in order, and an
-     * original not at all. So if one more sending is answered first, the part's own was the original.
-     */
-    private void checkOrigin(Part part) {
-        part.checkNumber = ++lastNumber;
-        sent.put(part.checkNumber, part);
-        Objects.requireNonNull(part.link).requests.massCancel(part.checkNumber, part.epoch, part.call, 0, true);
-    }
-
-    private MassCancelResult.Shard outcome(Control.Swept swept, EventReader event) {
-        return new MassCancelResult.Shard(shard, swept.sweep(), event.position, event.epoch, swept.cancelled());
-    }
-
-    private void finish(Part part, MassCancelResult.Shard outcome, boolean repeat) {
+    private void finish(Part part, Control.Swept swept, EventReader end) {
         sent.remove(part.number);
-        sent.remove(part.checkNumber);
         holds.remove(part);
-        part.call.onSwept(outcome, repeat || outcome.start() <= part.cameAfter);
+        part.call.onSwept(
+                new MassCancelResult.Shard(shard, swept.sweep(), end.position, end.epoch, swept.cancelled()),
+                swept.request().mark() != part.call.cancel.mark());
     }
 }

@@ -179,7 +179,7 @@ public final class Session {
             var call = new MassCancelCall(
                     this,
                     request,
-                    narrowed(cancel),
+                    narrowed(cancel).marked(core.context.loop().random().nextLong(1, MassCancel.MARK_LIMIT)),
                     shards.size(),
                     core.context.clock().busyNs() - waitedNs);
             shards.forEach(shard -> shard.massCancels.submit(call));
