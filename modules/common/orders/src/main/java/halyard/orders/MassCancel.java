@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstAccount with {@code lastAccount}, the only accounts that it touches
  * @param mark a gateway's, by which it tells the sweep that this request started from an earlier one's with the same ID; or 0
  */
-public record MassCancel(Scope scope, int target, int instrument, ClientId id, int firstAccount, int lastAccount, long mark) {
+public record MassCancel(
+        Scope scope, int target, int instrument, ClientId id, int firstAccount, int lastAccount, long mark) {
     /** Above every mark, so that one fits in a stand-in's quantity. */
     public static final long MARK_LIMIT = Action.MAX_QUANTITY;
 
@@ -122,7 +123,8 @@ public record MassCancel(Scope scope, int target, int instrument, ClientId id, i
             case SESSION -> SessionKey.number(action.account);
             case FIRM -> 0;
         };
-        var request = new MassCancel(scope, target, action.instrument & ((1 << SCOPE_SHIFT) - 1), action.clientId).marked(action.quantity - 1);
+        var request = new MassCancel(scope, target, action.instrument & ((1 << SCOPE_SHIFT) - 1), action.clientId)
+                .marked(action.quantity - 1);
         return action.price == 0 ? request : request.within((int) (action.price >>> Integer.SIZE), (int) action.price);
     }
 

@@ -280,6 +280,10 @@ public final class GatewayCore implements Duty {
         return shards[Sharding.shardOf(instrument, shards.length)];
     }
 
+    List<Shard> shardsOf(int instrumentOrAll) {
+        return instrumentOrAll == 0 ? List.of(shards) : List.of(shardOf(instrumentOrAll));
+    }
+
     /** Whether it is short of memory, and a large part of that is for the firm's clients. */
     boolean isShortBecauseOf(int firm) {
         return isShortOfMemory() && backlogByFirm.get(firm) > context.settings().totalBacklogBytes() / 4;

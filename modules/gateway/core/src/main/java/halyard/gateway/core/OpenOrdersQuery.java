@@ -76,7 +76,7 @@ final class OpenOrdersQuery {
 
         @Override
         boolean isReady() {
-            return session.hasRoom();
+            return session.outflow.hasRoom();
         }
 
         @Override

@@ -183,7 +183,7 @@ final class Repeats {
     /** Returns whether it sent any. */
     private static boolean sendSome(Line line, Firm firm) {
         int before = firm.eventsLeft;
-        for (; firm.eventsLeft > 0 && !line.isEmpty() && !line.session.isBackedUp(); firm.eventsLeft--) {
+        for (; firm.eventsLeft > 0 && !line.isEmpty() && !line.session.outflow.isBackedUp(); firm.eventsLeft--) {
             if (line.begun == null) {
                 line.begun = line.waiting.remove().group;
                 line.begun.rewind();

@@ -240,7 +240,7 @@ final class Scan {
     }
 
     private void checkBacklog(Reader reader) {
-        if (!reader.backedUp && reader.session.isBackedUp()) {
+        if (!reader.backedUp && reader.session.outflow.isBackedUp()) {
             reader.backedUp = true;
             backedUp.add(reader);
         }

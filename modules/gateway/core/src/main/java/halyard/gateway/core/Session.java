@@ -1,6 +1,5 @@
 package halyard.gateway.core;
 
-import halyard.gateway.GatewaySettings;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
@@ -21,12 +20,6 @@ public final class Session {
     /** In place of a position that is not known. */
     public static final long NO_POSITION = -1;
 
-    private static final long STALL_LIMIT_NS = 5_000_000_000L;
-    private static final int OVERLOAD_PAUSE_MS = 10;
-    private static final long MAX_SHED_PAUSE_NS = 250_000_000;
-    private static final String NOT_OWNED = "the account is not the firm's";
-    private static final String NOT_LISTED = "there is no such instrument";
-
     final GuardedClient client;
     final Login login;
     final int key;
@@ -41,6 +34,7 @@ public final class Session {
     final long[] massCancelTurns;
 
     final Input input;
+    final Outflow outflow;
     final Set<StatusWatch> watches = new LinkedHashSet<>();
 
     int pendingQueries;
@@ -53,27 +47,24 @@ public final class Session {
     long nextTickNs;
 
     private final GatewayCore core;
-    private final GatewaySettings settings;
     private final Firm firm;
+    private final Permissions permissions;
+    private final SessionQueries queries;
+    private final RetryAdvice advice = new RetryAdvice();
     private final Reader[] reports;
     private @Nullable Subscription subscription;
     private @Nullable NumberClaim claim;
     private boolean open = true;
-    private boolean overrun;
-    private boolean firmConfirmed;
-    private long hadRoomNs;
-    private long shedSinceNs;
-    private long lastShedNs = Long.MIN_VALUE / 2;
-    private int countedBacklog;
 
     Session(GatewayCore core, Login login, int key, List<Cursor> cursors, Client client) {
         this.core = core;
-        this.settings = core.context.settings();
         this.login = login;
         this.firm = login.firm();
         this.key = key;
         this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure));
-        hadRoomNs = core.awakeNs();
+        outflow = new Outflow(core, this.client, firm.id());
+        permissions = new Permissions(core, this, firm);
+        queries = new SessionQueries(core, this, permissions);
         pendingAttempts = new int[core.shards.length];
         rivals = new Rivals.News[core.shards.length];
         massCancelTurns = new long[core.shards.length];
@@ -139,7 +130,8 @@ public final class Session {
             claim.hold(request, () -> submit(request, copy, resubmission, expiresNs));
         } else if (!core.repeats.mayAskFor(firm.id(), action)) {
             unknown(request);
-        } else if (admitAccount(request, action.account) && admitInstrument(request, action.instrument)) {
+        } else if (permissions.admitAccount(request, action.account)
+                && permissions.admitInstrument(request, action.instrument)) {
             action.session = key;
             action.reservation = false;
             core.shardOf(action.instrument).router.submit(this, request, action, resubmission, expiresNs);
@@ -162,24 +154,19 @@ public final class Session {
             return;
         }
         if (claim != null) {
-            var copy = new MassCancel(
-                    cancel.scope(),
-                    cancel.target(),
-                    cancel.instrument(),
-                    cancel.id().copy());
-            claim.hold(request, () -> massCancel(request, copy, waitedNs));
+            claim.hold(request, () -> massCancel(request, cancel, waitedNs));
             return;
         }
-        if ((cancel.scope() == MassCancel.Scope.ACCOUNT && !admitAccount(request, cancel.target()))
-                || (cancel.instrument() != 0 && !admitInstrument(request, cancel.instrument()))) {
+        if (!permissions.admitMassCancel(request, cancel)) {
             return;
         }
-        List<Shard> shards = shardsOf(cancel.instrument());
+        List<Shard> shards = core.shardsOf(cancel.instrument());
         if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
+            long mark = core.context.loop().random().nextLong(1, MassCancel.MARK_LIMIT);
             var call = new MassCancelCall(
                     this,
                     request,
-                    narrowed(cancel).marked(core.context.loop().random().nextLong(1, MassCancel.MARK_LIMIT)),
+                    permissions.narrowed(cancel).marked(mark),
                     shards.size(),
                     core.context.clock().busyNs() - waitedNs);
             shards.forEach(shard -> shard.massCancels.submit(call));
@@ -209,13 +196,7 @@ public final class Session {
 
     /** The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later. */
     public void queryOrder(long request, int account, int instrument, ClientId id, long from) {
-        if (id.isEmpty()) {
-            client.onInvalid(request, "the client ID must be 1 to 36 printable ASCII characters");
-        } else if (admitAccount(request, account)
-                && admitInstrument(request, instrument)
-                && admitQuery(request, core.shardOf(instrument))) {
-            new StatusQuery(this, core.shardOf(instrument), request, account, instrument, id.copy()).start(from);
-        }
+        queries.order(request, account, instrument, id, from);
     }
 
     /**
@@ -223,24 +204,20 @@ public final class Session {
      * call.
      */
     public void queryTradingStatus(int instrument, StatusListener listener) {
-        askStatus(instrument, listener, null);
+        queries.tradingStatus(instrument, listener, null);
     }
 
     /** The same for one instrument, and then its changes until the watch or the session ends. The caller bounds how many. */
     public StatusWatch watchTradingStatus(int instrument, StatusListener listener) {
         var watch = new StatusWatch(this, core.shardOf(instrument), instrument, listener);
         watches.add(watch);
-        askStatus(instrument, listener, watch);
+        queries.tradingStatus(instrument, listener, watch);
         return watch;
     }
 
     /** For answers that are made from the feed. The listener may hear a failure during this call. */
     public void queryFresh(int shard, Freshness listener) {
-        if (!core.shards[shard].queries.admits(firmId())) {
-            listener.onUnconfirmed(RejectCause.OVERLOAD, null);
-        } else {
-            FreshQuery.start(this, core.shards[shard], listener);
-        }
+        queries.fresh(core.shards[shard], listener);
     }
 
     /**
@@ -275,18 +252,7 @@ public final class Session {
 
     /** Account 0 means all of the firm's, and instrument 0 all instruments. */
     public void queryOpenOrders(long request, int account, int instrument) {
-        if (!(account == 0 ? admitFirm(request) : admitAccount(request, account))
-                || (instrument != 0 && !admitInstrument(request, instrument))) {
-            return;
-        }
-        List<Shard> shards = shardsOf(instrument);
-        var scope = new View.Scope(
-                account == 0 ? firm.firstAccount() : account,
-                account == 0 ? firm.lastAccount() : account,
-                instrument == 0 ? new int[0] : new int[] {instrument});
-        if (admitQuery(request, shards.get(0))) {
-            new OpenOrdersQuery(this, request, scope, shards).start();
-        }
+        queries.openOrders(request, account, instrument);
     }
 
     /**
@@ -310,7 +276,7 @@ public final class Session {
     public @Nullable String problemOfFeed(int[] instruments, List<Cursor> cursors) {
         return Arrays.stream(instruments).allMatch(core::mayBeListed)
                 ? Cursor.problem(cursors, core.shards.length)
-                : NOT_LISTED;
+                : Permissions.NOT_LISTED;
     }
 
     /** Whether it has no name and is owed nothing, so that a new session on another core could take its place. */
@@ -354,7 +320,7 @@ public final class Session {
             for (int shard = 0; shard < reports.length; shard++) {
                 core.shards[shard].streams.remove(reports[shard]);
             }
-            core.addBacklog(firm.id(), -countedBacklog);
+            outflow.close();
             core.onClosed(this);
         }
     }
@@ -377,47 +343,18 @@ public final class Session {
         return reports[shard];
     }
 
-    /** Whether streams must stop for now. */
-    boolean isBackedUp() {
-        return client.backlog() > settings.streamBacklogBytes();
-    }
-
-    /** Whether streams may go on again. */
-    boolean hasRoom() {
-        boolean room = client.backlog() <= settings.streamBacklogBytes() / 2;
-        if (room) {
-            hadRoomNs = core.awakeNs();
-        }
-        return room;
-    }
-
     /** Whether an answer that can't be paced may be sent. If not, the session ends at its next tick. */
     boolean takesAnswers() {
-        overrun |= client.backlog() > settings.clientBacklogBytes();
-        return open && !overrun;
+        return open && !outflow.isOverrun();
     }
 
-    /**
-     * Rejects a new order for want of time, so an adapter need not even read it. The longer that goes on, the later the client
-     * is asked back, or its retries would keep the overload going.
-     */
+    /** Rejects a new order for want of time, so an adapter need not even read it. */
     public void shed(long request) {
-        long nowNs = core.awakeNs();
-        shedSinceNs = nowNs - lastShedNs > MAX_SHED_PAUSE_NS ? nowNs : shedSinceNs;
-        lastShedNs = nowNs;
-        long pauseMs = Math.min(MAX_SHED_PAUSE_NS, (nowNs - shedSinceNs) / 2) / 1_000_000;
-        reject(request, RejectCause.OVERLOAD, (int) Math.max(OVERLOAD_PAUSE_MS, pauseMs), null);
+        reject(request, RejectCause.OVERLOAD, advice.pauseMsAfterShedding(core.awakeNs()), null);
     }
 
     void reject(long request, RejectCause cause, @Nullable Site trySite) {
-        int retryAfterMs = switch (cause) {
-            case EPOCH_ENDED -> 1;
-            case OVERLOAD -> OVERLOAD_PAUSE_MS;
-            case NO_PRIMARY, UNREACHABLE -> 20;
-            case DISK_FULL, BOOK_FULL -> 1000;
-            case RATE_LIMIT -> Math.max(1, rateWaitMs);
-        };
-        reject(request, cause, retryAfterMs, trySite);
+        reject(request, cause, RetryAdvice.pauseMs(cause, rateWaitMs), trySite);
     }
 
     private void reject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
@@ -441,16 +378,8 @@ public final class Session {
     }
 
     void tick() {
-        int backlog = client.backlog();
-        if (backlog < countedBacklog) {
-            hadRoomNs = core.awakeNs();
-        }
-        core.addBacklog(firm.id(), backlog - countedBacklog);
-        countedBacklog = backlog;
-        boolean stuck = !hasRoom() && (core.awakeNs() - hadRoomNs > STALL_LIMIT_NS || core.isShortOfMemory());
-        // Thousands of sessions that are each too little behind to be stuck add up.
-        boolean hoards = backlog > 0 && core.isShortBecauseOf(firm.id());
-        if (stuck || hoards || !takesAnswers()) {
+        outflow.count();
+        if (outflow.isTooSlow()) {
             end(EndCause.TOO_SLOW, "the client is not reading; resume from its cursors");
             return;
         }
@@ -476,11 +405,6 @@ public final class Session {
         client.onEnded(cause, reason);
     }
 
-    /** The orders of accounts that the firm has lost must rest. */
-    private MassCancel narrowed(MassCancel cancel) {
-        return core.hasAllItsAccounts(firm) ? cancel : cancel.within(firm.firstAccount(), firm.lastAccount());
-    }
-
     private Action unreported(Action action) {
         if (action.problem() != null) {
             throw new IllegalArgumentException(action.problem());
@@ -492,59 +416,5 @@ public final class Session {
 
     private boolean isNamed() {
         return SessionKey.number(key) != 0;
-    }
-
-    private List<Shard> shardsOf(int instrumentOrAll) {
-        return instrumentOrAll == 0 ? List.of(core.shards) : List.of(core.shardOf(instrumentOrAll));
-    }
-
-    private boolean admitAccount(long request, int account) {
-        if (!firm.owns(account)) {
-            client.onInvalid(request, NOT_OWNED);
-        }
-        return firm.owns(account) && admitFirm(request);
-    }
-
-    /** The venue file's word on a firm's accounts counts only once a journal has it. */
-    private boolean admitFirm(long request) {
-        firmConfirmed = firmConfirmed || core.confirms(firm);
-        if (!firmConfirmed) {
-            reject(request, core.shards[0].replicas.absenceCause(), null);
-        }
-        return firmConfirmed;
-    }
-
-    private boolean admitInstrument(long request, int instrument) {
-        if (core.isListed(instrument)) {
-            return true;
-        }
-        if (core.mayBeListed(instrument)) {
-            reject(request, core.shardOf(instrument).replicas.absenceCause(), null);
-        } else {
-            client.onInvalid(request, NOT_LISTED);
-        }
-        return false;
-    }
-
-    private void askStatus(int instrument, StatusListener listener, @Nullable StatusWatch watch) {
-        List<Shard> shards = shardsOf(instrument);
-        if (hasRoomForQuery(shards.get(0))) {
-            new TradingStatusQuery(this, core.instruments(), instrument, shards, listener, watch).start();
-        } else {
-            listener.onFailed(RejectCause.OVERLOAD, null);
-        }
-    }
-
-    private boolean hasRoomForQuery(Shard shard) {
-        return pendingQueries < settings.queries() / 16 && shard.queries.admits(firmId());
-    }
-
-    private boolean admitQuery(long request, Shard shard) {
-        if (!hasRoomForQuery(shard)) {
-            reject(request, RejectCause.OVERLOAD, null);
-            return false;
-        }
-        pendingQueries++;
-        return true;
     }
 }

@@ -53,7 +53,7 @@ final class SnapshotView extends View {
     /** One at a time, or a slow reader would leave each without a request for so long that its replica drops it. */
     @Override
     boolean isReady() {
-        return reader.session.hasRoom() && (isUnderWay() || all.stream().noneMatch(SnapshotView::isUnderWay));
+        return reader.session.outflow.hasRoom() && (isUnderWay() || all.stream().noneMatch(SnapshotView::isUnderWay));
     }
 
     private boolean isUnderWay() {

@@ -214,7 +214,7 @@ final class Streams {
     }
 
     private static boolean isReady(Reader reader) {
-        return !reader.ended && reader.session.hasRoom();
+        return !reader.ended && reader.session.outflow.hasRoom();
     }
 
     private boolean wantsPage(Reader reader) {
