@@ -31,7 +31,7 @@ from .messages import (
     decode,
 )
 from .session import Session
-from .streams import Cursor, Feed
+from .streams import Feed
 from .submission import Submission, mass_cancel
 from .websocket import Endpoint
 
@@ -76,7 +76,7 @@ class Client:
         if resume_from:
             saved = json.loads(resume_from)
             self._session.logon["venue_id"] = saved["venue_id"]
-            self._session.reports.cursors.update((cursor["shard"], Cursor(**cursor)) for cursor in saved["cursors"])
+            self._session.reports.resume(saved)
 
     async def __aenter__(self) -> "Client":
         self._task = asyncio.create_task(self._session.run())
@@ -185,7 +185,7 @@ class Client:
     def cursors(self) -> str:
         """How far the reports have been delivered, for a later client's resume_from."""
         session = self._session
-        return json.dumps({"venue_id": session.logon.get("venue_id"), "cursors": session.reports.cursors.to_json()})
+        return json.dumps({"venue_id": session.logon.get("venue_id"), **session.reports.save()})
 
     async def wait_until_stopped(self) -> None:
         """For a program that only listens. Raises Refused once the client has stopped."""

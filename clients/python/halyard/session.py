@@ -257,6 +257,8 @@ class Session:
     def _on_accepted(self, gateway: Endpoint, socket: WebSocket, message: Json) -> None:
         log.info("connected to %s in %s", gateway, message["site"])
         self.logon["venue_id"] = message["venue_id"]
+        if self.logon["session"]:
+            self.reports.on_accepted(message["shard_count"], int(message.get("time_micros", time.time_ns() // 1000)))
         self._finder.on_accepted()
         self._scout.on_accepted(gateway, message)
         socket.silence_s = self._silence_s

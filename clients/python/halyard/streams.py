@@ -36,10 +36,27 @@ class Reports:
         on_report hears what no call has asked for.
         """
         self.cursors = Cursors()
+        # By shard, the time before which replayed reports are left out.
+        self._since_micros: dict[int, int] = {}
+        # What that will be after a restart, for each shard that is still unheard when the cursors are saved.
+        self._first_logon_micros: dict[int, int] = {}
         self._on_ack = on_ack
         self._on_report = on_report
         # Acks that await fills: one for each shard's stream, and one for its repeats.
         self._unfinished: dict[tuple[int, bool], Json] = {}
+
+    def resume(self, saved: Json) -> None:
+        self.cursors.update((cursor["shard"], Cursor(**cursor)) for cursor in saved["cursors"])
+        self._since_micros = {int(shard): since for shard, since in saved.get("since_micros", {}).items()}
+
+    def save(self) -> Json:
+        """A shard that has yet to be heard may be at work before a restart, which replays it from the first logon."""
+        unheard = {shard: since for shard, since in self._first_logon_micros.items() if shard not in self.cursors}
+        cursors = self.cursors.to_json() + [asdict(Cursor(shard)) for shard in unheard]
+        return {"cursors": cursors, "since_micros": self._since_micros | unheard}
+
+    def on_accepted(self, shard_count: int, time_micros: int) -> None:
+        self._first_logon_micros = self._first_logon_micros or dict.fromkeys(range(shard_count), time_micros)
 
     def on_heartbeat(self, shard: Json) -> None:
         self.cursors.advance(shard, int(shard["report_position"]))
@@ -49,8 +66,11 @@ class Reports:
             # More reports may follow at this position.
             cursor = self.cursors.advance(message, int(message["position"]) - 1)
             cursor.report_number = int(message["report_number"])
+            if cursor.shard in self._since_micros and int(message["time_micros"]) >= self._since_micros[cursor.shard]:
+                del self._since_micros[cursor.shard]
         elif (known := self.cursors.get(message["shard"])) and message["era"] <= known.era:
             known.seen = max(known.seen, int(message["position"]))
+        is_wanted = message["shard"] not in self._since_micros
         slot = (message["shard"], message["repeat"])
         if message["type"] == "ack":
             original = message.get("original")
@@ -58,15 +78,15 @@ class Reports:
         else:
             if not message["maker"] and slot in self._unfinished:
                 self._unfinished[slot]["fills"].append(message)
-            if not message["repeat"]:
+            if not message["repeat"] and is_wanted:
                 self._on_report(decode(Fill, message))
         ack = self._unfinished.get(slot)
         if ack and len(ack["fills"]) == ack["fill_count"]:
             del self._unfinished[slot]
-            if ack["client_id"] is None:
-                self._on_report(decode(Ack, ack))
-            else:
+            if ack["client_id"] is not None:
                 self._on_ack(decode(Ack, ack), "earlier" in ack)
+            elif is_wanted:
+                self._on_report(decode(Ack, ack))
 
 
 class Feed:

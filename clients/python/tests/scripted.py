@@ -43,6 +43,7 @@ class ScriptedGateway:
         self.missing_shards: list[Json] = []
         self.stale_ns = 0
         self.frozen = False
+        self.cursors: list[Json] = []
         self.on_logon: Callable[[Peer], object] = self.accept
         self._peers: list[Peer] = []
         self._reports = 0
@@ -64,7 +65,8 @@ class ScriptedGateway:
         return [request["client_id"] for request in self.requests]
 
     def accept(self, peer: Peer) -> None:
-        peer.send({"type": "logon_accepted", "site": self.site, "venue_id": "1", "shard_count": 2})
+        venue = {"venue_id": "1", "shard_count": 2, "time_micros": "500"}
+        peer.send({"type": "logon_accepted", "site": self.site, **venue})
         peer.accepted = True
         if not peer.is_probe:
             self.sessions.append(peer)
@@ -113,6 +115,7 @@ class ScriptedGateway:
     def _on_request(self, peer: Peer, request: Json) -> None:
         if request["type"] == "logon":
             peer.is_probe = not request["session"]
+            self.cursors = request.get("cursors", [])
             self.on_logon(peer)
         elif request["type"] == "instruments":
             peer.send({**request, "instruments": LISTING, "missing_shards": self.missing_shards})

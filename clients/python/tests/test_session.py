@@ -7,7 +7,7 @@ import unittest
 from typing import Any
 from unittest import mock
 
-from halyard import Client, Invalid, Refused, Rejected, Snapshot, Update, messages
+from halyard import Ack, Client, Fill, Invalid, Refused, Rejected, Snapshot, Update, messages
 from halyard.streams import Feed
 
 from .scripted import Peer, ScriptedGateway, until
@@ -38,6 +38,20 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
             await until(lambda: saved)
 
         self.assertEqual([json.loads(text)["cursors"][0]["report_number"] for text in saved], [1])
+
+    async def test_cursors_that_were_saved_before_a_shard_was_heard_resume_it_from_the_first_logon(self) -> None:
+        self.north.reachable = [True]
+        async with Client([self.north.url], "key", 1) as first:
+            saved = first.cursors()
+        heard: list[Ack | Fill] = []
+
+        await self.connect([self.north.url], resume_from=saved, on_report=heard.append)
+        self.assertEqual([(each["shard"], each["position"]) for each in self.north.cursors], [(0, 0), (1, 0)])
+        for time_micros in (499, 500):
+            self.north.report("fill", shard=1, maker=True, time_micros=str(time_micros))
+        await until(lambda: heard)
+
+        self.assertEqual([report.time_micros for report in heard], [500])
 
     async def test_the_gateways_of_a_silent_site_are_not_waited_for_in_turn(self) -> None:
         await self.connect()

@@ -199,6 +199,7 @@
     <field name="shardCount" id="4" type="uint16" description="An instrument's shard is (instrument - 1) mod shardCount."/>
     <field name="site" id="5" type="SiteCode"/>
     <field name="clockNs" id="6" type="int64" sinceVersion="3" description="The gateway's clock, which holds for this connection only."/>
+    <field name="timeMicros" id="7" type="int64" sinceVersion="3" description="The time of day at the gateway, as in reports. A block of 27 bytes leaves it out."/>
   </sbe:message>
   <sbe:message name="Close" id="22" description="The last frame.">
     <field name="cause" id="1" type="CloseCode"/>

@@ -66,7 +66,7 @@ public final class ClientCore implements Duty {
         submissions = new Submissions(loop, settings, listener, observer, this::hasCursorFor);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
         queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking());
-        finder = new GatewayFinder(loop, settings, reports::cursors, new Session());
+        finder = new GatewayFinder(loop, settings, reports::cursorsForLogon, new Session());
     }
 
     /**
@@ -147,7 +147,7 @@ public final class ClientCore implements Duty {
 
     /** Covers every report that has been delivered, the one in a callback included. */
     public Cursors reportCursors() {
-        return reports.cursors();
+        return reports.cursorsToSave();
     }
 
     public Cursors feedCursors() {
@@ -292,7 +292,7 @@ public final class ClientCore implements Duty {
                     accepted.end(Disconnect.Cause.REFUSED, "the cursors are from another venue");
                     return;
                 }
-                reports.layOut(latest);
+                reports.layOut(latest, settings.session() == 0 ? 0 : accepted.acceptedMicros());
             } else if (listing.venueId() != latest.venueId()) {
                 accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
                 return;

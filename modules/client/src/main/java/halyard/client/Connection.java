@@ -89,6 +89,7 @@ final class Connection implements LinkHandler {
     private final Map<String, Listing.Terms> terms = new HashMap<>();
     private Owner owner;
     private @Nullable Listing listing;
+    private long acceptedMicros;
     private int reach = -1;
     private boolean cutOff;
     private long heartbeatNs;
@@ -138,6 +139,11 @@ final class Connection implements LinkHandler {
     /** When the last heartbeat came. */
     long heartbeatNs() {
         return heartbeatNs;
+    }
+
+    /** When the logon was accepted, by the venue's clock if the gateway told it. */
+    long acceptedMicros() {
+        return acceptedMicros;
     }
 
     /** It has been sent, and neither accepted nor refused. */
@@ -362,6 +368,8 @@ final class Connection implements LinkHandler {
     private void onAccepted(LogonAcceptedDecoder in) {
         logonUnanswered = false;
         readClock(in.clockNs());
+        boolean hasTime = headerIn.blockLength() >= LogonAcceptedDecoder.BLOCK_LENGTH && in.timeMicros() > 0;
+        acceptedMicros = hasTime ? in.timeMicros() : loop.wallMicros();
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");
         }

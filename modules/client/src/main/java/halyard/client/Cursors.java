@@ -18,13 +18,24 @@ public record Cursors(long venueId, List<Shard> shards) {
      * @param number for reports, the last one's number, or 0; for the feed, the updates delivered of the next position
      * @param era of the history that it comes from; an operator's override starts the next
      * @param seen the highest position that anything was delivered of
+     * @param sinceMicros if not 0, the reports before this time are left out: it was saved before the shard was first heard
      */
-    public record Shard(int shard, long position, long number, int era, long seen) {
+    public record Shard(int shard, long position, long number, int era, long seen, long sinceMicros) {
         public Shard {
-            if (shard < 0 || shard >= 0xFFFF || position < 0 || number < 0 || era < 0 || era > 0xFFFF) {
+            if (shard < 0
+                    || shard >= 0xFFFF
+                    || position < 0
+                    || number < 0
+                    || era < 0
+                    || era > 0xFFFF
+                    || sinceMicros < 0) {
                 throw new IllegalArgumentException("a cursor is out of range");
             }
             seen = Math.max(seen, position);
+        }
+
+        public Shard(int shard, long position, long number, int era, long seen) {
+            this(shard, position, number, era, seen, 0);
         }
 
         /** A cursor of the first era. Position 0 suits every era. */
@@ -34,21 +45,23 @@ public record Cursors(long venueId, List<Shard> shards) {
 
         private static Shard parse(String word) {
             String[] parts = word.split(":", -1);
-            if (parts.length != 3 && parts.length != 5) {
+            if (parts.length != 3 && parts.length != 5 && parts.length != 6) {
                 throw new IllegalArgumentException("expected shard:position:number:era:seen");
             }
-            boolean hasEra = parts.length == 5;
+            boolean hasEra = parts.length >= 5;
             return new Shard(
                     Integer.parseInt(parts[0]),
                     Long.parseLong(parts[1]),
                     Long.parseLong(parts[2]),
                     hasEra ? Integer.parseInt(parts[3]) : 0,
-                    hasEra ? Long.parseLong(parts[4]) : 0);
+                    hasEra ? Long.parseLong(parts[4]) : 0,
+                    parts.length == 6 ? Long.parseLong(parts[5]) : 0);
         }
 
         @Override
         public String toString() {
-            return shard + ":" + position + ":" + number + ":" + era + ":" + seen;
+            return shard + ":" + position + ":" + number + ":" + era + ":" + seen
+                    + (sinceMicros == 0 ? "" : ":" + sinceMicros);
         }
     }
 

@@ -25,6 +25,7 @@ final class ReportStream {
     private final FillReport fill = new FillReport();
     private Shard[] shards = {};
     private long venueId;
+    private long firstLogonMicros;
 
     private boolean nextIsOriginal;
     private boolean nextIsEarlier;
@@ -36,7 +37,9 @@ final class ReportStream {
         this.onWholeAck = onWholeAck;
     }
 
-    void layOut(Listing listing) {
+    /** {@code nowMicros} is the venue's time of the first logon, or 0 for a session that has no reports. */
+    void layOut(Listing listing, long nowMicros) {
+        firstLogonMicros = nowMicros;
         venueId = listing.venueId();
         shards = new Shard[listing.shardCount()];
         Arrays.setAll(shards, unused -> new Shard());
@@ -45,6 +48,7 @@ final class ReportStream {
             shards[cursor.shard()].number = cursor.number();
             shards[cursor.shard()].era = cursor.era();
             shards[cursor.shard()].seen = cursor.seen();
+            shards[cursor.shard()].sinceMicros = cursor.sinceMicros();
         }
     }
 
@@ -93,7 +97,9 @@ final class ReportStream {
         observer.onAnyAck(ack);
         if (inStream) {
             shard.pass(ack.position, ack.reportNumber, ack.epoch);
-            listener.onReport(ack);
+            if (shard.wants(ack.timeMicros)) {
+                listener.onReport(ack);
+            }
         } else {
             shard.noteRepeat(ack.position, ack.epoch);
         }
@@ -112,7 +118,9 @@ final class ReportStream {
         observer.onAnyFill(fill);
         if (inStream) {
             shard.pass(fill.position, fill.reportNumber, fill.epoch);
-            listener.onFill(fill);
+            if (shard.wants(fill.timeMicros)) {
+                listener.onFill(fill);
+            }
         }
         Ack ack = inStream ? shard.streamed : shard.repeated;
         if (ack.awaits(fill)) {
@@ -127,7 +135,17 @@ final class ReportStream {
         return shard < shards.length ? shards[shard].position : NONE;
     }
 
-    Cursors cursors() {
+    /** A shard that has yet to be heard is left out, and so starts from now. */
+    Cursors cursorsForLogon() {
+        return cursors(false);
+    }
+
+    /** A shard that has yet to be heard may be at work before a restart, so that replays it from the first logon's time. */
+    Cursors cursorsToSave() {
+        return cursors(firstLogonMicros != 0);
+    }
+
+    private Cursors cursors(boolean withUnheard) {
         if (shards.length == 0) {
             return start;
         }
@@ -135,7 +153,10 @@ final class ReportStream {
         for (int i = 0; i < shards.length; i++) {
             Shard shard = shards[i];
             if (shard.position != NONE) {
-                cursors.add(new Cursors.Shard(i, shard.position, shard.number, shard.era, shard.seen));
+                cursors.add(
+                        new Cursors.Shard(i, shard.position, shard.number, shard.era, shard.seen, shard.sinceMicros));
+            } else if (withUnheard) {
+                cursors.add(new Cursors.Shard(i, 0, 0, 0, 0, firstLogonMicros));
             }
         }
         return new Cursors(venueId, cursors);
@@ -163,6 +184,13 @@ final class ReportStream {
         long number;
         int era;
         long seen;
+        long sinceMicros;
+
+        /** From the first report that it wants, it wants all. */
+        boolean wants(long timeMicros) {
+            sinceMicros = timeMicros >= sinceMicros ? 0 : sinceMicros;
+            return sinceMicros == 0;
+        }
 
         /** More reports of the same position may follow, so only the one before it is complete. */
         void pass(long reportPosition, long reportNumber, int epoch) {

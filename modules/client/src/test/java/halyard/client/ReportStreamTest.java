@@ -91,10 +91,44 @@ class ReportStreamTest {
     }
 
     @Test
+    void cursorsThatWereSavedBeforeAShardWasHeardResumeItFromTheFirstLogon() {
+        north.positions[0] = -1;
+        north.timeMicros = 500;
+        scene.start();
+        north.drop();
+        south.positions[0] = -1;
+        south.timeMicros = 700;
+        scene.run(10);
+        assertThat(south.logons).containsExactly(List.of("1:0:0"));
+
+        Scene second = restartFrom(scene);
+        assertThat(second.north.logons).containsExactly(List.of("0:0:0", "1:0:0"));
+        second.north.timeMicros = 498;
+        second.north.fill("old", 1, true, false);
+        second.run(1);
+        assertThat(second.reports).isEmpty();
+
+        Scene third = restartFrom(second);
+        third.north.reportNumbers[0] = 1;
+        third.north.timeMicros = 499;
+        third.north.fill("old", 2, true, false);
+        third.north.timeMicros = 500;
+        third.north.fill("missed", 3, true, false);
+        third.run(1);
+
+        assertThat(third.reports).containsExactly("missed@3");
+    }
+
+    @Test
     void cursorsOfAnotherVenueAreRefused() {
         scene.start(settings -> settings.withCursors(Cursors.parse("abc 0:5:1")));
 
         assertThat(scene.refusal).contains("another venue");
         assertThatThrownBy(() -> Cursors.parse("abc 0:5")).hasMessageContaining("not a saved set of cursors");
+    }
+
+    private static Scene restartFrom(Scene earlier) {
+        String saved = earlier.client.reportCursors().toString();
+        return new Scene().start(settings -> settings.withCursors(Cursors.parse(saved)));
     }
 }

@@ -74,6 +74,8 @@ final class ScriptedGateway implements Duty {
     final boolean[] reachable = {true, true};
     /** -1 leaves the shard out of heartbeats. */
     final long[] positions = {0, 0};
+    /** The venue's time, as a logon or a fill gives it. */
+    long timeMicros = 1;
 
     final long[] reportNumbers = {0, 0};
     final long[] feedPositions = {-1, -1};
@@ -191,7 +193,7 @@ final class ScriptedGateway implements Duty {
                 .position(positions[0])
                 .reportNumber(repeat ? 0 : ++reportNumbers[0])
                 .sequence(positions[0])
-                .timeMicros(1)
+                .timeMicros(timeMicros)
                 .orderId(1)
                 .price(price)
                 .quantity(1)
@@ -455,6 +457,7 @@ final class ScriptedGateway implements Duty {
             link.commit(new LogonAcceptedEncoder()
                     .wrapAndApplyHeader(link.claim(256), 0, header)
                     .clockNs(loop.nanoTime())
+                    .timeMicros(timeMicros)
                     .venueId(VENUE_ID)
                     .firstAccount(1)
                     .lastAccount(1_000_000)

@@ -145,6 +145,7 @@ final class StandInGateway implements Duty {
                     .wrapAndApplyHeader(link.claim(ROOM), 0, header)
                     .venueId(venue.id())
                     .clockNs(0)
+                    .timeMicros(0)
                     .firstAccount(1)
                     .lastAccount(Integer.MAX_VALUE)
                     .shardCount(positions.length)

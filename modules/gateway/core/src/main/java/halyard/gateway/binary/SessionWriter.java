@@ -55,6 +55,7 @@ final class SessionWriter {
                 .shardCount(venue.shardCount())
                 .site(Frames.site(site))
                 .clockNs(loop.nanoTime())
+                .timeMicros(loop.wallMicros())
                 .limit());
     }
 

@@ -196,6 +196,11 @@ public final class GatewayCore implements Duty {
         return context.clock().nowNs();
     }
 
+    /** The time of day, as in reports. */
+    public long wallMicros() {
+        return context.loop().wallMicros();
+    }
+
     /** Whether this gateway can send to the shard's primary. */
     public boolean canReach(int shard) {
         return shards[shard].replicas.primary() != null;

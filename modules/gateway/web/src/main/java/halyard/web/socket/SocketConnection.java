@@ -216,7 +216,8 @@ final class SocketConnection implements Peer.Protocol {
         Venue venue = server.host.venue().current();
         send(Reports.welcome("logon_accepted", venue, server.host.site(), login.firm())
                 .integer("session", logon.session())
-                .wide("clock_ns", peer.clockNs()));
+                .wide("clock_ns", peer.clockNs())
+                .wide("time_micros", core.wallMicros()));
         peer.markHeard();
         session = new SocketSession(server, this, core, login, logon);
         session.onInput(logonSinceNs);

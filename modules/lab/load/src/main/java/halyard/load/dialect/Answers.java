@@ -61,6 +61,7 @@ public final class Answers {
         send(begin(new LogonAcceptedEncoder())
                 .venueId(venue.id())
                 .clockNs(LogonAcceptedEncoder.clockNsNullValue())
+                .timeMicros(0)
                 .firstAccount(firm.firstAccount())
                 .lastAccount(firm.lastAccount())
                 .shardCount(venue.shardCount())
