@@ -37,6 +37,18 @@ what was *sent*. Once a later request about an order has been sent, no earlier o
 
 The cost: of several actions on one order that a lost gateway swallowed, only the last is sent again. If the first was the new order, the last finds no order.
 
+### Why the fences don't ease it
+
+A new connection now [fences](fences.md) the old one's input. So could a client look up each action in doubt, and resend in order those that no sequenced later action overtook? Not safely.
+Take replaces A and B, both in doubt. A lookup says that B has not been sequenced, and the client resends A and then B. That is right only if B's first attempt can never be sequenced any more.
+
+- Bytes that the network holds [can escape the fence](../docs/protocol.md#the-order-of-actions). Suppose that A's first attempt is rejected and B's is sequenced just after the lookup. Then A's resend undoes B,
+  B's resend is acked as a repeat, and the order rests at A's price with both acked.
+- Only B's deadline ends that danger. But A's is earlier, so by then A may not be sent.
+- A lookup raises no fence, and its miss is an ordinary reject.
+
+It would take a new kind of attempt, which the primary sequences only if some other IDs are unused. So the rule stays: an overtaken action that was never sequenced ends as unknown, where 0.1.0 could ack it out of order.
+
 ## Proving that an order was late
 
 An ack's time is the primary's, and a submission's is the client's. The checker compares neither. If an order stands in the journal behind an
