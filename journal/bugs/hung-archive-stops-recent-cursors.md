@@ -9,6 +9,6 @@
 **Fix.** A page read now ends: it fails after 1 s in a queue, or half a second at the archive. While the archive hangs, the block is fetched from a peer, as for lookups, and the retry finds it.
 A page that comes late is kept for the retry. The gateway drops a page that failed, and asks again only for a reader that is still there, in its turn.
 
-**Cost.** An archive that needs over half a second for a page now causes reads from a peer too. If no site can read a block, a cursor that needs it still waits, but holds up no other.
+**Cost.** An archive that needs over half a second for a page now causes reads from a peer too. If no site can read a block, a cursor that needs it [waits, and is told](unreadable-history-waits-untold.md).
 
 **Test.** `SlowLookupsTest`, and `NoisyReadersTest.aPageThatNeverComesIsAskedForOnlyWhileItsReaderIsThere`.

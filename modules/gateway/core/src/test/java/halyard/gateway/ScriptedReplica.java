@@ -82,6 +82,8 @@ final class ScriptedReplica implements Duty {
     RejectCause rejecting;
     /** How many requests for pages it will fail. */
     int failures;
+    /** It fails every request for history that starts before this position. */
+    long unreadableBefore;
     /** How far its fresh positions lie past its answers, as if another replica had given them. */
     int confirmsAhead;
 
@@ -326,6 +328,10 @@ final class ScriptedReplica implements Duty {
         }
 
         private void read(ReadHistoryDecoder read) {
+            if (read.position() < unreadableBefore) {
+                fail(read.request());
+                return;
+            }
             if (fails(read.request())) {
                 return;
             }

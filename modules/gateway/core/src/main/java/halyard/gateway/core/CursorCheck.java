@@ -51,7 +51,7 @@ final class CursorCheck {
     CursorCheck(Context context, Shard shard, Queries queries) {
         this.clock = context.clock();
         this.shard = shard;
-        survey = new EraSurvey(queries);
+        survey = new EraSurvey(clock, queries);
     }
 
     /** With no cursor, the reader starts from now. The client hears nothing during this call. */
@@ -132,7 +132,7 @@ final class CursorCheck {
             start(reader);
             return true;
         }
-        survey.lookInto(cursor.era(), cursor.seen(), shard.streams.position());
+        survey.lookInto(reader, cursor.era(), cursor.seen(), shard.streams.position());
         return false;
     }
 

@@ -8,7 +8,7 @@ public enum EndCause {
     BAD_CURSOR,
     /** This gateway's view of a shard was of an earlier era. */
     OUTDATED,
-    /** Its firm has other accounts now, or the gateway had an internal error. A new logon will work. */
+    /** Its firm has other accounts now, history can't be read, or the gateway had an internal error. It may log on again. */
     UNAVAILABLE,
     /** The venue file no longer has its key. Or its number is a FIX name's. */
     REVOKED

@@ -10,9 +10,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Learns from pages of a shard's history which positions belong to which era. A few pages settle many cursors. */
 final class EraSurvey {
+    private final AwakeClock clock;
     private final Queries queries;
     // By era, the first and last of its positions that have been read. Position 0 is before every history.
     private final TreeMap<Integer, Long> firsts = new TreeMap<>();
@@ -21,9 +23,10 @@ final class EraSurvey {
     private final Map<Long, Integer> doubts = new HashMap<>();
 
     private final EventReader event = new EventReader();
-    private boolean reading;
+    private @Nullable PageRead read;
 
-    EraSurvey(Queries queries) {
+    EraSurvey(AwakeClock clock, Queries queries) {
+        this.clock = clock;
         this.queries = queries;
         lasts.put(0, 0L);
     }
@@ -48,15 +51,15 @@ final class EraSurvey {
     }
 
     /** Reads one more page toward the answer, unless another is being read. The history reaches {@code end}. */
-    void lookInto(int era, long position, long end) {
+    void lookInto(Reader reader, int era, long position, long end) {
         long wanted = Math.min(position, end);
         if (isKnown(wanted)) {
             var next = firsts.higherEntry(era);
             wanted = next == null ? end : (lastUpTo(era) + next.getValue()) / 2;
         }
-        if (!reading && wanted > 0 && !isKnown(wanted)) {
-            reading = true;
-            queries.start(new PageRead(wanted));
+        if ((read == null || read.state == Query.State.DONE) && wanted > 0 && !isKnown(wanted)) {
+            read = new PageRead(reader, wanted);
+            queries.start(read);
         }
     }
 
@@ -75,10 +78,17 @@ final class EraSurvey {
     }
 
     private final class PageRead extends Query {
+        private final Reader reader;
         private final long position;
 
-        PageRead(long position) {
+        PageRead(Reader reader, long position) {
+            this.reader = reader;
             this.position = position;
+        }
+
+        @Override
+        boolean isAbandoned() {
+            return reader.ended;
         }
 
         @Override
@@ -100,7 +110,6 @@ final class EraSurvey {
             }
             if (isKnown(position)) {
                 finish();
-                reading = false;
             } else {
                 retryLater();
             }
@@ -109,6 +118,7 @@ final class EraSurvey {
         @Override
         void onFailed(RejectCause cause) {
             retryLater();
+            reader.onUnreadable(position, clock.nowNs());
         }
     }
 }

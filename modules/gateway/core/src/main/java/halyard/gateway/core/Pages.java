@@ -24,6 +24,7 @@ final class Pages {
 
     private final AwakeClock clock;
     private final Queries queries;
+    private final List<Reader> behind;
     private final Scan live;
     private final Predicate<Reader> wantsPage;
     private final Runnable onArrival;
@@ -31,9 +32,16 @@ final class Pages {
     private final ArrayDeque<ExpandableArrayBuffer> spareBuffers = new ArrayDeque<>();
     private int rotation;
 
-    Pages(AwakeClock clock, Queries queries, Scan live, Predicate<Reader> wantsPage, Runnable onArrival) {
+    Pages(
+            AwakeClock clock,
+            Queries queries,
+            List<Reader> behind,
+            Scan live,
+            Predicate<Reader> wantsPage,
+            Runnable onArrival) {
         this.clock = clock;
         this.queries = queries;
+        this.behind = behind;
         this.live = live;
         this.wantsPage = wantsPage;
         this.onArrival = onArrival;
@@ -51,10 +59,10 @@ final class Pages {
     }
 
     /** Drops what nobody can use now, and asks for more. Readers take turns, so that one far back delays nobody. */
-    void work(List<Reader> behind) {
+    void work() {
         for (int i = pages.size() - 1; i >= 0; i--) {
             Page page = pages.get(i);
-            if (page.stretch == null ? page.hasRestedAfterFailing() : !page.isWanted(behind)) {
+            if (page.stretch == null ? page.hasRestedAfterFailing() : !page.isWanted()) {
                 spareBuffers.add(pages.remove(i).buffer);
             }
         }
@@ -62,21 +70,22 @@ final class Pages {
             rotation = (rotation + 1) % behind.size();
             Reader reader = behind.get(rotation);
             if (needsPage(reader)) {
-                var page = new Page(reader.session.firmId(), rearmostNear(reader, behind));
+                var page = new Page(rearmostNear(reader));
                 pages.add(page);
                 queries.start(page);
             }
         }
     }
 
-    private Place rearmostNear(Reader front, List<Reader> behind) {
-        Place rearmost = front.place();
+    private Reader rearmostNear(Reader front) {
+        Reader rearmost = front;
         for (Reader reader : behind) {
             if (reader.session.firmId() == front.session.firmId()
-                    && reader.place().isBefore(rearmost)
+                    && reader.place().isBefore(rearmost.place())
                     && isJustBehind(reader.place(), front.place())
+                    && !reader.isStuck()
                     && needsPage(reader)) {
-                rearmost = reader.place();
+                rearmost = reader;
             }
         }
         return rearmost;
@@ -87,7 +96,7 @@ final class Pages {
         for (int i = 0; i < pages.size(); i++) {
             Page page = pages.get(i);
             boolean own = page.firm == reader.session.firmId();
-            if (page.serves(reader) || (own && isJustBehind(page.from, reader.place()))) {
+            if (page.serves(reader) || (own && page.isWorthAwaitingFrom(reader.place()))) {
                 return false;
             }
             held += own ? 1 : 0;
@@ -102,15 +111,17 @@ final class Pages {
     final class Page extends Query {
         private final int firm;
         private final Place from;
+        private final boolean failedBefore;
         private final ExpandableArrayBuffer buffer =
                 spareBuffers.isEmpty() ? new ExpandableArrayBuffer() : spareBuffers.remove();
         private @Nullable Stretch stretch;
         private Place finish = Place.START;
         private long version;
 
-        private Page(int firm, Place from) {
-            this.firm = firm;
-            this.from = from;
+        private Page(Reader reader) {
+            firm = reader.session.firmId();
+            from = reader.place();
+            failedBefore = reader.isStuck();
         }
 
         Stretch stretch() {
@@ -127,11 +138,15 @@ final class Pages {
                     && place.isReachedFrom(stretch.start());
         }
 
+        private boolean isWorthAwaitingFrom(Place place) {
+            return failedBefore ? from.equals(place) : isJustBehind(from, place);
+        }
+
         private boolean hasRestedAfterFailing() {
             return state == State.DONE && clock.nowNs() >= dueNs;
         }
 
-        private boolean isWanted(List<Reader> behind) {
+        private boolean isWanted() {
             for (int i = 0; i < behind.size(); i++) {
                 if (serves(behind.get(i)) && wantsPage.test(behind.get(i))) {
                     return true;
@@ -170,6 +185,10 @@ final class Pages {
         @Override
         void onFailed(RejectCause cause) {
             finish();
+            behind.stream()
+                    .filter(reader -> from.equals(reader.place))
+                    .toList()
+                    .forEach(reader -> reader.onUnreadable(from.position() + 1, clock.nowNs()));
         }
     }
 }

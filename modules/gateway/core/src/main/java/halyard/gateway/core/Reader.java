@@ -5,11 +5,14 @@ import halyard.orders.StatusChange;
 import halyard.shardprotocol.Topic;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session's reports from one shard, or its feed from one shard. */
 final class Reader {
+    private static final long UNREADABLE_LIMIT_S = 10;
+
     final Session session;
     final boolean isFeed;
     /** The feed's instruments on this shard. Null means all. */
@@ -53,8 +56,14 @@ final class Reader {
     /** It must leave its scan at the end of the block. */
     boolean backedUp;
 
-    private Reader(Session session, boolean isFeed, int @Nullable [] instruments, @Nullable Cursor cursor) {
+    private final int shard;
+    // The last position that a read of history failed at, and when one first did.
+    private long unreadPosition = Session.NO_POSITION;
+    private long unreadSinceNs;
+
+    private Reader(Session session, int shard, boolean isFeed, int @Nullable [] instruments, @Nullable Cursor cursor) {
         this.session = session;
+        this.shard = shard;
         this.isFeed = isFeed;
         this.instruments = instruments;
         if (cursor != null) {
@@ -63,18 +72,18 @@ final class Reader {
         }
     }
 
-    static Reader ofReports(Session session, @Nullable Cursor cursor) {
-        var reader = new Reader(session, false, null, cursor);
+    static Reader ofReports(Session session, int shard, @Nullable Cursor cursor) {
+        var reader = new Reader(session, shard, false, null, cursor);
         reader.doubted = true; // Its session may first have to claim its number.
         return reader;
     }
 
-    static Reader ofFeed(Session session, int @Nullable [] instruments, @Nullable Cursor cursor) {
-        return new Reader(session, true, instruments, cursor);
+    static Reader ofFeed(Session session, int shard, int @Nullable [] instruments, @Nullable Cursor cursor) {
+        return new Reader(session, shard, true, instruments, cursor);
     }
 
-    static Reader ofStatus(Session session, int instrument, Consumer<StatusChange> watcher) {
-        var reader = new Reader(session, true, new int[] {instrument}, null);
+    static Reader ofStatus(Session session, int shard, int instrument, Consumer<StatusChange> watcher) {
+        var reader = new Reader(session, shard, true, new int[] {instrument}, null);
         reader.watcher = watcher;
         return reader;
     }
@@ -102,6 +111,24 @@ final class Reader {
 
     boolean lacks(long position, long blockOffset) {
         return position > place().position() && blockOffset >= place().offset();
+    }
+
+    /** Whether the history that it lacks next has failed to come. */
+    boolean isStuck() {
+        return unreadPosition == place().position() + 1;
+    }
+
+    /** A read that it waits for has failed. When that goes on, its client must not take the silence for no news. */
+    void onUnreadable(long position, long nowNs) {
+        if (position != unreadPosition) {
+            unreadPosition = position;
+            unreadSinceNs = nowNs;
+        } else if (!ended && nowNs - unreadSinceNs > TimeUnit.SECONDS.toNanos(UNREADABLE_LIMIT_S)) {
+            session.end(
+                    EndCause.UNAVAILABLE,
+                    "shard " + shard + "'s history at position " + position + " has been unreadable for "
+                            + UNREADABLE_LIMIT_S + " s; log on again with the cursors");
+        }
     }
 
     void tellAck(EventReader event) {

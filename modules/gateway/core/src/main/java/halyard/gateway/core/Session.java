@@ -74,7 +74,7 @@ public final class Session {
         reports = new Reader[core.shards.length];
         for (int shard = 0; shard < reports.length; shard++) {
             Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;
-            reports[shard] = Reader.ofReports(this, cursor);
+            reports[shard] = Reader.ofReports(this, shard, cursor);
         }
     }
 
@@ -245,7 +245,7 @@ public final class Session {
     public void restartReports(Cursor cursor) {
         Shard shard = core.shards[cursor.shard()];
         shard.streams.remove(reports[shard.index]);
-        reports[shard.index] = Reader.ofReports(this, cursor);
+        reports[shard.index] = Reader.ofReports(this, shard.index, cursor);
         reports[shard.index].isCopy = !isNamed();
         shard.cursors.admit(reports[shard.index], cursor);
     }

@@ -17,7 +17,7 @@ public final class StatusWatch {
         this.shard = shard;
         this.listener = listener;
         status = InstrumentStatus.unrestricted(instrument);
-        reader = Reader.ofStatus(session, instrument, this::onChange);
+        reader = Reader.ofStatus(session, shard.index, instrument, this::onChange);
     }
 
     /** Its listener hears no more. Call it after a failure too, but not from within the listener. */

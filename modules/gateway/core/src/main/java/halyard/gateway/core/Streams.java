@@ -70,7 +70,7 @@ final class Streams {
         live = new Scan(update, rules, observer, this::fallBehind);
         this.onLateAck = onLateAck;
         catchUp = new Scan(update, rules, this::onCatchUpEvent, reader -> {});
-        pages = new Pages(clock, queries, live, this::wantsPage, () -> nextLookNs = 0);
+        pages = new Pages(clock, queries, behind, live, this::wantsPage, () -> nextLookNs = 0);
     }
 
     boolean isStarted() {
@@ -174,11 +174,11 @@ final class Streams {
         if (!isStarted()) {
             return Long.MAX_VALUE;
         }
-        pages.work(behind);
+        pages.work();
         do {
             Reader next = nextToServe();
             if (next == null) {
-                pages.work(behind);
+                pages.work();
                 nextLookNs = clock.nowNs() + POLL_NS;
                 return POLL_NS;
             }

@@ -27,7 +27,7 @@ final class Subscription {
                     .distinct()
                     .toArray();
             Cursor cursor = Cursor.find(cursors, shard.index);
-            Reader reader = Reader.ofFeed(session, instruments.length == 0 ? null : chosen, cursor);
+            Reader reader = Reader.ofFeed(session, shard.index, instruments.length == 0 ? null : chosen, cursor);
             readers[shard.index] = reader;
             if (snapshot && cursor == null) {
                 var view = new SnapshotView(shard, reader, snapshots);
