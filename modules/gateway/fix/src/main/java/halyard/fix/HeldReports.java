@@ -75,7 +75,9 @@ final class HeldReports {
     /** Returns false if the report can go at once. Otherwise it comes to the outlet in its turn. */
     boolean takes(EventReader event, @Nullable OwnFill own, Delivery delivery) {
         ArrayDeque<Held> line = byShard.get(seat.shardOf(event.action.instrument));
-        List<Name> names = own == null && delivery != Delivery.NONE ? ordersToAskAbout(event, delivery) : List.of();
+        List<Name> names = own == null && delivery != Delivery.NONE
+                ? ordersToAskAbout(event, delivery, !line.isEmpty())
+                : List.of();
         if (line.isEmpty() && names.isEmpty()) {
             return false;
         }
@@ -113,8 +115,8 @@ final class HeldReports {
         }
     }
 
-    /** A drop copy gets no refusals of amendments. */
-    private List<Name> ordersToAskAbout(EventReader event, Delivery delivery) {
+    /** A drop copy gets no refusals of amendments. What is known now may not hold once the reports ahead have gone. */
+    private List<Name> ordersToAskAbout(EventReader event, Delivery delivery, boolean isBehind) {
         Action action = event.action;
         Outcome outcome = event.result.outcome;
         if (!action.hasRef()
@@ -128,7 +130,7 @@ final class HeldReports {
         }
         Order known = orders.anyNamed(name);
         List<Name> names = new ArrayList<>();
-        if (outcome == Outcome.REFUSED_NO_OPEN_ORDER && (known == null || known.open > 0)) {
+        if (outcome == Outcome.REFUSED_NO_OPEN_ORDER && (isBehind || known == null || known.open > 0)) {
             names.add(name);
         }
         // The session's reports don't show whether another session has ended it.

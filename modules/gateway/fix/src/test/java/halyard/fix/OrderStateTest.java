@@ -110,6 +110,32 @@ class OrderStateTest extends SharedVenue {
     }
 
     @Test
+    void aReplayedRefusalOfAnOrderThatAnotherSessionCancelledStillSaysSo() {
+        String symbol = venue().newSymbol();
+        var first = venue().trader(NORTH);
+        first.confirms = false;
+        try (var far = venue().trader(WEST);
+                var near = venue().trader(SOUTH)) {
+            for (String id : List.of("x", "y")) {
+                first.ask(order(id, 1, symbol, "buy", "1", "5")).has("150=0");
+                (id.equals("x") ? far : near)
+                        .ask(cancel(id + "-by-other", id, symbol))
+                        .has("150=4");
+                first.ask(cancel(id + "-late", id, symbol)).has("35=9|39=4");
+            }
+        }
+        first.close();
+
+        try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session)) {
+            Received report = again.nextUnchecked();
+            while (!report.get(11).equals("y-late")) {
+                report = again.nextUnchecked();
+            }
+            report.has("35=9|39=4");
+        }
+    }
+
+    @Test
     void aReplayedRefusalDoesNotMakeAFilledOrderLive() {
         String symbol = venue().newSymbol();
         var first = venue().trader(NORTH);

@@ -87,15 +87,15 @@ final class CursorCheck {
     /** Returns whether nothing is left to find out for now. */
     private boolean settle(Claim claim) {
         Reader reader = claim.reader;
-        if (claim.cursor.era() > shard.era()) {
+        Cursor cursor = claim.cursor;
+        if (cursor.era() > shard.era()) {
             return settleLaterEra(claim);
         }
-        if (claim.cursor.era() == shard.era()) {
-            start(reader); // One that is ahead of this gateway waits for it in the stream.
-        } else if (reader.doubted && !settleEarlierEra(reader, claim.cursor)) {
-            return false;
+        if (cursor.era() < shard.era()) {
+            return (!reader.doubted || settleEarlierEra(reader, cursor)) && (reader.ended || settleInHistory(claim));
         }
-        return reader.ended || settleInHistory(claim);
+        start(reader); // One that is ahead of this gateway waits for it in the stream.
+        return settleInHistory(claim);
     }
 
     private boolean settleInHistory(Claim claim) {
