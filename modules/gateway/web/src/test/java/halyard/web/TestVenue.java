@@ -1,6 +1,9 @@
 package halyard.web;
 
 import halyard.adapter.Host;
+import halyard.admin.ReplicaLink;
+import halyard.admin.ShardOperator;
+import halyard.admin.UsedEras;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.gateway.Gateway;
@@ -18,6 +21,7 @@ import halyard.venue.Step;
 import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import halyard.venue.VenueFile;
+import halyard.venue.VenueFolder;
 import halyard.venue.VenueWatch;
 import halyard.web.net.Peers;
 import java.io.IOException;
@@ -48,6 +52,8 @@ final class TestVenue implements AutoCloseable {
 
     final VenueWatch watch;
 
+    final Path folder;
+    private final ReplicaSettings settings;
     private final Venue venue;
     private final List<NettyLoop> loops = new ArrayList<>();
     private final Map<Site, List<NettyLoop>> replicas = new EnumMap<>(Site.class);
@@ -60,19 +66,12 @@ final class TestVenue implements AutoCloseable {
     }
 
     TestVenue(Path folder, Peers.Limits limits, ReplicaSettings settings) {
+        this.folder = folder;
+        this.settings = settings;
         venue = plan();
         VenueFile.write(venue, folder.resolve("venue.toml"));
         watch = new VenueWatch(folder.resolve("venue.toml"));
-        for (EngineNode engine : venue.engines()) {
-            int shard = engine.shards().get(0);
-            NettyLoop loop = newLoop();
-            FileDisk disk = FileDisk.scratch(folder.resolve(engine.name()));
-            loop.start(on -> {
-                var crew = new Crew(venue, engine.site(), on);
-                return crew.start(List.of(crew.open(shard, disk, settings)));
-            });
-            replicas.computeIfAbsent(engine.site(), site -> new ArrayList<>()).add(loop);
-        }
+        venue.engines().forEach(this::start);
         for (GatewayNode node : venue.gateways()) {
             newLoop().start(on -> new Gateway(venue, node, on, GatewaySettings.DEFAULT));
             NettyLoop loop = newLoop();
@@ -127,6 +126,24 @@ final class TestVenue implements AutoCloseable {
         }
     }
 
+    /** Restarts South's replicas while West's are gone, which halts the shards, and resumes them in a new era. */
+    void resumeWithoutWest() {
+        for (Site site : List.of(Site.WEST, Site.SOUTH)) {
+            List<NettyLoop> stopped = Objects.requireNonNull(replicas.remove(site));
+            stopped.forEach(NettyLoop::close);
+            loops.removeAll(stopped);
+        }
+        venue.engines().stream().filter(engine -> engine.site() == Site.SOUTH).forEach(this::start);
+        var eras = new UsedEras(new VenueFolder(folder));
+        for (int index = 0; index < SHARDS; index++) {
+            int shard = index;
+            await(() -> ReplicaLink.probe(venue, shard, Site.NORTH).note().startsWith("halted")
+                    && ReplicaLink.probe(venue, shard, Site.SOUTH).note().startsWith("halted"));
+            new ShardOperator(venue, shard).resumeWithout(Site.WEST, eras, 0);
+        }
+        awaitPrimaries();
+    }
+
     /** Stops these sites' replicas in their tracks, until {@link #thaw}. */
     void freeze(Site... sites) {
         for (Site site : sites) {
@@ -160,6 +177,17 @@ final class TestVenue implements AutoCloseable {
         if (!failures.isEmpty()) {
             throw new AssertionError("a loop failed", failures.get(0));
         }
+    }
+
+    private void start(EngineNode engine) {
+        int shard = engine.shards().get(0);
+        NettyLoop loop = newLoop();
+        FileDisk disk = FileDisk.scratch(folder.resolve(engine.name()));
+        loop.start(on -> {
+            var crew = new Crew(venue, engine.site(), on);
+            return crew.start(List.of(crew.open(shard, disk, settings)));
+        });
+        replicas.computeIfAbsent(engine.site(), site -> new ArrayList<>()).add(loop);
     }
 
     private NettyLoop newLoop() {
