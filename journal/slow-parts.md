@@ -32,7 +32,7 @@ On a local cluster at 2,000 actions a second, on a busy machine (one run):
 | 300 ms everywhere | none | 0.50 s | |
 | 1 s in North and South | none | 2.0 s | most orders are rejected or unknown |
 
-An election still takes about seven syncs. In that run every disk went to 1 s just as a shard was returning home, and acks stopped for 7 s.
+In that run every disk went to 1 s just as a shard was returning home, and acks stopped for 7 s. An election [now syncs its promises side by side](bugs/known-13-slow-syncs-stop-acks.md).
 
 ## An engine that woke and couldn't be reached
 

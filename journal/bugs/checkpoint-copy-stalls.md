@@ -24,4 +24,4 @@ An empty `CheckpointPart` is new in the protocol. A stalled source still costs 3
 
 ## Test
 
-`CheckpointCopyTest`. The choice between a backfilling peer and a whole one has no test of its own.
+`CheckpointCopyTest`, and the simulator's `BackfillTest` for the choice between a backfilling peer and a whole one.

@@ -19,8 +19,7 @@ Each now has a test, which was seen to fail with the fix undone. The fake runtim
 Two parts have none. 8ffe547 also made room in the node's log for two shards' bursts, which changes only speed. And nothing shows that a real socket reads as much in a turn
 as it is asked to: a test of that failed in one run of five, for a reason that wasn't found, and was not kept.
 
-The choice of a copy's source holds only among the peers that have been heard. A replica that first hears one that is still fetching copies from it, and waits for it.
-That takes two emptied replicas of one shard, and costs only time.
+The choice of a copy's source held only among the peers that had been heard, which took [another fix](copy-waits-for-backfilling-peer.md).
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: when every disk is slow, a change of primary stops acks for seconds
+# When every disk was slow, a change of primary waited for sync after sync
 
 ## Found by
 
@@ -6,22 +6,25 @@ A run with [slow disks](../slow-parts.md).
 
 ## How it showed
 
-On real processes, every sync went to 1 s as a shard was returning home, and acks stopped for 7 s. That was not run again.
-In the simulator, an order that was sent in such a handover had its ack after 5.0 s. The test allows 2 s without a primary, and two syncs for the ack.
+On real processes, every sync went to 1 s as a shard was returning home, and acks stopped for 7 s. In the simulator, an order that was sent in such a handover had its ack after 5.0 s.
 
 ## Cause
 
-An election makes its syncs one after another, and each may wait for one that is under way. A planned handover goes on though its successor has become as slow.
+The candidate waited for a write under way, its promise, and a routine note of how far it had synced. Only then did it ask, and the voters began their own syncs.
 
 ## Fix
 
-None was attempted, for lack of time. We would give up a planned handover while the successor's syncs are slow, and sync the candidate's promise and its voter's side by side.
-A takeover must still sync a promise and a start record, so on slow enough disks it will always pass 2 s.
+- A candidate whose disk has kept it waiting for 240 ms asks at once, so all promises are synced side by side. It counts no vote before its own promise and journal are on disk, and a promise that is given early is always safe. It doesn't ask early if its peers' disks are much faster, and gives up if they turn out to be.
+- The routine notes wait while an election is under way.
+
+We did not give up a handover that meets slow disks. The old primary has stood down by then, so going back is an election too.
+
+**No design keeps 2 s on every disk.** An ack needs a sync in a second site, so with syncs over 2 s no new primary can show in time that it is confirmed. Ours needs a promise and then a start record, each perhaps behind a write under way. So with syncs of 1 s, acks still stop for about 3 s. Every caller has its reject or "unknown" within 2 s meanwhile.
 
 ## Cost
 
-None, since nothing was changed.
+A candidate that asks early makes no proposal, which costs a round trip to West. During an election, the note that tells damage from a torn write is later. Real processes were not measured again.
 
 ## Test
 
-`SlowDiskTest.aHandoverAmongSyncsOfASecondAddsTwoSecondsToAnAckAtMost`, which is expected to fail.
+`SlowDiskTest.aHandoverAmongSyncsOfASecondAddsTwoSecondsToAnAckAtMost`, and `LongTakeoverTest.whileEveryDiskIsSlow` for the answers.

@@ -17,8 +17,24 @@ West leads at once, but nothing is final until South has all that it missed. Pas
 
 ## Fix
 
-None was attempted, for lack of time. We would slow admission while the standby is in reach and lags by more than it can fetch in a second.
-That doesn't help one that was away. It would have to count as a copy with only the journal's end, and a journal with a hole can't be ranked in a vote.
+None worked. We gave the copy four times the window, in case it waited for its own grants:
+
+| South was away for | 5 s | 15 s | 30 s | 60 s | 120 s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| acks stopped for, s | 1.04 | 2.24 | 3.91 | 7.51 | 14.8 |
+| with the wider window | 1.04 | 2.24 | 3.91 | 7.50 | 14.8 |
+
+So the link is the limit. More connections or compression, as the journal's backlog has, would only move it.
+
+**While a copy means all that came before, no fix exists.** An ack needs two sites, South is the only second one, and it can have been away for any time. So any amount must cross a link of finite speed first.
+
+| way out | verdict |
+| --- | --- |
+| Slow admission while the standby lags | It does nothing for one that is cut off, unless trading stops whenever a site is away. |
+| Ack from West alone meanwhile | It breaks promise 1. |
+| South counts with only the journal's end, and fills the hole later | It is the only real fix, and was not built. A journal with a hole can't be ranked in a vote, or lead, so the vote, recovery and the stored format would all change. We would not risk the acks for it. |
+
+Every caller has its reject or "unknown" within 2 s meanwhile.
 
 ## Cost
 
@@ -26,4 +42,4 @@ None, since nothing was changed.
 
 ## Test
 
-`LaggingStandbyTest.acksResumeWithinTwoSecondsWhenSouthLacksMoreThanWestKeepsOfItsJournal`, which is expected to fail.
+`LaggingStandbyTest.acksResumeWithinTwoSecondsWhenSouthLacksMoreThanWestKeepsOfItsJournal`, which is expected to fail. `LongTakeoverTest.whileTheStandbyIsBeingFilled` shows the answers.

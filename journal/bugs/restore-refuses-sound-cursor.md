@@ -1,11 +1,31 @@
-# Open: after a restore, a sound cursor at the backup's end is refused
+# After a restore, a sound cursor at the backup's end was refused
 
-**Found by** the developer of the fix for [resume-revives-deposed-tail](resume-revives-deposed-tail.md), which causes it. We kept that fix, since a void cursor that passes does more harm.
+## Found by
 
-**How it shows.** A backup of a quiet shard is restored and resumed. Clients that had seen all of it, and no more, are refused, and must reconcile for nothing.
+The model developer of the fix for [resume-revives-deposed-tail](resume-revives-deposed-tail.md), which caused it. No release had it.
 
-**Cause.** The positions in doubt are those that no journal knows to be final. A batch only says that of the batches before it, so the last one is always in doubt.
+## How it showed
 
-**Fix to try.** The stored history holds only final events. Leave the positions that it has out of the doubt. The election would have to learn the history's last position first.
+A backup of a quiet shard was restored and resumed. Clients that had seen all of it, and no more, were refused.
 
-**Test.** `SecondResumeTest.aCursorThatTheLaterBackupCoversGoesOn`, which is expected to fail. For a short while it had been moved back by one trade instead; that case is now a test of its own.
+## Cause
+
+The positions in doubt are those that no journal knows to be final. A batch only says that of the batches before it, so a start forgot it of the last one.
+
+## Fix
+
+The state already notes how far the journal is synced, each second and 60 ms into a pause. A flag now says that this place is final too, and a start believes it if the batch there has the noted checksum.
+
+A backup waits up to 2 s for the replica's history to reach the end of the copied journal. Only final events get there, so it then sets the flag in the copy, also on a busy shard.
+
+We first meant to have the election ask the history. But a history can be that of another journal than the one that wins, and comparing them takes a replay.
+
+Some doubt must stay. Take a journal whose end its replica never knew to be final, beside a lost disk. That end may have been acked, or a later epoch may have acked other actions at the same positions. What is left is the same in both cases, and so is the cursor.
+
+## Cost
+
+A flag of format 5. One more write of the state when finality comes after the note. A backup takes up to 2 s longer for each shard.
+
+## Test
+
+`SecondResumeTest.aCursorThatTheLaterBackupCoversGoesOn`, `BackupTest.aResumeFromABackupDoubtsNothingThatItsHistoryHas`. The wait beside a busy replica has no test of its own.

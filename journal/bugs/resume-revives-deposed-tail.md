@@ -24,10 +24,10 @@ We rejected three other ways.
 
 ## Cost
 
-A start record and an event of format 5. Some sound cursors are refused: after a restore, those that cover the backup's last batch. A gateway reads a few more pages of history, once for each era. The time is not measured.
+A start record and an event of format 5. Some sound cursors are refused, at first even [at a backup's end](restore-refuses-sound-cursor.md). A gateway reads a few more pages of history, once for each era. The time is not measured.
 
 A [snapshot that passes for a current disk](known-01-old-copy.md) raises no doubt.
 
 ## Test
 
-`DeposedTailTest`. Its first version let South's batches reach North late, so nothing was lost in it; it now checks that North's own end survived.
+`DeposedTailTest`. Its first version let South's batches reach North late, so nothing was lost in it; it now checks that North's own end survived. The era of a page of fills is in `AfterResumeTest`.

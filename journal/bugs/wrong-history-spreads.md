@@ -16,9 +16,9 @@ A block's checksum shows only that it is intact. Blocks that were made or copied
 
 - `HistoryCheck` compares every block that is made or copied again with the stored one. It replaces `EraGuard`. Until it is done the replica answers nobody, and passes only compared blocks to peers.
 - A repair of events that the replicas' digests may not yet have covered asks both peers, and takes only what both have. If one can't answer, the other's word is taken.
-- A copy ends when an override begins a new incarnation, and a peer of an earlier one is no source. A checkpoint that was installed in that very moment raises the alarm. We could not stage that race, so this part has no test.
+- A copy ends when an override begins a new incarnation, and a peer of an earlier one is no source. A checkpoint that was installed in that very moment raises the alarm, which has no test.
 
-Left as it is: a replica whose history ends before its own checkpoint fills the gap from one peer. That peer's block is wrong only if it has a fault of its own that no comparison has yet found.
+A history that ends before its own checkpoint took [a second fix](lost-history-end-trusts-one-peer.md).
 
 ## Cost
 
@@ -26,4 +26,4 @@ A start reads the history since its checkpoint once more. A repair of the latest
 
 ## Test
 
-`DivergenceTest`, `StaleHistoryTest`.
+`DivergenceTest`, `StaleHistoryTest`, `CheckpointCopyTest.eventsOfALeftOutPeerThatArriveInTheNewEraAreNotTaken`.

@@ -89,6 +89,7 @@
     <field name="run" id="100" type="int32" description="The number of the last run that its folder knows of."/>
     <field name="runHeard" id="101" type="int32" description="The highest that it has heard of the receiver."/>
     <field name="thirdsRun" id="102" type="int32" description="The same of the third replica."/>
+    <field name="disputed" id="103" type="Bool" description="Its state differed from a peer's with no third to ask, and none has agreed with it since."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

@@ -34,6 +34,7 @@ public final class Journal {
     private boolean holdsActions;
     private long rewrites;
     private long nextSyncedNoteNs;
+    private boolean notesWait;
     private long pausedAt;
     private long pausedSinceNs;
     private @Nullable Anchor heldFrom;
@@ -244,7 +245,7 @@ public final class Journal {
         } else if (knownFinal < checkpoint.offset()) {
             rewrites++;
             moveTo(checkpoint);
-            state.setSyncedAtLeast(end, lastChecksum);
+            state.setSyncedAtLeast(end, lastChecksum, true);
             witness.setSynced(end, lastChecksum);
         }
     }
@@ -266,18 +267,25 @@ public final class Journal {
         testify();
     }
 
+    /** Puts off the writes of the state that only say how far the journal has come, so that they delay no other. */
+    public void deferNotes(boolean deferred) {
+        notesWait = deferred;
+    }
+
     /** Looks after the files. Those that end by {@code neededFrom} may be reused. Returns the next deadline. */
     public long work(long nowNs, long neededFrom) {
         if (end != pausedAt) {
             pausedAt = end;
             pausedSinceNs = nowNs;
         }
-        if (nowNs >= nextSyncedNoteNs) {
+        boolean isDue = nowNs >= nextSyncedNoteNs;
+        if (!notesWait && (isDue || (nowNs - pausedSinceNs >= PAUSE_BEFORE_NOTE_NS && filed() == end))) {
+            noteSynced();
+        }
+        if (isDue) {
             nextSyncedNoteNs = nowNs + SYNCED_NOTE_INTERVAL_NS;
-            noteSynced();
             stamp.renew();
-        } else if (nowNs - pausedSinceNs >= PAUSE_BEFORE_NOTE_NS && filed() == end) {
-            noteSynced();
+            stamp.removeStrayWord();
         }
         long reusableBefore = Math.min(neededFrom, writer.filesInUseFrom());
         forgetBefore(reusableBefore - segments.positionOf(reusableBefore));
@@ -290,11 +298,14 @@ public final class Journal {
     }
 
     private void noteSynced() {
-        long offset = Math.min(filed(), synced());
-        state.setSyncedAtLeast(offset, checksumInRingAt(offset));
+        noteSyncedAt(Math.min(filed(), synced()));
         if (commit.hasLogged()) {
             state.markTagLogged();
         }
+    }
+
+    private void noteSyncedAt(long offset) {
+        state.setSyncedAtLeast(offset, checksumInRingAt(offset), offset <= knownFinal);
     }
 
     private int checksumEndingAt(long offset) {
@@ -321,7 +332,7 @@ public final class Journal {
     private void cut(long offset) {
         rewrites++;
         if (offset < state.syncedAtLeast()) {
-            state.setSyncedAtLeast(offset, checksumInRingAt(offset));
+            noteSyncedAt(offset);
         }
         end = offset;
         commit.invalidateFrom(offset);
@@ -371,6 +382,9 @@ public final class Journal {
                 return new Found(false, true);
             }
             append(scan.buffer(), scan.batch());
+            if (state.isSyncedFinal() && end == state.syncedAtLeast() && lastChecksum == state.syncedChecksum()) {
+                knownFinal = end;
+            }
             holdsWitnessed |= endsAsWitnessed();
             allFiled &= scan.isFiled();
             if (allFiled) {

@@ -11,18 +11,24 @@ import java.util.List;
  * is found out too. A snapshot of the whole device shows neither.
  */
 final class Stamp {
-    /** An operator's word that a copy is the latest. A start uses it up. */
+    /** An operator's word that a copy is the latest. A start uses it up, and a running replica removes it. */
     static final String MOVED = "moved";
 
     private static final String PREFIX = "stamp-";
 
+    private final Loop loop;
     private final Disk disk;
     private final StateFile state;
     private final Segments segments;
     private long writes;
+    private boolean looking;
+
+    /** The worker's own, and read by the loop only between tasks. */
+    private boolean foundWord;
 
     /** Blocks. It marks the state if the folder is a copy, and from then on stands for that copy. */
     Stamp(Loop loop, Disk disk, StateFile state, Segments segments) {
+        this.loop = loop;
         this.disk = disk;
         this.state = state;
         this.segments = segments;
@@ -51,10 +57,7 @@ final class Stamp {
         disk.syncFolder();
         state.setStamp(disk.identityOf(kept));
         state.writeNow();
-        if (moved) {
-            disk.delete(MOVED);
-            disk.syncFolder();
-        }
+        deleteWord();
     }
 
     /** Brings the name up to date, in the background. It needs no sync, since an older name is only less strict. */
@@ -64,6 +67,29 @@ final class Stamp {
             writes = state.durableWrites();
             String to = PREFIX + writes;
             segments.run(() -> disk.rename(from, to), () -> {});
+        }
+    }
+
+    /** A word that stayed while the folder changes would be in every later copy, however old that became. */
+    void removeStrayWord() {
+        if (!looking) {
+            looking = true;
+            segments.run(this::deleteWord, this::onLooked);
+        }
+    }
+
+    private void deleteWord() {
+        foundWord = disk.list().contains(MOVED);
+        if (foundWord) {
+            disk.delete(MOVED);
+            disk.syncFolder();
+        }
+    }
+
+    private void onLooked() {
+        looking = false;
+        if (foundWord) {
+            loop.log("removes '" + MOVED + "', which counts only in a folder whose engine is stopped");
         }
     }
 

@@ -37,6 +37,7 @@ public final class StateFile {
     private static final int REPLACES_LOST = 4;
     private static final int TAG_IS_LOGGED = 8;
     private static final int DIVERGED = 16;
+    private static final int SYNCED_IS_FINAL = 32;
 
     private final ReplicaIdentity identity;
     private final DiskFile file;
@@ -215,7 +216,13 @@ public final class StateFile {
         return syncedChecksum;
     }
 
-    void setSyncedAtLeast(long offset, int checksum) {
+    /** Whether all before {@link #syncedAtLeast} is known to be final. No batch can say that of itself. */
+    boolean isSyncedFinal() {
+        return has(SYNCED_IS_FINAL);
+    }
+
+    void setSyncedAtLeast(long offset, int checksum, boolean isFinal) {
+        set(SYNCED_IS_FINAL, isFinal);
         dirty |= syncedAtLeast != offset || syncedChecksum != checksum;
         syncedAtLeast = offset;
         syncedChecksum = checksum;

@@ -129,13 +129,21 @@ public final class StoredJournal implements SegmentFiles {
         var copied = new StateFile(copy, owner, size());
         copied.promise(state.promised());
         copied.setIncarnation(state.incarnation());
-        copied.setSyncedAtLeast(syncedAtLeast, 0);
+        copied.setSyncedAtLeast(syncedAtLeast, 0, false);
         copied.setDisputedPosition(state.disputedPosition());
         if (state.hasDiverged()) {
             copied.markDiverged();
         }
         copied.stage();
         copied.write();
+    }
+
+    /** Notes in the state of a copy that its journal is final up to a place. */
+    public static void markCopyFinal(Disk copy, ReplicaIdentity owner, Anchor end) {
+        var copied = new StateFile(copy, owner, SETTINGS.segment());
+        copied.setSyncedAtLeast(end.offset(), end.checksum(), true);
+        copied.writeNow();
+        copied.close();
     }
 
     @Override

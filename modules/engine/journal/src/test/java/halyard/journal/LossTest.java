@@ -123,6 +123,19 @@ final class LossTest {
     }
 
     @Test
+    void aWordThatIsLeftInARunningFolderVouchesForNoLaterCopy() {
+        disk.open(Stamp.MOVED).close();
+        world.runFor(1100 * MS);
+        FakeDisk old = disk.copy();
+        appendAndSync();
+
+        own.loop.kill();
+        disk.restoreFiles(old);
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
     void anotherShardsFirstSegmentIsNotReadEvenWithoutAState() {
         own.loop.kill();
         overwrite(FIRST_SEGMENT, journalOf(NEIGHBOUR));

@@ -41,7 +41,7 @@ class StateFileTest {
     void theFactsAndTheFirstSegmentSizeAreKept() {
         state.setIncarnation(4);
         state.setIncomplete(false);
-        state.setSyncedAtLeast(12345, 7);
+        state.setSyncedAtLeast(12345, 7, false);
         promise(5);
 
         var again = new StateFile(disk, IDENTITY, 2 * SEGMENT);

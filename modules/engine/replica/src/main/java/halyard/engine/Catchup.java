@@ -24,10 +24,11 @@ final class Catchup {
     /** Returns the next deadline. */
     long work(long nowNs) {
         Site source = parts.sequencer().standing().checkpointSource();
-        if (source != null && copy.isFree(nowNs)) {
+        // The gap goes first, since the proof of a peer's checkpoint begins only at this replica's own.
+        if (!parts.matcher().hasWholeHistory() && copy.isFree(nowNs)) {
+            copy.call = new GapCopy(parts, copy.nextPeer());
+        } else if (source != null && copy.isFree(nowNs)) {
             copy.call = new CheckpointCopy(parts, source, checkpoints, proof);
-        } else if (!parts.matcher().hasWholeHistory() && copy.isFree(nowNs)) {
-            copy.call = new HistoryCopy(parts, copy.nextPeer());
         }
         long damaged = parts.history().damagedOffset();
         if (damaged != lastDamaged && lastDamaged >= 0) {

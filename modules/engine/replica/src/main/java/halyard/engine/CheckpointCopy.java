@@ -34,6 +34,10 @@ final class CheckpointCopy extends HistoryCopy {
     private long received;
     private long written;
     private int tasks;
+
+    /** It may then be fetching its own older events, and pass them on only as slowly. */
+    private boolean peerIsRecovering;
+
     /** The checkpoint, once it is known that this replica needs it. */
     private @Nullable MatchedState target;
 
@@ -91,6 +95,7 @@ final class CheckpointCopy extends HistoryCopy {
 
     @Override
     boolean isServedBy(ReplicaStatusDecoder status) {
+        peerIsRecovering = status.phase() == Phase.RECOVERING;
         return status.phase() != Phase.DIVERGED;
     }
 
@@ -98,7 +103,8 @@ final class CheckpointCopy extends HistoryCopy {
     void proceed(long nowNs) {
         SequencerView.Standing standing = parts.sequencer().standing();
         Site source = standing.checkpointSource();
-        if (standing.incarnation() != incarnation || (source != null && source != peer && isStalled(nowNs))) {
+        boolean hasBetterSource = source != null && source != peer && (peerIsRecovering || isStalled(nowNs));
+        if (standing.incarnation() != incarnation || hasBetterSource) {
             end();
             return;
         }

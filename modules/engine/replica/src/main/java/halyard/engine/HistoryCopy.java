@@ -8,7 +8,7 @@ import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import org.agrona.DirectBuffer;
 
 /** Copies the part of the history that this replica lacks from a peer, at a pace that leaves live acks alone. */
-class HistoryCopy extends PeerCall {
+abstract class HistoryCopy extends PeerCall {
     private static final int CHUNKS_IN_FLIGHT = 32;
     private static final long BYTES_PER_MS = 96 << 10;
 
@@ -25,14 +25,10 @@ class HistoryCopy extends PeerCall {
     }
 
     /** The offset that the history must reach. */
-    long goal() {
-        return parts.matcher().state().historyOffset;
-    }
+    abstract long goal();
 
     /** The offset of the next block that is needed. */
-    long reached() {
-        return parts.history().end();
-    }
+    abstract long reached();
 
     boolean isBackedUp() {
         return parts.history().isBackedUp() || parts.matcher().historyCheck().isBackedUp();

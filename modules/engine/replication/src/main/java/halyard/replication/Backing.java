@@ -83,8 +83,9 @@ final class Backing {
                 continue;
             }
             if (peer.said.journalStart() > journal.knownFinal()) {
-                if (checkpointSource == null
-                        || doubtsAbout(peer) < doubtsAbout(checkpointSource) + (peer == lastSource ? 1 : 0)) {
+                boolean isBetter = checkpointSource == null
+                        || doubtsAbout(peer) < doubtsAbout(checkpointSource) + (peer == lastSource ? 1 : 0);
+                if (isBetter && !isStillContested(peer, nowNs)) {
                     checkpointSource = peer;
                 }
             } else if (peer.said.knownFinal() > journal.knownFinal()) {
@@ -102,6 +103,22 @@ final class Backing {
         } else {
             intake.want(Stream.NONE, null);
         }
+    }
+
+    /** Whether it lacks a checkpoint, and can't tell which of two that differed to take it from. */
+    boolean awaitsVerdict(long nowNs) {
+        for (Peer peer : peers) {
+            if (peer.said.journalStart() > journal.knownFinal() && isStillContested(peer, nowNs)) {
+                return checkpointSource == null;
+            }
+        }
+        return false;
+    }
+
+    /** A copy agrees with its source, so it would settle a dispute by chance. Emptying one of the two settles it. */
+    private boolean isStillContested(Peer source, long nowNs) {
+        Peer other = peers[0] == source ? peers[1] : peers[0];
+        return source.isDisputed() && (other.isDisputed() || !other.heardWithin(nowNs, timeouts.takeoverNs()));
     }
 
     /** One that is still fetching its own older events could not pass them on. */

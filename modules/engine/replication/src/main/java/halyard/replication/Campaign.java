@@ -38,6 +38,9 @@ final class Campaign {
     private Anchor target = Anchor.ORIGIN;
     private long lastReceived;
     private boolean asked;
+
+    /** Whether its own promise and journal are on disk. No vote counts before that. */
+    private boolean prepared;
     /** Whether the election counts on a folder that may have forgotten a later epoch, and what that one acked. */
     private boolean isLossy;
 
@@ -54,7 +57,7 @@ final class Campaign {
         journal = self.journal;
     }
 
-    /** Whether the peers may hear of the campaign: a candidate's own promise is on disk before it asks. */
+    /** Whether the peers may hear of the campaign. */
     boolean hasAsked() {
         return asked;
     }
@@ -120,6 +123,7 @@ final class Campaign {
         self.pinned = predecessor != null && predecessor.said.pinned() == Bool.YES;
         self.successor = Standing.NO_SITE;
         asked = false;
+        prepared = false;
         loop.log("asks for epoch " + epoch + (predecessor == null ? "" : ", handed over by " + predecessor.site));
     }
 
@@ -190,13 +194,18 @@ final class Campaign {
     }
 
     private void countVotes(long nowNs) {
-        if (!asked && journal.isDurable()) {
-            asked = true;
-            giveUpNs = nowNs + timeouts.patienceNs();
-            if (mayPropose(peers[0], peers[1], nowNs)) {
+        if (!prepared && journal.isDurable()) {
+            boolean proposes = !asked && mayPropose(peers[0], peers[1], nowNs);
+            prepared = true;
+            ask(nowNs);
+            if (proposes) {
                 propose(peers[1]);
                 return;
             }
+        }
+        if (!prepared) {
+            awaitOwnDisk(nowNs);
+            return;
         }
         int voters = 0;
         int sound = 0;
@@ -206,7 +215,7 @@ final class Campaign {
                 sound += peer.said.voteRecovering() == Bool.NO ? 1 : 0;
             }
         }
-        if (asked && isQuorum(voters, sound)) {
+        if (isQuorum(voters, sound)) {
             boolean forced = sound + (self.isSound() ? 1 : 0) < 2 && isWaived(voters);
             if (forced) {
                 self.enterIncarnation(self.epoch);
@@ -216,10 +225,25 @@ final class Campaign {
             self.role = Role.FETCHING;
             self.startRecordEnd = 0;
             giveUpNs = nowNs + timeouts.patienceNs();
-        } else if (!asked || expectsQuorum(nowNs)) {
+        } else if (expectsQuorum(nowNs)) {
             giveUpNs = nowNs + timeouts.patienceNs();
         } else if (nowNs >= giveUpNs) {
             giveUp(nowNs, "too few promises");
+        }
+    }
+
+    private void ask(long nowNs) {
+        asked = true;
+        giveUpNs = nowNs + timeouts.patienceNs();
+    }
+
+    /** On a slow disk it asks before its own promise is synced, so that the voters sync theirs meanwhile. */
+    private void awaitOwnDisk(long nowNs) {
+        boolean holdsPeersBack = precedence.holdsPeersBack(nowNs);
+        if (!asked && !holdsPeersBack && self.disk.waitNs() > timeouts.slowDiskNs()) {
+            ask(nowNs);
+        } else if (asked && holdsPeersBack && nowNs >= giveUpNs) {
+            giveUp(nowNs, "its disk is much slower than its peers'");
         }
     }
 

@@ -72,6 +72,10 @@ final class Peer {
         return said.followsOnlyRaw() != 0;
     }
 
+    boolean isDisputed() {
+        return said.disputedRaw() != 0;
+    }
+
     /** Whether it could take orders as the primary. */
     boolean isFit() {
         return !followsOnly() && said.unfitRaw() == 0;

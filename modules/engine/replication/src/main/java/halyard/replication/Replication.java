@@ -45,6 +45,8 @@ public final class Replication {
     private final StateMarks marks = new StateMarks();
     private final long startNs;
     private String divergence = "";
+    private @Nullable Site disputedWith;
+    private long disputeStopsNs;
     private long waiverEndsNs;
     private long lastTurnNs;
     private long nextRelaxedSyncNs;
@@ -309,6 +311,10 @@ public final class Replication {
         if (self.isDisputed()) {
             return "its state differed from its only peer's, so it answers nobody until a peer's agrees with it";
         }
+        if (backing.awaitsVerdict(nowNs)) {
+            return "halted: its peers' states differed, and it is too far behind to judge which to copy."
+                    + " Start the wrong one on an empty folder";
+        }
         boolean served = isPrimary() ? leadership.isConfirmed(nowNs) : self.isSound() && hearsPrimary(nowNs);
         return served ? "" : Obstacles.describe(self, peers, nowNs, timeouts);
     }
@@ -322,6 +328,7 @@ public final class Replication {
         excuseOwnPause(nowNs);
         self.disk.watch(nowNs, self.proposedTo != null);
         if (standsAside()) {
+            journal.deferNotes(false);
             return;
         }
         links.work(nowNs);
@@ -352,6 +359,16 @@ public final class Replication {
             caughtUp = Math.min(self.matched, journal.synced()) >= endAtRecovery;
         }
         judgeOwnState(nowNs);
+        journal.deferNotes(isElectionUnderWay(nowNs));
+    }
+
+    private boolean isElectionUnderWay(long nowNs) {
+        for (Peer peer : peers) {
+            if (peer.isTakingOver() && peer.heardWithin(nowNs, timeouts.takeoverNs())) {
+                return true;
+            }
+        }
+        return self.role == Role.CANDIDATE || self.role == Role.FETCHING;
     }
 
     private void reviewWaiver(Site missing, long nowNs) {
@@ -369,23 +386,34 @@ public final class Replication {
 
     /** Of two that differ, one is sound, and may be the only one left. So that verdict must not be for good. */
     private void judgeOwnState(long nowNs) {
+        if (disputedWith != null) {
+            if (nowNs >= disputeStopsNs) {
+                stop(differenceFrom(disputedWith) + ", and the third is away or too far behind to judge;"
+                        + " bring that back, and then restart this replica");
+            }
+            return;
+        }
         // Just after a start, a peer that has not been heard may well be there.
         long goneSinceNs = nowNs - timeouts.deadLinkNs();
-        Peer witness = marks.witnessAgainstSelf(peers, goneSinceNs > startNs ? goneSinceNs : Long.MIN_VALUE);
+        Peer witness =
+                marks.witnessAgainstSelf(peers, goneSinceNs > startNs ? goneSinceNs : Long.MIN_VALUE, journal.start());
         if (witness == null) {
             if (self.isDisputed() && marks.agreedPosition() >= journal.state().disputedPosition()) {
                 loop.log("a peer's state agrees with its own again");
                 journal.state().setDisputedPosition(0);
             }
-            return;
-        }
-        String why = "its state differs from " + witness.site + "'s at the same position";
-        if (marks.differsFromBoth(peers)) {
-            diverge(why);
+        } else if (marks.differsFromBoth(peers)) {
+            diverge(differenceFrom(witness.site));
         } else {
+            // It answers nobody from now on, but keeps its links until the peer has heard its digest too.
             journal.state().setDisputedPosition(marks.position());
-            stop(why + ", and the third is away; bring that back, and then restart this replica");
+            disputedWith = witness.site;
+            disputeStopsNs = nowNs + timeouts.takeoverNs();
         }
+    }
+
+    private static String differenceFrom(Site peer) {
+        return "its state differs from " + peer + "'s at the same position";
     }
 
     /** Ships and syncs what is waiting. Returns the next deadline. */

@@ -64,12 +64,17 @@ final class StateMarks {
         isGone[peer.site.ordinal()] = true;
     }
 
-    /** The odd one out must stop. When only two are left and they differ, neither can be trusted. */
+    /**
+     * The odd one out must stop. When only two are left and they differ, neither can be trusted. A third that no journal
+     * reaches back to can only copy one of them, and so has no opinion of its own.
+     */
     @Nullable
-    Peer witnessAgainstSelf(Peer[] peers, long goneSinceNs) {
+    Peer witnessAgainstSelf(Peer[] peers, long goneSinceNs, long journalStart) {
         for (int i = 0; i < peers.length; i++) {
             Peer other = peers[1 - i];
-            boolean noThirdOpinion = !other.heard && other.heardNs < goneSinceNs;
+            boolean noThirdOpinion = other.heard
+                    ? other.said.knownFinal() < Math.min(journalStart, peers[i].said.journalStart())
+                    : other.heardNs < goneSinceNs;
             if (differs[peers[i].site.ordinal()] && (differs[other.site.ordinal()] || noThirdOpinion)) {
                 return peers[i];
             }

@@ -70,6 +70,7 @@ final class StatusSender {
                 .diskLow(flag(self.diskLow))
                 .followsOnly(flag(self.followsOnly))
                 .unfit(flag(self.unfit))
+                .disputed(flag(self.isDisputed()))
                 .waived((short) self.waived);
     }
 

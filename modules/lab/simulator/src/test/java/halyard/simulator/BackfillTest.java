@@ -102,6 +102,20 @@ final class BackfillTest extends Scenario {
         assertThat(timesLogged(FILLED)).as("North is still fetching").isZero();
     }
 
+    @Test
+    void andLeavesTheOneThatIsStillFetchingIfItHeardThatFirst() {
+        emptyAndSlowItsBackfill(north);
+        cut(south, west);
+        restartWith(west, FakeDisk::wipe);
+        runUntilLogged(west, "copies a checkpoint from north");
+
+        network.heal();
+
+        runUntilLogged(west, "copies a checkpoint from south", SECOND);
+        runUntil("West's return", 5 * SECOND, west::isServing);
+        assertThat(timesLogged(FILLED)).as("North is still fetching").isZero();
+    }
+
     private void emptyAndSlowItsBackfill(SimulatedReplica replica) {
         trade(north, 1500);
         world.runFor(SECOND);

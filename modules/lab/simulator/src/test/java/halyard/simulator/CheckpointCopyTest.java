@@ -4,6 +4,8 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Site;
 import halyard.runtime.DiskFile;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +54,42 @@ final class CheckpointCopyTest extends Scenario {
         runUntilLogged(west, "jumps to position");
 
         assertThat(timesLogged("a part has the wrong length")).isEqualTo(1);
+    }
+
+    @Test
+    void eventsOfALeftOutPeerThatArriveInTheNewEraAreNotTaken() {
+        venue.acceptLoss();
+        venue.clients.forEach(client -> client.core().close());
+        cut(north, south);
+        restartWith(south, FakeDisk::wipe);
+        restart(west);
+        runUntil(
+                "the whole checkpoint",
+                5 * SECOND,
+                () -> sizeOf(west, "checkpoint.copy") == sizeOf(north, "checkpoint"));
+        // West's request for the events gets through, and the network holds them.
+        block(north, west);
+        world.runFor(150 * MS);
+        block(west, north);
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+        runUntil("the resume", 600 * MS, west::isServing);
+
+        network.unblock(Site.NORTH.ordinal(), Site.WEST.ordinal());
+        world.runFor(SECOND);
+
+        assertThat(west.isServing()).isTrue();
+        assertThat(timesLogged("jumps to position")).isZero();
+        restartWith(north, FakeDisk::wipe);
+    }
+
+    private static long sizeOf(SimulatedReplica replica, String name) {
+        if (!replica.disk.list().contains(name)) {
+            return -1;
+        }
+        try (DiskFile file = replica.disk.open(name)) {
+            return file.size();
+        }
     }
 
     private void startWestOnACopyFromNorth() {

@@ -98,6 +98,88 @@ final class DivergenceTest extends Scenario {
         runUntilLogged(south, "history: repaired");
     }
 
+    @Test
+    void aLostEndOfTheHistoryIsNotFilledWhileThePeersDifferOnIt() {
+        trade(north, 600);
+        world.runFor(2 * SECOND);
+        int block = Doctor.lastBlock(north.disk);
+        String file = Doctor.lastEventsFile(north.disk);
+        trade(north, 1500);
+        world.runFor(2 * SECOND);
+
+        restartWith(
+                south,
+                disk -> disk.folder("history").list().stream()
+                        .filter(name -> name.startsWith("events-"))
+                        .skip(1)
+                        .forEach(disk.folder("history")::delete));
+
+        assertThat(world.runUntil(south::isServing, 3 * SECOND)).isFalse();
+        assertThat(timesLogged("can't fill its history")).isPositive();
+        north.disk.flipBit("history/" + file, block + 16, 0);
+        runUntil("South's return", 60 * SECOND, south::isServing);
+    }
+
+    @Test
+    void aThirdThatIsFarBehindCopiesFromNeitherOfTwoThatDiffer() {
+        leaveWestFarBehindAndGiveSouthAWrongState();
+        tradeUntilBothHaveStopped();
+        world.runFor(SECOND);
+        restartExpectingDivergence(south);
+
+        west.startIfDown();
+        world.runFor(3 * SECOND);
+        restartExpectingDivergence(north);
+        world.runFor(3 * SECOND);
+
+        assertThat(timesLogged("jumps to position")).isZero();
+        settleByEmptyingSouth();
+    }
+
+    @Test
+    void twoThatDifferDoNotWaitForTheVerdictOfAThirdThatIsCopyingOneOfThem() {
+        leaveWestFarBehindAndGiveSouthAWrongState();
+        west.startIfDown();
+        west.loop().setWorkerLatency("checkpoints", 10 * SECOND, 10 * SECOND);
+
+        tradeUntilBothHaveStopped();
+
+        restartProcess(west);
+        settleByEmptyingSouth();
+    }
+
+    private void leaveWestFarBehindAndGiveSouthAWrongState() {
+        venue.acceptLoss(); // The ledger can't judge finality without watching South.
+        west.kill();
+        trade(north, 600);
+        world.runFor(100 * MS);
+        south.tamperUnderWitness(Doctor::checkpoint);
+        south.startIfDown();
+        south.expectDivergence();
+        north.expectAlarm();
+    }
+
+    private void tradeUntilBothHaveStopped() {
+        for (int orders = 0; orders < 40 && timesLogged("ALARM") == 0; orders++) {
+            send(north, 1);
+            world.runFor(50 * MS);
+        }
+        runUntil("both to stop", 2 * SECOND, () -> north.isIn(Phase.DIVERGED) && south.isIn(Phase.DIVERGED));
+    }
+
+    private static void restartExpectingDivergence(SimulatedReplica replica) {
+        restartProcess(replica);
+        replica.expectDivergence();
+    }
+
+    private void settleByEmptyingSouth() {
+        restartWith(south, FakeDisk::wipe);
+        restartProcess(north);
+        runUntil("a primary", 10 * SECOND, () -> venue.primaryOf(0).isPresent());
+        trade(south, 40);
+        runUntil("North's return", 2 * SECOND, north::isServing);
+    }
+
     private void giveSouthAWrongState() {
         trade(north, 150);
         world.runFor(100 * MS);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
 import halyard.fakeruntime.FakeDisk;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import org.junit.jupiter.api.AfterEach;
@@ -67,7 +66,6 @@ final class SecondResumeTest extends Scenario {
     }
 
     @Test
-    @KnownBug("restore-refuses-sound-cursor")
     void aCursorThatTheLaterBackupCoversGoesOn() {
         assertGoesOn(ofTheLaterBackup);
     }

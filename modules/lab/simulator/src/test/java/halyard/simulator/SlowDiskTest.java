@@ -5,7 +5,6 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -101,7 +100,6 @@ final class SlowDiskTest extends Scenario {
     }
 
     @Test
-    @KnownBug("known-13-slow-syncs-stop-acks")
     void aHandoverAmongSyncsOfASecondAddsTwoSecondsToAnAckAtMost() {
         venue.replicas.forEach(replica -> slowSyncs(replica, SECOND));
         send(south, 1);

@@ -15,8 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,11 @@ public final class Backup {
     private static final int CHUNK = 1 << 20;
     /** A large flush would delay the journals on the same disk. */
     private static final int BYTES_A_SYNC = 4 * CHUNK;
+
+    /** A running replica writes its history up to a second late. */
+    private static final Duration HISTORY_PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration POLL = Duration.ofMillis(50);
 
     private final Replica original;
     private final Replica copy;
@@ -85,17 +92,23 @@ public final class Backup {
         }
         try (var from = new ReadOnlyDisk(original.folder())) {
             var backup = new Backup(original, from, dataFolder.resolve("shard-" + original.shard()));
-            backup.copyHistory(Replay.retrying(backup::copyJournal));
+            StoredState end = Replay.retrying(backup::copyJournal);
+            backup.awaitHistory(end.historyOffset());
+            backup.copyHistory(end.historyOffset());
             Verifier.Report report = Verifier.verify(backup.copy);
             if (!report.findings().isEmpty()) {
                 throw original.damage(report.findings().get(0));
+            }
+            // Only final events reach a history, and the verifier has held this one against the journal.
+            if (backup.copy.ask(StoredHistory::end) >= end.historyOffset()) {
+                StoredJournal.markCopyFinal(backup.to.folder("journal"), original.owner(), end.anchor());
             }
             return report;
         }
     }
 
-    /** Copies the checkpoint and the journal after it. Returns how much history they account for. */
-    private long copyJournal() {
+    /** Copies the checkpoint and the journal after it. Returns the state that they lead to. */
+    private StoredState copyJournal() {
         Object stamp = original.checkpointStamp();
         Disk journal = to.folder("journal");
         journal.list().forEach(journal::delete);
@@ -115,11 +128,18 @@ public final class Backup {
         }
         try (var replay = new Replay(copy)) {
             while (replay.next()) {}
-            return replay.state.historyOffset();
+            return replay.state;
         } catch (DamageException e) {
             throw stamp.equals(original.checkpointStamp())
                     ? original.damage(e.finding)
                     : new Replay.OvertakenException(original);
+        }
+    }
+
+    private void awaitHistory(long end) {
+        long giveUpNs = System.nanoTime() + HISTORY_PATIENCE.toNanos();
+        while (original.ask(StoredHistory::end) < end && System.nanoTime() < giveUpNs) {
+            LockSupport.parkNanos(POLL.toNanos());
         }
     }
 

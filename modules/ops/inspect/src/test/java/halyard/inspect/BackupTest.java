@@ -3,11 +3,14 @@ package halyard.inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.events.EventKind;
+import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.IoUtil;
@@ -72,6 +75,28 @@ class BackupTest {
 
         assertThat(restarted.hasPrimary()).isFalse();
         assertThat(restarted.world.logs()).anyMatch(line -> line.text().contains("halted: two folders"));
+    }
+
+    @Test
+    void aResumeFromABackupDoubtsNothingThatItsHistoryHas() throws IOException {
+        var shard = new TradingShard(root).trade(Flow.random(11, 15)).rest();
+        Backup.make(List.of(shard.replica(Site.WEST)), null, root.resolve("backup"));
+        restore(Site.WEST);
+        IoUtil.delete(root.resolve("north").toFile(), false);
+        IoUtil.delete(root.resolve("south").toFile(), false);
+
+        Replica resumed = new TradingShard(root).resumeWithout(Site.SOUTH).replica(Site.WEST);
+
+        var event = new EventReader();
+        var doubts = new ArrayList<Integer>();
+        try (var blocks = new Blocks(resumed, 0, note -> {})) {
+            while (blocks.next()) {
+                if (event.wrapBlock(blocks.buffer(), blocks.block()).next() && event.kind == EventKind.EPOCH_START) {
+                    doubts.add(event.positionsInDoubt);
+                }
+            }
+        }
+        assertThat(doubts).containsExactly(0, 0);
     }
 
     @Test
