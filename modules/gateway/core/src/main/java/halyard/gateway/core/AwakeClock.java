@@ -5,6 +5,9 @@ package halyard.gateway.core;
  * piled up before it may call anyone silent or late.
  */
 final class AwakeClock {
+    /** A client sits out a shorter pause, and still expects its answer in time. */
+    private static final long LONGEST_COUNTED_PAUSE_NS = 400_000_000;
+
     private final long timeoutNs;
     private long lastTurnNs;
     private long nowNs;
@@ -19,7 +22,7 @@ final class AwakeClock {
         return nowNs;
     }
 
-    /** Like {@link #nowNs}, but long turns count in full and only a real pause is excused. For promises to clients. */
+    /** Like {@link #nowNs}, but long turns and short pauses count in full. For promises to clients. */
     long busyNs() {
         return busyNs;
     }
@@ -44,7 +47,7 @@ final class AwakeClock {
     }
 
     void onTurn(long loopNs) {
-        busyNs += Math.min(loopNs - lastTurnNs, timeoutNs);
+        busyNs += Math.min(loopNs - lastTurnNs, Math.max(timeoutNs, LONGEST_COUNTED_PAUSE_NS));
         nowNs += Math.min(loopNs - lastTurnNs, 2 * tickNs());
         lastTurnNs = loopNs;
     }
