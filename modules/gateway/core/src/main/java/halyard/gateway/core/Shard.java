@@ -26,6 +26,7 @@ final class Shard implements Scan.Observer {
     final CursorCheck cursors;
 
     private final Context context;
+    private final Acks acks;
 
     private final EventBlock blocks = new EventBlock();
     private int era;
@@ -45,11 +46,13 @@ final class Shard implements Scan.Observer {
         rules = new ShardRules(context, index);
         holds = new Holds(interests);
         rivals = new Rivals(context, this, sessions);
-        router = new Router(context, this, sessions);
+        var dispatch = new Dispatch(context, this);
+        router = new Router(context, this, dispatch, sessions);
+        acks = new Acks(context, this, dispatch, sessions);
         massCancels = new MassCancels(context, this);
         lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
-        streams = new Streams(context, queries, interests, update, rules, this, router::onLateAck);
+        streams = new Streams(context, queries, interests, update, rules, this, acks::onLateAck);
         cursors = new CursorCheck(context, this, queries);
     }
 
@@ -149,7 +152,7 @@ final class Shard implements Scan.Observer {
         } else if (Lookups.owns(number)) {
             lookups.onRepeat(number, group);
         } else {
-            router.onRepeat(number, group);
+            acks.onRepeat(number, group);
         }
     }
 
@@ -168,7 +171,7 @@ final class Shard implements Scan.Observer {
             massCancels.onEvent(event);
             return;
         }
-        router.onEvent(event, buffer, start, streams);
+        acks.onEvent(event, buffer, start, streams);
         if (event.endsGroup) {
             sequences.onSequenced(event.action.instrument, event.result.sequence);
         }

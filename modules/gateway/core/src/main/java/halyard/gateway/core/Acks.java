@@ -1,0 +1,134 @@
+package halyard.gateway.core;
+
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a shard's attempts whose IDs have been sequenced, from the live stream or from a replica's repeat. */
+final class Acks {
+    private static final long NO_ATTEMPT = -1;
+
+    /** In place of an epoch: sequenced, so no takeover ends it, but its session has yet to be sent the ack. */
+    private static final int AWAITING_REPORT = Integer.MAX_VALUE;
+
+    private final Context context;
+    private final int shard;
+    private final Int2ObjectHashMap<Session> sessions;
+    private final Dispatch dispatch;
+    private final AttemptTable table;
+    private final Holds holds;
+    private final Rivals rivals;
+    /** The numbers of attempts that get a copy of the group now being read. */
+    private final LongArrayList awaitingCopy = new LongArrayList();
+
+    private final RepeatedGroup copy = new RepeatedGroup();
+    /** The one of them that was sequenced, if any. */
+    private long original;
+
+    Acks(Context context, Shard parts, Dispatch dispatch, Int2ObjectHashMap<Session> sessions) {
+        this.context = context;
+        shard = parts.index;
+        holds = parts.holds;
+        rivals = parts.rivals;
+        this.dispatch = dispatch;
+        table = dispatch.table;
+        this.sessions = sessions;
+    }
+
+    void onRepeat(long number, RepeatedGroup group) {
+        Attempt attempt = table.find(number);
+        if (attempt != null) {
+            attempt.owner().repeat(attempt, group);
+            forgetAcked(attempt);
+        }
+    }
+
+    /** Hears each action and fill of the live stream, which lies in the buffer from {@code start}. */
+    void onEvent(EventReader event, DirectBuffer buffer, int start, Streams streams) {
+        if (event.kind == EventKind.ACTION) {
+            Session session = sessions.get(event.action.session);
+            boolean awaited = session != null && settle(session, event, streams);
+            if (!awaited && event.action.kind != ActionKind.CANCEL) {
+                noteForeign(session, event.action);
+            }
+        }
+        if (!awaitingCopy.isEmpty() && copy.append(buffer, start, event.offset() - start)) {
+            for (int i = 0; i < awaitingCopy.size(); i++) {
+                copy.isOriginal = awaitingCopy.getLong(i) == original;
+                onRepeat(awaitingCopy.getLong(i), copy);
+            }
+            awaitingCopy.clear();
+        }
+    }
+
+    /** A session that was behind has been sent this action's ack. */
+    void onLateAck(Action action) {
+        for (Attempt attempt = table.candidatesFor(action); attempt != null; attempt = table.candidateAfter(attempt)) {
+            if (attempt.epoch == AWAITING_REPORT
+                    && attempt.isFor(action)
+                    && attempt.owner().isOpen()) {
+                forgetAcked(attempt);
+                return;
+            }
+        }
+    }
+
+    private void noteForeign(@Nullable Session session, Action action) {
+        if (session != null) {
+            rivals.onForeignAction(session);
+        }
+        if (holds.hasMassCancel(action.session) && !table.isCrowded(action, table.hashOf(action), 1)) {
+            holds.forEachMassCanceller(action.session, rivals::onForeignAction);
+        }
+    }
+
+    /** The session's own report answers one attempt, if it is coming soon. Any others get a copy. Returns whether there were any. */
+    private boolean settle(Session session, EventReader event, Streams streams) {
+        boolean awaited = false;
+        original = NO_ATTEMPT;
+        boolean reportIsAnswer = streams.sentLiveAck() || streams.reportsSoon(session.reports(shard), event);
+        boolean copyIsOriginal = !reportIsAnswer;
+        for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
+            next = table.candidateAfter(attempt);
+            if (!attempt.isFor(event.action)) {
+                continue;
+            }
+            awaited = true;
+            if (!attempt.owner().isOpen()) {
+                dispatch.forget(attempt);
+            } else if (reportIsAnswer) {
+                reportIsAnswer = false;
+                leaveToReport(attempt, streams.sentLiveAck());
+            } else {
+                if (copyIsOriginal && (attempt.epoch == event.epoch || attempt.doubtfulEpoch == event.epoch)) {
+                    original = attempt.number; // The oldest comes last.
+                }
+                awaitingCopy.addLong(attempt.number);
+                copy.begin(event.position, event.epoch, event.timeMicros);
+            }
+        }
+        return awaited;
+    }
+
+    /** A report that is not yet sent may slip out of the gateway's memory, so the attempt keeps its time limit. */
+    private void leaveToReport(Attempt attempt, boolean sent) {
+        if (sent) {
+            forgetAcked(attempt);
+        } else {
+            dispatch.backlog.remove(attempt);
+            table.renumber(attempt);
+            attempt.epoch = AWAITING_REPORT;
+            attempt.doubtfulEpoch = 0;
+        }
+    }
+
+    private void forgetAcked(Attempt attempt) {
+        context.meters().onAck(context.loop().recentNanoTime() - attempt.receivedNs);
+        dispatch.forget(attempt);
+    }
+}

@@ -1,0 +1,58 @@
+package halyard.gateway.core;
+
+import halyard.orders.ActionKind;
+
+/** The three ways on for a shard's attempt, once it is decided: to a replica, into the {@link Backlog}, or out of the table. */
+final class Dispatch {
+    final AttemptTable table;
+    final Backlog backlog;
+
+    private final Context context;
+    private final int shard;
+    private final Holds holds;
+    private final Rivals rivals;
+
+    Dispatch(Context context, Shard parts) {
+        this.context = context;
+        shard = parts.index;
+        holds = parts.holds;
+        rivals = parts.rivals;
+        backlog = new Backlog(context.clock(), shard);
+        table = new AttemptTable(
+                shard,
+                context.settings().pendingAttempts(),
+                context.loop().random().nextLong());
+        holds.findAttemptsWith(table::find);
+    }
+
+    void send(Attempt attempt, ReplicaLink to, int epoch) {
+        send(attempt, to, epoch, context.loop().nanoTime());
+    }
+
+    void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
+        table.renumber(attempt);
+        attempt.epoch = epoch;
+        Reader reports = attempt.owner().reports(shard);
+        reports.attemptsAfter = Math.min(reports.attemptsAfter, to.position);
+        boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
+        attempt.connection = isOrdered ? rivals.announcementOf(attempt.owner(), to) : 0;
+        attempt.followsMassCancel = isOrdered && holds.hasMassCancelBefore(attempt);
+        to.requests.submit(attempt, nowNs);
+    }
+
+    void enqueue(Attempt attempt, boolean held) {
+        table.renumber(attempt);
+        attempt.epoch = Attempt.HELD;
+        backlog.add(attempt, held);
+    }
+
+    void forget(Attempt attempt) {
+        backlog.remove(attempt);
+        table.remove(attempt);
+    }
+
+    /** For what is sent without credit. */
+    boolean hasRoom(ReplicaLink link) {
+        return link.requests.backlog() < context.settings().replicaBacklogBytes();
+    }
+}
