@@ -31,6 +31,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** Only a poll shows that a socket is empty, so two sleeps are the slack in each {@link InputClock}. */
     private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A longer turn than this was a pause. */
+    private static final long MAX_TURN_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long WALL_CLOCK_REFRESH_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LIVELINESS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int LIVELY_TURNS = 50;
@@ -66,6 +69,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private long pollNs;
     private long recentNs;
     private long previousPollNs;
+    private long awakeAtPollNs;
     private long periodEndNs;
     private int busyTurns;
     private boolean wasLively;
@@ -331,6 +335,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return running;
     }
 
+    /** A clock that leaves out all but the start of each pause of the loop's thread. */
+    public long awakeNs() {
+        return awakeNsAt(nanoTime());
+    }
+
+    private long awakeNsAt(long nowNs) {
+        return awakeAtPollNs + Math.min(nowNs - pollNs, MAX_TURN_NS);
+    }
+
     /** How often the loop has begun to ask which sockets have news. */
     long polls() {
         return polls;
@@ -384,6 +397,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         while (running && !closing) {
             long nowNs = nanoTime();
             polls++;
+            awakeAtPollNs = awakeNsAt(nowNs);
             previousPollNs = pollNs;
             pollNs = nowNs;
             boolean hurries = nowNs >= deadlineNs || nowNs < spinUntilNs;

@@ -6,7 +6,6 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.ChainResolver;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OrderSearch;
@@ -41,7 +40,6 @@ class LookedUpCancelTest {
     }
 
     @Test
-    @KnownBug("known-29-cancels-not-always-first")
     void aCancelThatNeedsALookupReachesTheNewPrimaryFirst() {
         OrderSearch search = new ChainResolver(1).follow(core, canceller, cancel, () -> submit(canceller, cancel));
 
@@ -53,9 +51,17 @@ class LookedUpCancelTest {
 
         assertThat(arrivals)
                 .anyMatch(attempt -> attempt.startsWith("cancel@"))
+                .contains("order250@" + venue.shard.epoch)
                 .first()
                 .asString()
                 .startsWith("cancel@");
+    }
+
+    @Test
+    void aSearchThatIsNeverTriedAgainHoldsOrdersUpOnlyForAMoment() {
+        new ChainResolver(1).follow(core, canceller, cancel, () -> {});
+
+        assertThat(takeOver(() -> {})).contains("order400@" + venue.shard.epoch);
     }
 
     /** Returns what the new primary is sent for its epoch. */

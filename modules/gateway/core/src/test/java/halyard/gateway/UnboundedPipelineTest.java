@@ -53,6 +53,20 @@ class UnboundedPipelineTest {
         assertThat(cancelled).as("orders answered before the cancel").isLessThan(orders / 2);
     }
 
+    @Test
+    void aCancelOnAnotherConnectionPassesThem() {
+        RawClient other = venue.logOn(2);
+        venue.run(50);
+        int orders = 5000;
+        pipeline(orders);
+        other.submit(cancel("cancel", resting));
+
+        venue.world.runUntil(() -> !other.answers.isEmpty(), 2000 * MS);
+
+        assertThat(other.answers).singleElement().asString().startsWith("cancel CANCELLED");
+        assertThat(client.answers).hasSizeLessThan(orders / 10);
+    }
+
     private void assertAnsweredOrClosedWithinTwoSeconds(int orders) {
         pipeline(orders);
         venue.world.runUntil(() -> client.answers.size() >= orders, 2000 * MS);

@@ -80,9 +80,18 @@ final class Connection extends ByteToMessageDecoder {
     /** Until when an order in the message that is being read now may be sequenced. */
     long expiryNs(FIXMessage message) {
         long sinceNs = inputClock.sinceNs();
-        return queue.sheds(sinceNs, server.loop.nanoTime())
+        return queue.sheds(sinceNs, server.loop.awakeNs())
                 ? Expiry.SHED
                 : Math.min(Expiry.ofInputSince(inputSinceNs()), senderClock.expiryNs(message));
+    }
+
+    /** For an order that has just been shed. One that was sent a moment ago shows that the queue is short. */
+    void logOutIfOverrun(FIXMessage order) {
+        long expiryNs = senderClock.expiryNs(order);
+        boolean isFresh = expiryNs != Long.MAX_VALUE && expiryNs > server.loop.nanoTime();
+        if (!isFresh && queue.isOverrun(server.loop.awakeNs())) {
+            logOut(SocketQueue.OVERRUN);
+        }
     }
 
     /** Reads what came behind the Logon, which has now been answered. */

@@ -10,6 +10,7 @@ import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
+import halyard.gateway.core.Expiry;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import io.netty.buffer.Unpooled;
@@ -94,7 +95,12 @@ final class FixSession {
                 Logon again = Logon.read(message, logon.key());
                 connection.startAgain(message, again.withSession(logon.session()), core);
             } else if (sequencing.admits(message, number, heardNs)) {
-                dispatch(message, number, connection.expiryNs(message));
+                long expiresNs = connection.expiryNs(message);
+                dispatch(message, number, expiresNs);
+                int type = MsgType.of(message);
+                if (expiresNs == Expiry.SHED && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)) {
+                    connection.logOutIfOverrun(message);
+                }
             }
         } catch (Malformed e) {
             desk.refusals.malformed(message, number, e);

@@ -306,7 +306,10 @@ final class Requests {
         request.follows = null;
         if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
             // Only the primary can end these waits, and it answers lookups under overload too.
-            request.failure = Objects.requireNonNullElse(failure, seat.core().absenceCause(index));
+            RejectCause delay = unresolved && request.search != null
+                    ? request.search.causeOfDelay()
+                    : seat.core().absenceCause(index);
+            request.failure = Objects.requireNonNullElse(failure, delay);
         } else if (meant != null && premature) {
             request.failure = seat.core().absenceCause(seat.shardOf(meant.action.instrument));
         }

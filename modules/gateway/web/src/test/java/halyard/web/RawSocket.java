@@ -56,11 +56,15 @@ final class RawSocket implements AutoCloseable {
         return this;
     }
 
-    /** A text frame, masked with zeros. */
     RawSocket frame(String json) throws IOException {
+        return write(framed(json));
+    }
+
+    /** A text frame, masked with zeros. */
+    static String framed(String json) {
         int size = json.length();
         String length = size < 126 ? "" + (char) (0x80 | size) : "\u00fe" + (char) (size >> 8) + (char) (size & 0xFF);
-        return write("\u0081" + length + "\0\0\0\0" + json.replace('\'', '"'));
+        return "\u0081" + length + "\0\0\0\0" + json.replace('\'', '"');
     }
 
     /** One response's head and body. */

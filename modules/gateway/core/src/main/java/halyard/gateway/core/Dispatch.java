@@ -17,7 +17,7 @@ final class Dispatch {
         shard = parts.index;
         holds = parts.holds;
         rivals = parts.rivals;
-        backlog = new Backlog(context.clock(), shard);
+        backlog = new Backlog(context.clock(), shard, parts.soughtCancels);
         table = new AttemptTable(
                 shard,
                 context.settings().pendingAttempts(),

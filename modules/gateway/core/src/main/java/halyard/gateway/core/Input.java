@@ -61,6 +61,11 @@ final class Input {
         return ended ? provenNs : latestNs;
     }
 
+    /** The same for the latest of all, even if it can no longer be proven. */
+    long lastNs() {
+        return latestNs;
+    }
+
     /** The connection brought input after this, and was still open a while later. */
     long provenNs() {
         while (!ended && pendingNs > provenNs && clock.since(pendingReadNs) >= PROOF_NS) {

@@ -112,6 +112,7 @@ final class MassCancels {
         var part = new Part(call);
         parts.add(part);
         if (isNamed(part)) {
+            rivals.onUse(call.session);
             holds.add(part);
         }
         send(part);

@@ -3,6 +3,7 @@ package halyard.gateway.core;
 import halyard.events.EventReader;
 import halyard.gateway.core.ChainResolver.Attempted;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.HashSet;
@@ -29,7 +30,11 @@ public final class OrderSearch implements Lookup {
     /** The first that it went through. Moving that on lets a retry start where this search has got to. */
     private @Nullable Attempted through;
 
+    private @Nullable ChainScout scout;
     private @Nullable RejectCause failure;
+    /** The last that it heard was the primary's miss. */
+    private boolean advancing;
+
     private boolean over;
     private boolean unproven;
     private boolean asking;
@@ -71,6 +76,12 @@ public final class OrderSearch implements Lookup {
         return shed;
     }
 
+    /** What to reject the action with, if the search has taken too long. */
+    public RejectCause causeOfDelay() {
+        int shard = core.shardOf(action.instrument).index;
+        return shed || (advancing && core.canReach(shard)) ? RejectCause.OVERLOAD : core.absenceCause(shard);
+    }
+
     public void tryAgain() {
         failure = null;
         shed = false;
@@ -104,6 +115,7 @@ public final class OrderSearch implements Lookup {
             return;
         }
         unproven = true;
+        advancing = true;
         Attempted attempt = resolver.attemptNamedBy(session, action);
         ClientId earlier = aliases.earlierId(action);
         if (earlier != null) {
@@ -112,6 +124,9 @@ public final class OrderSearch implements Lookup {
             end(true);
         } else {
             through = through == null ? attempt : through;
+            if (scout == null && action.kind.isUrgent()) {
+                scout = new ChainScout(resolver, session);
+            }
             stepTo(attempt.named);
         }
     }
@@ -119,6 +134,7 @@ public final class OrderSearch implements Lookup {
     @Override
     public void onFailed(RejectCause cause) {
         failure = cause;
+        advancing = false;
         shed = asking && cause == RejectCause.OVERLOAD;
     }
 
@@ -126,6 +142,9 @@ public final class OrderSearch implements Lookup {
         asking = true;
         walk();
         asking = false;
+        if (!over && own != null && action.kind == ActionKind.CANCEL) {
+            core.shardOf(action.instrument).soughtCancels.add(action);
+        }
         return this;
     }
 
@@ -136,12 +155,22 @@ public final class OrderSearch implements Lookup {
             end(false);
         } else if (Notes.areTouchedBy(action)) {
             end(false);
-        } else if (own != null && resolver.namesNewInFlight(core, session, action)) {
+        } else if (mayGuess() && resolver.namesNewInFlight(core, session, action)) {
             unproven = true;
             end(true);
+        } else if (scout != null && scout.hasMissed(action.refId)) {
+            onMissing();
         } else {
+            if (scout != null) {
+                scout.lookBehind(action);
+            }
             session.lookUpOrder(Lookup.probe(action, action.refId), () -> onFirstId(action.refId), this);
         }
+    }
+
+    /** A wrong guess is rejected. A cancel is then sent again, but a reduce would have lost its place and be shed. */
+    private boolean mayGuess() {
+        return own != null && action.kind != ActionKind.REDUCE;
     }
 
     private void onFirstId(ClientId firstId) {

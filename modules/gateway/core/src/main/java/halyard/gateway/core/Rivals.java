@@ -6,12 +6,15 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Decides whether a connection may still act on one shard, where its session may have gone on through another, its rival.
- * The primary tells of each rival's first attempt. For the time before it could, the live stream shows what rivals did. A
+ * The primary tells of each rival's first attempt, and of its first after the client has come back to it. For the time before it could, the live stream shows what rivals did. A
  * connection goes on once its {@link Input} proves that its client was still using it after that.
  */
 final class Rivals {
     /** For a logon that lay unread while its rival was told of. */
     private static final long REMEMBERED_NS = 10_000_000_000L;
+
+    /** Less than the silence after which a client leaves a connection. */
+    private static final long UNUSED_NS = 250_000_000;
 
     private static final long NEVER = Long.MIN_VALUE;
 
@@ -28,6 +31,16 @@ final class Rivals {
         private long actedNs = NEVER;
         /** The last epoch whose primary has told all gateways of this connection. */
         private int announcedIn;
+
+        private long usedNs = NEVER;
+        /** When it was last used behind someone else. */
+        private long returnedNs = NEVER;
+        /** Another connection has been announced while this one was open. */
+        private boolean hasRival;
+        /** Someone else has acted for the session since this connection did. */
+        private boolean isPassed;
+
+        private boolean needsNewName;
     }
 
     private final Context context;
@@ -67,12 +80,45 @@ final class Rivals {
 
     /** The live stream has an action of the session that this gateway is not waiting for. */
     void onForeignAction(Session session) {
-        newsOf(session).actedNs = context.loop().nanoTime();
+        News news = newsOf(session);
+        news.actedNs = context.loop().nanoTime();
+        news.isPassed = true;
+    }
+
+    /**
+     * Call it as each action or mass cancel comes that must keep its place. If the session has acted elsewhere meanwhile,
+     * the client has either come back to this connection, which must then fence the other, or has left it with these
+     * bytes on their way. Connections that are all in constant use are let be, or they would shut each other out.
+     */
+    void onUse(Session session) {
+        if (!isFenced(session)) {
+            return;
+        }
+        News news = newsOf(session);
+        long nowNs = context.loop().recentNanoTime();
+        if (news.isPassed && (news.usedNs < nowNs - UNUSED_NS || news.returnedNs < nowNs - REMEMBERED_NS)) {
+            news.needsNewName = true;
+            // Earlier pings prove nothing about this input.
+            news.toldNs = news.hasRival ? Math.max(news.toldNs, session.input.lastNs() - 1) : news.toldNs;
+        }
+        news.returnedNs = news.isPassed && news.usedNs != NEVER ? nowNs : news.returnedNs;
+        news.isPassed = false;
+        news.usedNs = nowNs;
     }
 
     /** What an attempt carries to have the connection announced, or 0 if there is no need. */
     long announcementOf(Session session, ReplicaLink primary) {
-        return isFenced(session) && newsOf(session).announcedIn != primary.epoch ? nameOf(session, primary) : 0;
+        if (!isFenced(session)) {
+            return 0;
+        }
+        News news = newsOf(session);
+        // Not while a fence is on its way, which would then be taken for a rival's.
+        if (news.needsNewName && news.announcedIn == primary.epoch) {
+            news.serial = ++lastSerial;
+            news.announcedIn = 0;
+        }
+        news.needsNewName = false;
+        return news.announcedIn != primary.epoch ? nameOf(session, primary) : 0;
     }
 
     Verdict judge(Session session, ReplicaLink primary) {
@@ -112,6 +158,10 @@ final class Rivals {
 
     private void tell(Session session, long raisedNs) {
         News news = newsOf(session);
+        if (raisedNs > Math.max(news.toldNs, session.input.openedNs)) {
+            news.hasRival = true;
+            news.isPassed = true;
+        }
         news.toldNs = Math.max(news.toldNs, raisedNs);
     }
 

@@ -32,6 +32,7 @@ final class Router {
     private final Handover handover;
     private final Holds holds;
     private final Rivals rivals;
+    private final SoughtCancels soughtCancels;
     private final Predicate<Attempt> leavesLine = this::leavesLine;
     private final Lane.Exit sendWaiting = this::sendWaiting;
     private final Lane.Exit shedOrder = this::shedOrder;
@@ -46,6 +47,7 @@ final class Router {
         replicas = parts.replicas;
         holds = parts.holds;
         rivals = parts.rivals;
+        soughtCancels = parts.soughtCancels;
         this.sessions = sessions;
         this.dispatch = dispatch;
         table = dispatch.table;
@@ -76,6 +78,11 @@ final class Router {
         attempt.expiresNs = urgent && expiresNs == Expiry.SHED ? Expiry.ofInputSince(nowNs) : expiresNs;
         attempt.isShared = !session.input.hasBegun();
         attempt.turn = holds.nextTurn();
+        if (action.kind == ActionKind.CANCEL) {
+            soughtCancels.remove(action);
+        } else {
+            rivals.onUse(session);
+        }
         if (!admitted) {
             rejects.turnAway(attempt, withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
         } else if (!route(attempt, nowNs)) {
@@ -164,8 +171,11 @@ final class Router {
             }
             return;
         }
-        if ((!hadPrimary || primary.epoch > newestEpoch) && !handover.isUnderWay()) {
-            handover.onPassingPossible();
+        if (!hadPrimary || primary.epoch > newestEpoch) {
+            soughtCancels.onPrimary();
+            if (!handover.isUnderWay()) {
+                handover.onPassingPossible();
+            }
         }
         hadPrimary = true;
         if (primary.epoch > newestEpoch) {

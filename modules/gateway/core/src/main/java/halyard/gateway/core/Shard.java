@@ -17,6 +17,7 @@ final class Shard implements Scan.Observer {
     final FreshRounds fresh;
     final Holds holds;
     final Rivals rivals;
+    final SoughtCancels soughtCancels;
     final Router router;
     final Lookups lookups;
     final MassCancels massCancels;
@@ -46,6 +47,7 @@ final class Shard implements Scan.Observer {
         rules = new ShardRules(context, index);
         holds = new Holds(interests);
         rivals = new Rivals(context, this, sessions);
+        soughtCancels = new SoughtCancels(context.clock());
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch, sessions);
         acks = new Acks(context, this, dispatch, sessions);

@@ -25,6 +25,7 @@ public final class SocketQueue {
     private long seenEmptyNs = Long.MIN_VALUE;
     private long filledSinceNs;
     private long standsUntilNs;
+    private long excusedNs;
 
     public SocketQueue() {
         this(0);
@@ -39,9 +40,19 @@ public final class SocketQueue {
         return awakeNs > filledSinceNs;
     }
 
+    /** Whether it has lately shed. */
+    public boolean stands(long awakeNs) {
+        return awakeNs < standsUntilNs;
+    }
+
     /** For a new order that is being shed: whether what lies behind it may get no answer in time. */
     public boolean isOverrun(long awakeNs) {
-        return awakeNs - filledSinceNs > ANSWER_LIMIT_NS;
+        return awakeNs - Math.max(filledSinceNs, excusedNs) > ANSWER_LIMIT_NS;
+    }
+
+    /** What is unread was sent after this time, or has waited until then for its own client. */
+    public void excuseUpTo(long awakeNs) {
+        excusedNs = Math.max(excusedNs, awakeNs);
     }
 
     public static SocketQueue ofText() {
@@ -52,7 +63,7 @@ public final class SocketQueue {
      * Call it once for each request.
      *
      * @param emptyNs when the socket was last found empty; only its changes matter
-     * @param awakeNs a clock that leaves out this gateway's pauses, where there is one
+     * @param awakeNs a clock that leaves out this gateway's pauses
      */
     public boolean sheds(long emptyNs, long awakeNs) {
         if (emptyNs != seenEmptyNs) {
@@ -62,7 +73,7 @@ public final class SocketQueue {
         }
         requests++;
         long waitNs = awakeNs - filledSinceNs;
-        boolean sheds = awakeNs < standsUntilNs ? waitNs > STANDING_LIMIT_NS : waitNs > BURST_NS && requests > batch;
+        boolean sheds = stands(awakeNs) ? waitNs > STANDING_LIMIT_NS : waitNs > BURST_NS && requests > batch;
         standsUntilNs = sheds ? awakeNs + CALM_NS : standsUntilNs;
         return sheds;
     }

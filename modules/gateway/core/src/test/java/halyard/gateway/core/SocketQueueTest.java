@@ -35,6 +35,16 @@ class SocketQueueTest {
         assertThat(text.sheds(0, 1_024_000_000)).isTrue();
     }
 
+    @Test
+    void aConnectionThatIsNeverEmptyIsOverrunUnlessAnEchoShowsThatItsQueueIsShort() {
+        shedMsOfABacklog(1600);
+        assertThat(queue.isOverrun(1_600_000_000)).isTrue();
+
+        queue.excuseUpTo(1_000_000_000);
+        assertThat(queue.isOverrun(2_400_000_000L)).isFalse();
+        assertThat(queue.isOverrun(2_600_000_000L)).isTrue();
+    }
+
     private int shedMsOfABacklog(int ms) {
         long emptyNs = nowMs * 1_000_000;
         int shed = 0;

@@ -29,15 +29,16 @@ final class ActionLine {
         this.later = later;
     }
 
-    /** A cancel waits only behind an order, whose ID it may name. */
-    void add(Exchange exchange, @Nullable ActionKind kind, Runnable start) {
+    /** Returns whether it has to wait. A cancel does only behind an order, whose ID it may name. */
+    boolean add(Exchange exchange, @Nullable ActionKind kind, Runnable start) {
         if (kind == ActionKind.CANCEL && waitingOrders == 0) {
             start.run();
-        } else {
-            waitingOrders += isOrder(kind) ? 1 : 0;
-            waiting.add(new Waiting(exchange, kind, start));
-            advance();
+            return false;
         }
+        waitingOrders += isOrder(kind) ? 1 : 0;
+        waiting.add(new Waiting(exchange, kind, start));
+        advance();
+        return !waiting.isEmpty();
     }
 
     private void advance() {

@@ -2,6 +2,7 @@ package halyard.web.http;
 
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
+import halyard.gateway.core.Expiry;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.orders.ActionKind;
@@ -90,6 +91,7 @@ public final class Api {
         }
         boolean keyless = route.isPublic() && !exchange.showsKey;
         if (keyless ? !admitKeyless(exchange) : !admit(exchange)) {
+            noteIds(exchange, route.kind, body);
             return;
         }
         ActionKind kind = route.kind;
@@ -99,7 +101,11 @@ public final class Api {
         } else if (path.length() < exchange.request.uri().length()) {
             exchange.invalid("an action takes its fields in the body, and none in the URL");
         } else {
-            exchange.connection.actions.add(exchange, kind, () -> start(exchange, kind, body));
+            boolean isShed = kind != null && !kind.isUrgent() && exchange.expiresNs == Expiry.SHED;
+            exchange.endsConnection |= isShed && exchange.peer().isOverrun();
+            if (exchange.connection.actions.add(exchange, kind, () -> start(exchange, kind, body))) {
+                noteIds(exchange, kind, body);
+            }
         }
     }
 
@@ -112,6 +118,20 @@ public final class Api {
             onCore(exchange, (core, login) -> massCancel(exchange, Fields.ofJson(body), core, login));
         } else {
             onCore(exchange, (core, login) -> act(exchange, kind, Fields.ofJson(body), core, login));
+        }
+    }
+
+    /** Another connection's cancel may name an action that has not started. */
+    private void noteIds(Exchange exchange, @Nullable ActionKind kind, byte[] body) {
+        Login login = exchange.login;
+        if (kind != null && login != null) {
+            cores.use(core -> exchange.peer().guard(() -> {
+                try {
+                    sessions.chains.note(kind, Fields.ofJson(body), core, login);
+                } catch (BadRequest e) {
+                    // It has no IDs to name, and gets its own answer elsewhere.
+                }
+            }));
         }
     }
 
@@ -158,6 +178,8 @@ public final class Api {
             SharedSession session = sessions.find(core, login, number, exchange);
             if (session != null) {
                 session.submit(exchange, attempt);
+            } else {
+                sessions.chains.note(kind, fields, core, login);
             }
         });
     }

@@ -55,6 +55,8 @@ public final class HttpConnection implements Peer.Protocol {
     private @Nullable HttpRequest head;
     private byte[] body = NOTHING;
     private boolean used;
+    /** Reading has paused until the client takes its answers. */
+    private boolean awaitsReader;
     /** No more requests are taken. */
     private boolean ending;
     /** The last answer has been queued. */
@@ -103,6 +105,10 @@ public final class HttpConnection implements Peer.Protocol {
             exchanges.remove();
             send(first, first.answer);
         }
+        if (awaitsReader) {
+            peer.excuseUpTo(peer.stamp());
+        }
+        awaitsReader = !peer.channel().isWritable();
         if (closing) {
             closeOnceSent();
         } else if (peer.isOpen()) {

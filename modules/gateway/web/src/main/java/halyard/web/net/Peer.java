@@ -169,7 +169,27 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** Until when an order that is being read now may be sequenced. */
     public long expiryNs() {
         long sinceNs = inputClock.sinceNs();
-        return queue.sheds(sinceNs, peers.nowNs()) ? Expiry.SHED : Expiry.ofInputSince(sinceNs);
+        return queue.sheds(sinceNs, peers.awakeNs()) ? Expiry.SHED : Expiry.ofInputSince(sinceNs);
+    }
+
+    /** For a new order that is being shed: whether what lies behind it may get no answer in time. */
+    public boolean isOverrun() {
+        return queue.isOverrun(peers.awakeNs());
+    }
+
+    /** Whether it is so far behind that its orders have lately been shed. */
+    public boolean isBehind() {
+        return queue.stands(peers.awakeNs());
+    }
+
+    /** Now, on the clock that {@link #isOverrun} goes by. */
+    public long stamp() {
+        return peers.awakeNs();
+    }
+
+    /** What is unread was sent after this {@link #stamp}, or has waited until then for its own client. */
+    public void excuseUpTo(long stamp) {
+        queue.excuseUpTo(Math.min(stamp, peers.awakeNs()));
     }
 
     public void markDue() {

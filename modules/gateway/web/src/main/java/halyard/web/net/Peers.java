@@ -102,6 +102,10 @@ public final class Peers {
         return loop.nanoTime();
     }
 
+    long awakeNs() {
+        return loop.awakeNs();
+    }
+
     boolean admit(Peer peer, Login login) {
         int firm = login.firm().id();
         if (!peer.isOpen() || !places.hasRoomFor(firm) || countByFirm.get(firm) >= limits.perFirm()) {

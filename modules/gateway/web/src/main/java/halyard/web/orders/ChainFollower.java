@@ -263,8 +263,7 @@ public final class ChainFollower {
             long nowNs = core.awakeNs();
             if (nowNs - sinceNs > (isCancel() ? CANCEL_WAIT_LIMIT_NS : WAIT_LIMIT_NS)) {
                 leave();
-                RejectCause cause = unfinished.wasShed() ? RejectCause.OVERLOAD : core.absenceCause(shard);
-                client.onReject(request, cause, RETRY_MS, null);
+                client.onReject(request, unfinished.causeOfDelay(), RETRY_MS, null);
                 return true;
             }
             boolean hopeful = core.canReach(shard) && !unfinished.wasShed();

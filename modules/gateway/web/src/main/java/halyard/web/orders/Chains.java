@@ -38,11 +38,16 @@ public final class Chains {
         try {
             then.accept(Requests.attempt(kind, fields, core));
         } catch (BadRequest e) {
-            Action named = Requests.withoutTerms(kind, Requests.orderName(fields, core), fields);
-            if (login.firm().owns(named.account)) {
-                resolver.note(core, login.firm().id(), named);
-            }
+            note(kind, fields, core, login);
             throw e;
+        }
+    }
+
+    /** For an action that reaches no session, or not yet. Throws {@link BadRequest} if its IDs can't be read. */
+    public void note(ActionKind kind, Fields fields, GatewayCore core, Login login) {
+        Action named = Requests.withoutTerms(kind, Requests.orderName(fields, core), fields);
+        if (login.firm().owns(named.account)) {
+            resolver.note(core, login.firm().id(), named);
         }
     }
 

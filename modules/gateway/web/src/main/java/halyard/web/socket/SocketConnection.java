@@ -105,7 +105,11 @@ final class SocketConnection implements Peer.Protocol {
         } else if (message instanceof CloseWebSocketFrame closing) {
             int code = closing.statusCode();
             end(code < 0 ? new CloseWebSocketFrame() : new CloseWebSocketFrame(code, ""));
-        } else if (!(message instanceof PongWebSocketFrame)) {
+        } else if (message instanceof PongWebSocketFrame pong) {
+            if (pong.content().readableBytes() == Long.BYTES) {
+                peer.excuseUpTo(pong.content().readLong());
+            }
+        } else {
             close(Closing.MALFORMED, WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "send JSON in text frames");
         }
     }
@@ -116,6 +120,9 @@ final class SocketConnection implements Peer.Protocol {
             close(Closing.SILENT, "no logon came within 5 seconds");
         } else if (peer.silenceNs() > SILENCE_LIMIT_NS) {
             close(Closing.SILENT, "nothing came for 10 seconds; send a ping every second");
+        } else if (session != null && peer.isBehind()) {
+            // The echo of this shows how far behind the reading is.
+            peer.write(new PingWebSocketFrame(Unpooled.copyLong(peer.stamp())), CONTROL_BYTES);
         } else if (session != null && peer.silenceNs() > PING_AFTER_NS) {
             peer.write(new PingWebSocketFrame(), CONTROL_BYTES); // Browsers and most libraries answer by themselves.
         }

@@ -14,6 +14,7 @@ import halyard.gateway.core.LogonOrder;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.Sequences;
 import halyard.gateway.core.Session;
+import halyard.gateway.core.SocketQueue;
 import halyard.gateway.core.ViewPart;
 import halyard.orders.ActionKind;
 import halyard.orders.InstrumentStatus;
@@ -297,6 +298,11 @@ final class SocketSession implements Client {
             long deadlineNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
             fields.requireAllRead();
             actions.submit(request, attempt, expiresNs == Expiry.SHED ? expiresNs : deadlineNs);
+            // An order that is read before its own deadline shows that the queue is short enough for its client.
+            boolean isLate = expiresNs == Expiry.SHED && !kind.isUrgent() && deadlineNs <= connection.peer.clockNs();
+            if (isLate && connection.peer.isOverrun()) {
+                connection.close(Closing.UNAVAILABLE, SocketQueue.OVERRUN);
+            }
         });
     }
 

@@ -1,0 +1,81 @@
+package halyard.gateway;
+
+import static halyard.gateway.TestVenue.amend;
+import static halyard.gateway.TestVenue.cancel;
+import static halyard.gateway.TestVenue.sell;
+import static halyard.orders.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.gateway.core.ChainResolver;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.OrderSearch;
+import halyard.gateway.core.Session;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** West's text port has shed 200 replaces, each of which named the one before. A cancel names the last. */
+class LongChainTest {
+    private final TestVenue venue = new TestVenue(WEST, GatewaySettings.DEFAULT, 1);
+    private final GatewayCore core = venue.startCore();
+    private final Session session =
+            core.open(Objects.requireNonNull(core.authenticate(TestVenue.KEY)), 1, List.of(), LookupsTest.deafClient());
+    private final ChainResolver resolver = new ChainResolver(1);
+    private final Action cancel = cancel("cancel", sell("r200", 1, 100));
+
+    @BeforeEach
+    void shedTheReplaces() {
+        sequence(sell("r0", 1, 100));
+        for (int i = 1; i <= 200; i++) {
+            resolver.note(core, session, amend(ActionKind.REPLACE, "r" + i, sell("r" + (i - 1), 1, 100), 1, 100));
+        }
+    }
+
+    @Test
+    void theOrderIsFoundInAFewRoundTrips() {
+        assertThat(search(400).isOver()).isTrue();
+        assertThat(cancel.refId).hasToString("r0");
+    }
+
+    @Test
+    void anIdOnTheWayThatHasSinceBeenUsedForAnOrderNamesThat() {
+        sequence(sell("r150", 1, 100));
+
+        assertThat(search(400).isOver()).isTrue();
+        assertThat(cancel.refId).hasToString("r150");
+    }
+
+    @Test
+    void aSearchThatIsJustSlowDoesNotBlameThePrimary() {
+        assertThat(search(100).causeOfDelay()).isEqualTo(RejectCause.OVERLOAD);
+    }
+
+    @Test
+    void oneThatLackedAPrimaryDoesNotBlameTheLoad() {
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
+        venue.run(100);
+        OrderSearch search = search(100);
+        venue.shard.lead(WEST);
+        venue.run(100);
+
+        assertThat(search.causeOfDelay()).isEqualTo(RejectCause.NO_PRIMARY);
+    }
+
+    private OrderSearch search(int forMs) {
+        OrderSearch search = resolver.follow(core, session, cancel, () -> {});
+        venue.run(forMs);
+        return search;
+    }
+
+    private void sequence(Action order) {
+        order.session = SessionKey.of(1, 2);
+        venue.shard.sequence(order);
+        venue.run(100);
+    }
+}

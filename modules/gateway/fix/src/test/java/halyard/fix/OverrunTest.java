@@ -1,0 +1,42 @@
+package halyard.fix;
+
+import static halyard.fix.RawClient.order;
+import static halyard.orders.Site.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class OverrunTest extends SharedVenue {
+    @Test
+    void aClientThatOutrunsTheGatewayIsLoggedOut() {
+        String order = order("a", 1, venue().newSymbol(), "buy", "1", "5");
+        try (var client = venue().trader(NORTH)) {
+            // Only a duplicate can be written again as it is, and so faster than any gateway reads.
+            String duplicates = client.frame("35=0|43=Y").repeat(1000);
+            new Thread(() -> flood(client, order, duplicates)).start();
+
+            long endNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+            Received message = client.nextUnchecked();
+            while (!message.get(35).equals("5") && System.nanoTime() < endNs) {
+                message = client.nextUnchecked();
+            }
+
+            assertThat(message.has("35=5").get(58)).contains("sends faster");
+        }
+    }
+
+    private static void flood(RawClient client, String order, String filler) {
+        try {
+            while (true) {
+                client.sendBytes(filler
+                        + Stream.generate(() -> client.frame(order)).limit(20).collect(Collectors.joining()));
+            }
+        } catch (UncheckedIOException closed) {
+            // By the gateway or by the test.
+        }
+    }
+}
