@@ -19,7 +19,7 @@ import javax.net.ssl.SSLException;
 @SuppressWarnings("FutureReturnValueIgnored") // A failure reaches the promise or the pipeline.
 final class NativeTls extends SslHandler {
     private static final int MAX_RECORD = 16 * 1024;
-    /** More than a record's header and tag. Anything longer, such as a ticket, spills into a further buffer. */
+    /** More than a record's header and tag. Anything longer, such as a key update, spills into a further buffer. */
     private static final int RECORD_OVERHEAD = 128;
 
     private final ReferenceCountedOpenSslEngine engine;
@@ -40,6 +40,8 @@ final class NativeTls extends SslHandler {
         if (!(engine instanceof ReferenceCountedOpenSslEngine boring)) {
             return new SslHandler(engine);
         }
+        // A ticket would travel with the first answer, and some clients read no further than it until more comes.
+        SSL.setOptions(boring.sslPointer(), SSL.SSL_OP_NO_TICKET);
         try {
             Field bio = ReferenceCountedOpenSslEngine.class.getDeclaredField("networkBIO");
             return bio.trySetAccessible() ? new NativeTls(boring, bio.getLong(boring)) : new SslHandler(engine);

@@ -12,6 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
@@ -27,6 +28,8 @@ final class TlsContexts {
     }
 
     private static final int HANDSHAKE_FLIGHTS = 2;
+    /** The JDK has no switch for TLS 1.3's tickets, but sends none that would last over a week. See {@link NativeTls#around}. */
+    private static final long TOO_LONG_FOR_A_TICKET_S = TimeUnit.DAYS.toSeconds(8);
 
     private final @Nullable Identity identity;
     private final List<X509Certificate> authorities;
@@ -75,7 +78,9 @@ final class TlsContexts {
                 amongMembers(SslContextBuilder.forClient()
                         .keyManager(identity().key(), identity().chain().get(0))
                         .endpointIdentificationAlgorithm(null));
-            case SERVING_CLIENTS -> server().protocols("TLSv1.3", "TLSv1.2");
+            case SERVING_CLIENTS ->
+                server().protocols("TLSv1.3", "TLSv1.2")
+                        .sessionTimeout(OpenSsl.isAvailable() ? 0 : TOO_LONG_FOR_A_TICKET_S);
             case CLIENT -> client();
         };
         try {
