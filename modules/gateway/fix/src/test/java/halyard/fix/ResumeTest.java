@@ -98,6 +98,26 @@ class ResumeTest extends SharedVenue {
     }
 
     @Test
+    void aResendRequestThatComesAfterALongReplayGetsItsGapFilled() {
+        var away = venue().trader(NORTH);
+        missFills(away, 1000);
+
+        try (var again = new RawClient(venue().address(SOUTH), away.session)) {
+            again.number = away.number;
+            again.logOn(ACME_KEY, "553=any").has("35=A");
+            Received first = again.nextUnchecked();
+            while (!first.get(35).equals("8")) {
+                first = again.nextUnchecked();
+            }
+            assertThat(again.countFills(999)).isEqualTo(999);
+
+            again.confirms = false;
+            again.ask("35=2|7=5|16=0").has("35=4|34=5|123=Y|36=" + first.get(34));
+            again.ask("35=2|16=0|7=" + first.get(34)).has("35=5").says("no longer kept");
+        }
+    }
+
+    @Test
     void dropCopiesGetAllTheFirmsReportsAndResumeLikeAnySession() {
         String symbol = venue().newSymbol();
         try (var buyer = venue().trader(NORTH);
@@ -134,6 +154,18 @@ class ResumeTest extends SharedVenue {
         assertThat(mark.text()).hasSizeLessThanOrEqualTo(36);
         assertThat(Mark.parse(mark.text())).isEqualTo(mark);
         assertThat(Mark.parse("~1.2s.a.5")).as("as 0.1.0 stored it").isEqualTo(new Mark(100, 90, 5, 0));
+    }
+
+    private void missFills(RawClient buyer, int count) {
+        String symbol = venue().newSymbol();
+        buyer.ask(order("bid", 1, symbol, "buy", Integer.toString(count), "5")).has("150=0");
+        buyer.logOut();
+        try (var seller = venue().rival(NORTH)) {
+            for (int i = 0; i < count; i++) {
+                seller.ask(order("s" + i, 200, symbol, "sell", "1", "5")).has("150=0");
+                seller.next().has("150=F");
+            }
+        }
     }
 
     private RawClient logOnAgain(RawClient earlier, Site site) {

@@ -20,6 +20,7 @@ public final class Sender {
     private final Outbox outbox;
     private final FIXConnection engine;
     private @Nullable SentLog log;
+    private char begunType;
 
     public Sender(Loop loop, Draft draft, Outbox outbox, String senderCompId, String targetCompId, long firstNumber) {
         this.loop = loop;
@@ -44,6 +45,7 @@ public final class Sender {
         if (nowMillis != engine.getCurrentTimeMillis()) {
             engine.setCurrentTimeMillis(nowMillis);
         }
+        begunType = type;
         engine.prepare(draft.message, type);
         return draft;
     }
@@ -79,7 +81,7 @@ public final class Sender {
             int length = parts[offset].remaining() + parts[offset + 1].remaining();
             ByteBuf chunk = outbox.append(parts[offset], parts[offset + 1]);
             if (log != null) {
-                log.append(chunk, chunk.writerIndex() - length, length);
+                log.append(begunType, chunk, chunk.writerIndex() - length, length);
             }
             return length;
         }

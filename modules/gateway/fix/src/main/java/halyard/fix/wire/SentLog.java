@@ -21,6 +21,8 @@ public final class SentLog {
     private ByteBuf newer = Unpooled.buffer(0, KEPT_BYTES);
     private long oldestNumber;
     private long firstNewer;
+    /** Of this connection's first message that a gap fill can't stand for. */
+    private long firstToResend = Long.MAX_VALUE;
 
     public SentLog(Sender sender, MessageReader reader) {
         this.sender = sender;
@@ -32,17 +34,29 @@ public final class SentLog {
     }
 
     /**
-     * Returns false, sending nothing, if some of this connection's messages from {@code first} on are gone. An earlier
+     * Returns false, sending nothing, if the message {@code first} is of this connection and is gone. An earlier
      * connection's are filled over, since a logon replays their reports.
      */
     public boolean resend(long first, long last) {
-        if (Math.max(first, firstNumber) < oldestNumber) {
+        if (first >= firstNumber && first < oldestNumber) {
             return false;
         }
-        ByteBuf kept = Unpooled.copiedBuffer(older, newer);
         long nextNumber = sender.nextNumber();
         sender.logTo(null);
         sender.setNextNumber(first);
+        if (first < firstNumber && firstToResend < oldestNumber) {
+            // Only the gap before the Logon was missed. A client that has not kept what came behind it asks again.
+            fillGapUpTo(Math.max(Math.min(last + 1, firstToResend), firstNumber));
+        } else {
+            sendKept(first, last);
+        }
+        sender.setNextNumber(nextNumber);
+        sender.logTo(this);
+        return true;
+    }
+
+    private void sendKept(long first, long last) {
+        ByteBuf kept = Unpooled.copiedBuffer(older, newer);
         for (long number = oldestNumber; number <= last; number++) {
             FIXMessage message = Objects.requireNonNull(reader.next(kept));
             if (number >= first && NEVER_RESENT.indexOf(MsgType.of(message)) < 0) {
@@ -51,12 +65,12 @@ public final class SentLog {
             }
         }
         fillGapUpTo(Math.max(last + 1, firstNumber));
-        sender.setNextNumber(nextNumber);
-        sender.logTo(this);
-        return true;
     }
 
-    void append(ByteBuf bytes, int offset, int length) {
+    void append(char type, ByteBuf bytes, int offset, int length) {
+        if (firstToResend == Long.MAX_VALUE && NEVER_RESENT.indexOf(type) < 0) {
+            firstToResend = sender.nextNumber();
+        }
         if (newer.maxWritableBytes() < length) {
             ByteBuf dropped = older;
             older = newer;
