@@ -22,7 +22,7 @@ A replica's miss might be stale, so the logon writes the mark again under the ne
 is the other mark, and the search goes on. The same write gives a new session a mark before its first order.
 
 "No mark" means "from now" only if every shard says so. A shard may have been empty or out of reach at the first logon, or a resume may have lost its marks, so otherwise it is
-replayed from its start. That risks a long replay, never a gap. Refusing a first logon while a shard is away would stop a new session from trading on the others.
+replayed from its start. That risks a long replay, never a gap, and a session with no reports there [skips it](bugs/first-logon-replays-history.md). Refusing a first logon while a shard is away would stop a new session from trading on the others.
 
 Notes have a home that nothing moves: account 2147483647, whoever owns it, and each shard's first seeded instrument. Claims are on the first shard whose *first* seed had an
 instrument. The journals already held that fact, so no new entry was needed. Wherever 0.1.0 and 7131027 may have written instead is read too, but never written.
@@ -69,7 +69,7 @@ We kept ours, and 48 now pass. [docs/fix.md](../docs/fix.md#differences-from-fix
 
 A default initiator doesn't say which number it expects, and ends a session whose Logon is answered with a lower one. A higher one only makes it ask for
 the gap. So a mark holds a ceiling, kept ahead of the numbers in use. Holding messages at the ceiling would make it exact, but would also hold back retryable
-rejects while there is no primary. Passing it costs only another logon. The replay waits for the client's ResendRequest, since a long one would push itself out of the resend buffer.
+rejects while there is no primary. Passing it costs only another logon. The replay waits for the client's ResendRequest, since a long one would push itself out of the resend buffer. If it [has done so](bugs/fix-replay-logs-out-for-ever.md), only the gap is filled.
 
 A name needs a session number. A hash alone could give two names one stream of reports, and a table in the venue file would need the operator for each
 new session. So the name is journalled like a mark, under the first free number from its hash on.

@@ -19,7 +19,7 @@ In every other case a shard without a mark is replayed from position 0.
 
 ## Cost
 
-A first logon while a shard is away replays the whole history of every shard, and has no FirstLogon. Any logon while a shard is away takes one more round trip. Not measured.
+A first logon while a shard is away has no FirstLogon, and a copy's replays the whole history of every shard. A trading session's [no longer does](first-logon-replays-history.md). Any logon while a shard is away takes one more round trip. Not measured.
 
 ## Test
 

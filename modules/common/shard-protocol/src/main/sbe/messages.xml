@@ -133,6 +133,10 @@
   <sbe:message name="QueryFresh" id="50" description="Answered by Fresh, or within a second by QueryFailed. Other queries are answered from whatever the replica has matched.">
     <field name="request" id="1" type="int64"/>
   </sbe:message>
+  <sbe:message name="QueryReports" id="51" description="Answered by NoReports.">
+    <field name="request" id="1" type="int64"/>
+    <field name="session" id="2" type="int32"/>
+  </sbe:message>
 
   <!-- From a replica. -->
   <sbe:message name="Refusal" id="20">
@@ -222,6 +226,10 @@
   <sbe:message name="Fresh" id="35">
     <field name="request" id="1" type="int64"/>
     <field name="position" id="2" type="int64" description="Matched here. It covers all that was acked anywhere before the QueryFresh came."/>
+  </sbe:message>
+  <sbe:message name="NoReports" id="52">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64" description="The session has no reports up to here. It is 0 if the session has had any."/>
   </sbe:message>
   <sbe:message name="Fence" id="81" description="From the primary to every gateway: a connection has begun to act for a session. Other links' attempts for it are refused until they have seen this.">
     <field name="epoch" id="1" type="int32"/>

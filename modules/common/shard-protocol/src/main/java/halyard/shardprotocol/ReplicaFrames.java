@@ -10,6 +10,7 @@ import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.NoReportsDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
@@ -65,6 +66,7 @@ public final class ReplicaFrames {
             case ViewStatusesDecoder.TEMPLATE_ID -> holds(frame, header, ViewStatusesDecoder.BLOCK_LENGTH, BYTES);
             case ViewPageDecoder.TEMPLATE_ID -> holds(frame, header, ViewPageDecoder.BLOCK_LENGTH, BYTES);
             case FreshDecoder.TEMPLATE_ID -> holds(frame, header, FreshDecoder.BLOCK_LENGTH, NO_DATA);
+            case NoReportsDecoder.TEMPLATE_ID -> holds(frame, header, NoReportsDecoder.BLOCK_LENGTH, NO_DATA);
             case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);
             case CommandResultDecoder.TEMPLATE_ID -> holds(frame, header, CommandResultDecoder.BLOCK_LENGTH, TEXT);
             case CheckpointPartDecoder.TEMPLATE_ID -> holds(frame, header, CheckpointPartDecoder.BLOCK_LENGTH, BYTES);

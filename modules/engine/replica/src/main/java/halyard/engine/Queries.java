@@ -6,6 +6,7 @@ import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.QueryReportsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
 import org.agrona.collections.MutableInteger;
@@ -75,6 +76,15 @@ final class Queries {
         if (!waits.tryInMemory(query)) {
             query.firm = parts.matcher().state().books.rules().definitions().firmOf(account);
             waits.add(query, parts.loop().nanoTime(), Long.MAX_VALUE);
+        }
+    }
+
+    void queryReports(QueryReportsDecoder message) {
+        MatchedState state = parts.matcher().state();
+        if (parts.isServing()) {
+            replies.noReports(message.request(), state.reportNumbers.get(message.session()) == 0 ? state.position : 0);
+        } else {
+            replies.queryFailed(message.request());
         }
     }
 

@@ -23,6 +23,7 @@ import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.NoReportsEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
@@ -230,6 +231,14 @@ final class Replies {
 
     void fresh(long request, long position) {
         link.commit(new FreshEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .request(request)
+                .position(position)
+                .limit());
+    }
+
+    void noReports(long request, long position) {
+        link.commit(new NoReportsEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .request(request)
                 .position(position)

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * the last, and leaves a new session with one before its first order. The reports then start from that mark.
  */
 final class Progress {
-    /** What only all the shards' marks together can tell. {@code position} is where the reports start without a mark. */
-    private record Origin(boolean isNew, long position, long firstUnanswered) {}
+    /** What only all the shards' marks together can tell. */
+    private record Origin(boolean isNew, long firstUnanswered) {}
 
     /** The furthest back that a logon reads for the sake of open orders. Also how stale an idle session's mark gets. */
     private static final long REBUILD_POSITIONS = 2_000_000;
@@ -34,6 +34,10 @@ final class Progress {
     private boolean searched;
     private MarkStore.@Nullable Stored last;
     private @Nullable Origin origin;
+    /** Where the reports start without a mark. */
+    private long firstPosition = Session.NO_POSITION;
+
+    private boolean askedForFirstPosition;
     private @Nullable Mark atLogon;
     private boolean started;
     /** Reports up to here only rebuild the orders. */
@@ -84,7 +88,10 @@ final class Progress {
 
     /** Lets it write its mark again. Only a session that is known to be new starts from now where it has no mark. */
     void begin(boolean isNew, long firstUnanswered) {
-        origin = new Origin(isNew, isNew && searched ? Math.max(0, session.reportPosition(shard)) : 0, firstUnanswered);
+        origin = new Origin(isNew, firstUnanswered);
+        if (isNew) {
+            firstPosition = searched ? Math.max(0, session.reportPosition(shard)) : 0;
+        }
     }
 
     boolean hasChanged() {
@@ -118,7 +125,7 @@ final class Progress {
         if (found == null) {
             last = latestOf(Stream.concat(Stream.of(marks), formerStores.stream()));
             searched = true;
-            if (origin != null) {
+            if (origin != null && (last != null || knowsFirstPosition())) {
                 writeAgain(marks, origin);
             }
         } else if (!started && loggedOn) {
@@ -237,9 +244,21 @@ final class Progress {
                 .orElse(null);
     }
 
+    /** A session that may have been here is owed all its reports, but need not read a history that has none. */
+    private boolean knowsFirstPosition() {
+        if (firstPosition == Session.NO_POSITION && !askedForFirstPosition) {
+            askedForFirstPosition = true;
+            session.findStartOfReports(shard, position -> {
+                firstPosition = Math.max(0, position);
+                seat.stir().run();
+            });
+        }
+        return firstPosition != Session.NO_POSITION;
+    }
+
     private void writeAgain(MarkStore marks, Origin from) {
         int era = seat.core().era(shard);
-        Mark mark = last == null ? new Mark(from.position, from.position, 1, 0) : last.mark();
+        Mark mark = last == null ? new Mark(firstPosition, firstPosition, 1, 0) : last.mark();
         // A resume may have lost all the marks of a session that has been here.
         boolean changed = last == null ? !from.isNew && era > 0 : mark.changeUntold() || last.era() < era;
         firstNumber = seat.logon().firstNumberOfAnswers(mark.ceiling());

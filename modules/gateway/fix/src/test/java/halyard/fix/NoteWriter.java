@@ -15,10 +15,10 @@ import java.util.concurrent.CompletableFuture;
 /** Sends a note of the first firm at each tick, until the journal has it. */
 final class NoteWriter extends QuietClient implements Lookup {
     private final Action note;
-    private final CompletableFuture<Boolean> kept;
+    private final CompletableFuture<String> kept;
     private final Session session;
 
-    NoteWriter(GatewayCore core, Action note, CompletableFuture<Boolean> kept) {
+    NoteWriter(GatewayCore core, Action note, CompletableFuture<String> kept) {
         this.note = note;
         this.kept = kept;
         session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.ACME_KEY)), 0, List.of(), this);
@@ -35,7 +35,7 @@ final class NoteWriter extends QuietClient implements Lookup {
 
     @Override
     public void onFound(EventReader event) {
-        kept.complete(true);
+        kept.complete(event.action.refId.toString());
     }
 
     @Override

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.gateway.core.Notes;
 import halyard.venue.Step;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -115,6 +116,37 @@ class NotesTest {
 
             copy.logOn(ACME_KEY, "141=Y").has("35=A|20033=");
             copy.next().has("150=0|11=a");
+        }
+    }
+
+    @Test
+    void aSessionThatHasHadNoReportsOnAShardWithoutAMarkSkipsItsHistory(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder);
+                var trader = venue.trader(NORTH);
+                var client = client(venue, "71", "HALYARD")) {
+            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.1");
+            long earlier = Long.parseLong(
+                    trader.ask(order("a", 1, "S2", "buy", "1", "5")).get(20003));
+            RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, 72).close(); // South has then matched that order.
+
+            client.logOn(ACME_KEY, "141=Y").has("35=A|20033=");
+            client.ask(order("b", 1, "S2", "buy", "1", "5")).has("150=0|20004=1");
+
+            Mark first = Objects.requireNonNull(Mark.parse(venue.keepNote(Notes.ACCOUNT, 2, "~fix.1.71.1", "unused")));
+            assertThat(first.rebuildFrom()).isGreaterThanOrEqualTo(earlier);
+        }
+    }
+
+    @Test
+    void oneThatHasHadSomeOverAnotherInterfaceGetsThem(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder);
+                var client = client(venue, "71", "HALYARD")) {
+            venue.rival(NORTH).close();
+            venue.keepNote(Notes.ACCOUNT, 2, "~fix.1.71.1", "~1.0.0.1");
+            assertThat(venue.sendOrderOutsideFix(71)).isEqualTo("acked");
+
+            client.logOn(ACME_KEY, "141=Y").has("35=A|20033=");
+            client.next().has("150=0|55=S1|20004=1");
         }
     }
 

@@ -156,17 +156,17 @@ final class TestVenue implements AutoCloseable {
         }
     }
 
-    /** Journals a note of the first firm, as a gateway does a mark. */
-    void keepNote(int account, int instrument, String id, String text) {
+    /** Journals a note of the first firm, as a gateway does a mark. Returns the text that its ID was first given. */
+    String keepNote(int account, int instrument, String id, String text) {
         Action note = Notes.of(account, instrument, id, text);
-        var kept = new CompletableFuture<Boolean>();
+        var kept = new CompletableFuture<String>();
         try (var loop = new NettyLoop("notes", 0, failures::add)) {
             loop.start(started -> {
                 var core = new GatewayCore(venue, Site.NORTH, started, GatewaySettings.DEFAULT);
                 new NoteWriter(core, note, kept).start();
                 return core;
             });
-            kept.orTimeout(20, TimeUnit.SECONDS).join();
+            return kept.orTimeout(20, TimeUnit.SECONDS).join();
         }
     }
 

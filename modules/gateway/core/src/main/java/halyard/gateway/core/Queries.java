@@ -6,6 +6,7 @@ import halyard.orders.RejectCause;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.NoReportsDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
@@ -87,6 +88,8 @@ final class Queries {
     void onAnswer(MessageHeaderDecoder header, DirectBuffer frame) {
         switch (header.templateId()) {
             case FreshDecoder.TEMPLATE_ID -> onFresh(fresh.wrapAndApplyHeader(frame, 0, header));
+            case NoReportsDecoder.TEMPLATE_ID ->
+                onNoReports(new NoReportsDecoder().wrapAndApplyHeader(frame, 0, header));
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
             case OrderStateDecoder.TEMPLATE_ID -> onOrderState(orderState.wrapAndApplyHeader(frame, 0, header));
             case ViewStartDecoder.TEMPLATE_ID -> onViewStart(viewStart.wrapAndApplyHeader(frame, 0, header));
@@ -217,6 +220,13 @@ final class Queries {
         Query query = waiting(answer.request());
         if (query != null) {
             query.onFresh(answer.position());
+        }
+    }
+
+    private void onNoReports(NoReportsDecoder answer) {
+        Query query = waiting(answer.request());
+        if (query != null) {
+            query.onNoReports(answer.position());
         }
     }
 

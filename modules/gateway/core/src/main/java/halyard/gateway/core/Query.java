@@ -68,6 +68,8 @@ abstract class Query {
 
     void onFresh(long position) {}
 
+    void onNoReports(long position) {}
+
     void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {}
 
     void onOrderState(OrderStateDecoder state, ByteReader openOrder) {}

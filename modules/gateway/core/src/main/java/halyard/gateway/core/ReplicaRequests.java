@@ -21,6 +21,7 @@ import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
+import halyard.shardprotocol.sbe.QueryReportsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.UnfollowEncoder;
@@ -247,6 +248,14 @@ final class ReplicaRequests {
                 .request(request)
                 .position(position)
                 .historyOffset(historyOffset)
+                .limit());
+    }
+
+    void queryReports(long request, int session) {
+        commit(new QueryReportsEncoder()
+                .wrapAndApplyHeader(claim(ROOM), 0, header)
+                .request(request)
+                .session(session)
                 .limit());
     }
 

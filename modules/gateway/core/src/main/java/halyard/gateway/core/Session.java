@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One logged-on client, as a protocol adapter sees it. Every request is answered through its {@link Client}. */
@@ -239,6 +240,15 @@ public final class Session {
      */
     public void keep(Action action, Lookup listener) {
         core.shardOf(action.instrument).lookups.sequence(unreported(action), listener);
+    }
+
+    /** Finds a position that none of its reports on a shard lie before or at. It is 0 if it has had any, or is a drop copy. */
+    public void findStartOfReports(int shard, LongConsumer listener) {
+        if (isNamed()) {
+            core.shards[shard].queries.start(new ReportsQuery(this, listener));
+        } else {
+            listener.accept(0);
+        }
     }
 
     /** Starts a shard's reports anew. Session 0 gets those of all its firm's sessions: a drop copy. */
