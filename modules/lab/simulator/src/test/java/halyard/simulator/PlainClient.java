@@ -78,6 +78,10 @@ final class PlainClient implements LinkHandler {
         submit(KindCode.REDUCE, id, order, deadlineNs);
     }
 
+    void cancel(String id, String order) {
+        submit(KindCode.CANCEL, id, order, 0);
+    }
+
     void cancelAll(String id) {
         send(frame -> new MassCancelEncoder()
                 .wrapAndApplyHeader(frame, 0, out)

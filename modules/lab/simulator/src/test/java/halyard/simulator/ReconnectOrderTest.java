@@ -73,6 +73,26 @@ final class ReconnectOrderTest extends PlainScenario {
         assertOnlyTheSecondIsSequenced(next);
     }
 
+    @Test
+    void anOrderThatTheNetworkHeldPastAMassCancelWhoseFenceWasLost() {
+        PlainClient old = logOnWithOrder(Site.WEST);
+        network.block(NORTH, WEST);
+        network.block(old.zone, WEST);
+        old.buy("first");
+        run(300);
+        old.close();
+        PlainClient next = logOn(Site.SOUTH);
+        next.cancelAll("all");
+        assertThat(next.awaitAnswer("all")).isEqualTo("all swept 1");
+
+        venue.replica(Site.NORTH, 0).kill();
+        run(1500);
+        network.heal();
+        run(3000);
+
+        assertThat(next.heard).noneMatch(line -> line.startsWith("first"));
+    }
+
     /** The handover comes just before the reduce reaches North, some 35 ms after it was sent. */
     @ParameterizedTest
     @ValueSource(longs = {30, 32, 34})

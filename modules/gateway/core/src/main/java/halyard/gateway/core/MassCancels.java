@@ -139,7 +139,7 @@ final class MassCancels {
 
     /** Hears each control of the live stream. */
     void onEvent(EventReader event) {
-        if (event.control instanceof Control.StartMassCancel start && !parts.isEmpty()) {
+        if (event.control instanceof Control.StartMassCancel start) {
             onStart(start);
         }
         Control.Swept swept = event.endedMassCancel();
@@ -170,11 +170,16 @@ final class MassCancels {
 
     private void onStart(Control.StartMassCancel start) {
         start.request().toStandIn(start.session(), startedStandIn);
+        boolean awaited = false;
         for (Part part : parts) {
             if (part.isFor(startedStandIn)) {
                 part.started = true;
                 holds.remove(part);
+                awaited |= part.session().key == start.session();
             }
+        }
+        if (!awaited) {
+            rivals.onForeignMassCancel(start.session());
         }
     }
 

@@ -85,6 +85,15 @@ final class Rivals {
         news.isPassed = true;
     }
 
+    /** The same for the start of a mass cancel. */
+    void onForeignMassCancel(int key) {
+        Session session = sessions.get(key);
+        if (session != null) {
+            onForeignAction(session);
+        }
+        shard.holds.forEachMassCanceller(key, this::onForeignAction);
+    }
+
     /**
      * Call it as each action or mass cancel comes that must keep its place. If the session has acted elsewhere meanwhile,
      * the client has either come back to this connection, which must then fence the other, or has left it with these
