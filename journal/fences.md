@@ -11,7 +11,7 @@ second sending of a mass cancel. Each has its own fence. None is journaled, so t
 - Each message to the primary carries the number of the last fence that its gateway had read. An attempt that was sent in ignorance of its session's fence is refused.
 - A gateway that has read it sends nothing more for its own connection until that has brought later input and then stayed open for 100 ms (`gateway/core/Rivals`, `Input`).
   "Later" is by the time that the socket was last found empty, so a paused gateway isn't fooled.
-- A new link is told the fences of the last 10 s. For the time before that, or before the epoch, the gateway waits for its stream, and takes any action of the session that it didn't send for a rival's.
+- A new link is told the fences of the last 10 s. For the time before that, or before the epoch, the gateway waits for its stream, and takes any action or mass cancel of the session that it didn't send for a rival's.
   Input that comes after the epoch opened doesn't wait for its start to be final: that delayed a takeover's first orders by a round trip to West. So bytes that the network
   releases in those 70 ms escape, if the rival's first action was among the old primary's last and its fence was lost with it.
 
@@ -21,6 +21,14 @@ network delivers late. Telling the gateways lets the one that sees the connectio
 **What can't be fenced.** Take two runs. In one, a client sends X, closes, and sends Y elsewhere; the network delivers X after Y, and the close later still. In the other, a second
 process of the session sends X after Y on a connection that it then closes. The venue sees the same bytes at the same times, and must sequence X in the second run.
 Only a mark from the client could tell them apart, and FIX and the released binary clients have none. So the wait for the close has a limit, and deadlines bound the rest.
+
+## Coming back
+
+A client may keep a standby connection, so one announcement in an epoch is not enough. When a fence or the stream shows that the session has acted elsewhere since a connection last did,
+its next attempt raises a new fence. If the connection has had a rival, that attempt first waits for its own proof, since it may be the last bytes of a connection that was left.
+
+A connection is exempt if it came back within the last 10 s and has acted within 250 ms. Otherwise connections that are [used at once](bugs/connections-used-at-once.md) would stop each other for ever.
+The 250 ms are less than the silence after which a client leaves.
 
 ## What they cost
 

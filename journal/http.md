@@ -79,7 +79,7 @@ The venue names an order by its first ID. Following the chain in the primary wou
 interface, and the primary never sees a replace that a gateway rejected. So the gateway looks the ID up, with one `OrderSearch` for the web and FIX. It believes, in order:
 
 1. Acks, and what a lookup finds.
-2. A new in flight with that ID. Waiting for its ack would add a round trip to every amendment that is sent close behind its order.
+2. A new in flight with that ID. Waiting for its ack would add a round trip to every amendment that is sent close behind its order. A [reduce](bugs/reduce-shed-behind-repeat.md) skips this step.
 3. Only after the primary has missed the ID, an amendment that has had no ack. A rejected replace's ID may since have been used for another order. Over FIX, an invalid one [counts only for its connection](bugs/invalid-replace-misleads-cancel.md).
 
 The second is a guess, since the new may be a repeat, and so is a miss, which may be stale or a deposed primary's. Such an attempt is flagged, and the primary rejects it if the ID has been
@@ -91,7 +91,7 @@ ahead of the answer: if it named a replace, its own ID would be spent on a refus
 Without a primary, a cancel of an ID that the nearest replica lacks can't be sent on: it could name a replace that this replica has yet to see, and be told
 "no open order" of a live one. At first it was rejected after 0.35 s, so as not to hold up the session's one queue. The audit rightly called that a breach of promise 5.
 Now cancels wait beside that queue, each for its own lookup only, and for the core's 1.5 s. The session's orders wait behind them while there is a primary, and pass to be
-rejected while there is none. The price is that such a cancel reaches a new primary a lookup later than other sessions' first orders.
+rejected while there is none. A new primary gets [no orders from the port](bugs/known-29-cancels-not-always-first.md) until their lookups have had a round trip.
 
 ## Pages of fills
 

@@ -43,7 +43,7 @@ recent IDs, a regular expression, and two checks of UTF-8. `pipelining`'s slowes
 
 ## What is still wrong
 
-- An unbounded client's slowest answer is its own send buffer divided by its share of the gateway, so enough connections always pass 2 s.
+- An unbounded client's slowest answer is its own send buffer divided by its share of the gateway, so enough connections always pass 2 s. They are [closed before that](bugs/known-25-pipelined-answers-over-2s.md).
 - The quiet firm's actions share the primary's pipeline with a window of the flood's, so their latency rises by about the time that the shard takes for 4,096 actions.
 - Feeds of chosen instruments are shared by firm only while they catch up. Live, a firm's thousand feeds of a hot instrument all get their turn.
 - A replica knows gateways, not firms. Its share by firm is only what the gateway lets through.

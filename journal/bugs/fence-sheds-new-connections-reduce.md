@@ -1,6 +1,6 @@
 # Open: just after a move, the new connection's actions can be rejected
 
-**Found by** the audit, as reduces that got OVERLOAD long before they expired. The [connection fence](../fences.md) causes it.
+**Found by** a search for why the audit's reduces got OVERLOAD, which had [another cause](reduce-shed-behind-repeat.md). The [connection fence](../fences.md) causes it.
 
 **How it shows.** A session first acts in South, closes, and at once sends a reduce in West. It gets a retryable OVERLOAD. Nothing is lost or reordered.
 
@@ -10,4 +10,4 @@
 We weighed two fixes. Letting a young connection go on after 100 ms would sequence an abandoned one's action late whenever its close is lost.
 Waiting for later input, as proof that it is in use, keeps the order, but turns an idle client's prompt reject into one after 400 ms. A retryable reject does the least harm.
 
-**Test.** `ReconnectOrderTest.theNewConnectionIsNotShedForTheOldOnesFence`, which is expected to fail. The audit's check of cancels first also fails on it.
+**Test.** `ReconnectOrderTest.theNewConnectionIsNotShedForTheOldOnesFence`, which is expected to fail.

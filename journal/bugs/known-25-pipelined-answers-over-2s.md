@@ -1,27 +1,16 @@
-# Open: a client that pipelines without a bound waits over 2 s
+# A client that pipelined without a bound waited over 2 s
 
-## Found by
+**Found by** the [load tests](../noisy-firms.md), and again the model tester who checked a record of requests.
 
-The [load tests](../noisy-firms.md), and again the model tester who checked a record of requests.
+**How it showed.** On real processes, 128 such sessions waited 3 to 4 s. A simulated gateway was sent 40,000 orders at once, and 17,474 had no answer after 2 s.
 
-## How it showed
+**Cause.** The queue is in the sockets, where nothing can be answered. `SocketQueue` sheds what it reads, but nothing limited how long the reading takes.
 
-On real processes, 128 such sessions waited 3 to 4 s. That was not run again.
-A simulated gateway that reads 4 KB in a turn of about 5 ms was sent 40,000 orders at once. After 2 s, 17,474 had no answer, and the connection was open. A pipeline of 5,000 was answered in time.
+**Fix.** Every port ends a connection when it sheds an order and has not found the socket empty for 1.5 s. The rest is unknown to the client, and is never read. The gateway's own pauses don't count.
+A connection is spared if its queue is shown to be short: by an order that is read before its deadline, a recent SendingTime, or a WebSocket's echo of a ping.
+At first HTTP also closed a client whose reading had paused because it took no answers, which lost a cancel. That time doesn't count now.
 
-## Cause
+**Cost.** A client that gives no such sign and stays behind for 1.5 s is closed, however short its queue. Cancels in the unread rest must be sent again.
+A pipeline with no new order or replace in it is [never closed](known-29-cancels-not-always-first.md).
 
-The queue is in the sockets, where nothing can be answered. `SocketQueue` sheds what it reads, but nothing limits how long the reading takes.
-
-## Fix
-
-None was attempted, for lack of time. We would close a connection whose socket has not been found empty for 1.5 s, and read no more of it. All that it sent is then unknown, within the promised time.
-A client that stays a little behind for that long would be closed too.
-
-## Cost
-
-None, since nothing was changed.
-
-## Test
-
-`UnboundedPipelineTest.aLongPipelineIsAnsweredOrClosedWithinTwoSeconds`, which is expected to fail.
+**Test.** `UnboundedPipelineTest`, `SocketQueueTest`, and `OverrunTest` in the web and FIX modules.

@@ -1,31 +1,20 @@
-# Open: cancels are not always first
+# Open: a cancel waits for what is ahead of it in its own socket
 
-## Found by
+**Found by** reading.
 
-Reading.
-
-## How it showed
-
-Both ways showed with scripted replicas.
+**How it showed.** With scripted replicas, in two ways. The second is fixed.
 
 - At a full gateway, a cancel behind 5,000 orders of its connection was answered after all of them.
-- A cancel waited in West for a primary, and needed a lookup of the ID that it named. Another firm's later order reached the new primary before it. Without a lookup the cancel came first.
-  It also did in North, beside the primary, when the lookup was tried again each millisecond.
+- A cancel waited in West for a primary, and needed a lookup. Another firm's later order reached the new primary first.
 
-## Cause
+**Cause.** A socket is read in order. And only the primary's miss ends a lookup, so the cancel was not yet among the held ones that new orders wait for.
 
-A socket is read in order, so nothing passes in it.
-Only the primary's miss ends a lookup, which takes a round trip. Meanwhile the cancel is in an `OrderSearch`, and not among the held cancels that new orders wait for.
+**Fix.** A port sends a new primary no orders until the cancels that were being looked up have gone, or for 150 ms (`SoughtCancels`).
 
-## Fix
+No gateway can see a cancel before it has read the bytes ahead of it, and most of those may be in the client's own buffer. Reading ahead would gain only what a reject costs beyond a read, so that wait is bounded instead:
+the orders ahead are shed after 120 ms, and [the connection is closed](known-25-pipelined-answers-over-2s.md) after 1.5 s. A pipeline of nothing but cancels, reduces or queries is read to its end, however long that takes, since closing it would drop cancels.
+A cancel on another connection waits for one turn of the gateway, as any request does, and then passes the queue.
 
-None was attempted, for lack of time. The first can only be bounded, by [closing a connection that stays behind](known-25-pipelined-answers-over-2s.md). A second connection that carries only cancels has no such queue.
-For the second, we would count searches for cancels as held cancels, for one round trip after a new primary is heard.
+**Cost.** After a takeover, a text port with such a cancel sends its first orders a round trip later.
 
-## Cost
-
-None, since nothing was changed.
-
-## Test
-
-`UnboundedPipelineTest.aCancelPassesTheOrdersThatWaitInItsSocket` and `LookedUpCancelTest.aCancelThatNeedsALookupReachesTheNewPrimaryFirst`, which are expected to fail.
+**Test.** `LookedUpCancelTest`, `CancelsServedFirstTest` and `UnboundedPipelineTest`, whose `aCancelPassesTheOrdersThatWaitInItsSocket` is expected to fail.
