@@ -146,7 +146,7 @@ class OrderViewTest {
         List<Integer> sessions = random.ints(2, 1, 25)
                 .mapToObj(number -> SessionKey.of(1, number))
                 .toList();
-        int[] instruments = random.ints(random.nextInt(2) * 3, 1, RandomFlow.INSTRUMENTS + 1)
+        int[] instruments = random.ints(random.nextBoolean() ? 3 : 0, 1, RandomFlow.INSTRUMENTS + 1)
                 .toArray();
         var expected = new ArrayList<String>();
         books.view(new OrderFilter(1, Integer.MAX_VALUE, instruments), order -> {

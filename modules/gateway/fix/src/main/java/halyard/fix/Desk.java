@@ -135,6 +135,7 @@ final class Desk extends QuietClient {
     void close() {
         session.close();
         orders.clear();
+        heldReports.clear();
         firstIds.invalidIds.clear();
     }
 
@@ -292,7 +293,7 @@ final class Desk extends QuietClient {
     }
 
     private void deliver(HeldReports.Held held) {
-        EventReader event = held.event;
+        EventReader event = held.event.unpack();
         pausesStreams = heldReports.isFull();
         writer.delivery = held.delivery;
         if (held.own != null) {

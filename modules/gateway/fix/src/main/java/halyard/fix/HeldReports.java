@@ -2,20 +2,16 @@ package halyard.fix;
 
 import halyard.events.EventReader;
 import halyard.fix.ReportWriter.Delivery;
+import halyard.gateway.core.FairPlaces;
 import halyard.gateway.core.Name;
 import halyard.gateway.core.OwnFill;
 import halyard.orders.Action;
-import halyard.orders.ByteReader;
-import halyard.orders.ByteWriter;
-import halyard.orders.Fill;
 import halyard.orders.Outcome;
-import halyard.orders.Result;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +25,7 @@ final class HeldReports {
 
     /** A copy of an ack or a fill. */
     static final class Held {
-        final EventReader event = new EventReader();
+        final PackedEvent event;
         final Delivery delivery;
 
         /** Null for an ack. */
@@ -44,7 +40,8 @@ final class HeldReports {
 
         private boolean awaitsOrder;
 
-        private Held(Delivery delivery) {
+        private Held(PackedEvent event, Delivery delivery) {
+            this.event = event;
             this.delivery = delivery;
         }
     }
@@ -55,7 +52,8 @@ final class HeldReports {
     private final OrderQueries queries;
     private final Consumer<Held> outlet;
     private final List<ArrayDeque<Held>> byShard;
-    private final UnsafeBuffer bytes = new UnsafeBuffer(new byte[Result.MAX_ENCODED_LENGTH + Fill.MAX_ENCODED_LENGTH]);
+    private final FairPlaces places;
+    private final int firm;
     private int count;
 
     HeldReports(Seat seat, Orders orders, Marks marks, OrderQueries queries, Consumer<Held> outlet) {
@@ -64,12 +62,21 @@ final class HeldReports {
         this.marks = marks;
         this.queries = queries;
         this.outlet = outlet;
+        places = seat.server().memory.heldReports;
+        firm = seat.login().firm().id();
         byShard =
                 Stream.generate(ArrayDeque<Held>::new).limit(seat.shardCount()).toList();
     }
 
     boolean isFull() {
-        return count >= MAX_HELD;
+        return count >= MAX_HELD || (count > 0 && !places.hasRoomFor(firm));
+    }
+
+    void clear() {
+        for (; count > 0; count--) {
+            places.release(firm);
+        }
+        byShard.forEach(ArrayDeque::clear);
     }
 
     /** Returns false if the report can go at once. Otherwise it comes to the outlet in its turn. */
@@ -81,9 +88,11 @@ final class HeldReports {
         if (line.isEmpty() && names.isEmpty()) {
             return false;
         }
-        Held held = copyOf(event, own, delivery);
+        var held = new Held(new PackedEvent(event, own != null), delivery);
+        held.own = own == null ? null : own.copy();
         line.add(held);
         count++;
+        places.take(firm);
         marks.of(event.action.instrument).onOwed(event.position);
         if (!names.isEmpty()) {
             held.wasQueried = true;
@@ -110,7 +119,8 @@ final class HeldReports {
         while (!line.isEmpty() && !line.element().awaitsOrder) {
             Held held = line.remove();
             count--;
-            marks.of(held.event.action.instrument).onPaid(held.event.position);
+            places.release(firm);
+            marks.of(held.event.instrument).onPaid(held.event.position);
             outlet.accept(held);
         }
     }
@@ -139,26 +149,5 @@ final class HeldReports {
             names.add(meant.name);
         }
         return names;
-    }
-
-    private Held copyOf(EventReader event, @Nullable OwnFill own, Delivery delivery) {
-        var held = new Held(delivery);
-        EventReader copy = held.event;
-        var out = new ByteWriter().wrap(bytes, 0);
-        var in = new ByteReader().wrap(bytes, 0, bytes.capacity());
-        copy.action.set(event.action);
-        event.result.write(out);
-        copy.result.read(in);
-        if (own != null) {
-            event.fill.write(out);
-            copy.fill.read(in);
-            held.own = own.copy();
-        }
-        copy.cancelCause = event.cancelCause;
-        copy.position = event.position;
-        copy.epoch = event.epoch;
-        copy.timeMicros = event.timeMicros;
-        copy.reportNumber = event.reportNumber;
-        return held;
     }
 }

@@ -1,6 +1,7 @@
 package halyard.fix;
 
 import halyard.gateway.core.ChainResolver;
+import halyard.gateway.core.FairPlaces;
 import halyard.gateway.core.Name;
 import halyard.orders.ClientId;
 import java.util.LinkedHashMap;
@@ -15,6 +16,8 @@ final class Memory {
     private static final int MAX_INVALID_IDS = 131_072;
 
     final ChainResolver chains;
+    /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */
+    final FairPlaces heldReports = new FairPlaces((int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
 
     private final long seed;
     /** The IDs of amendments and of finished orders. It only spares lookups: the history has them all. */
