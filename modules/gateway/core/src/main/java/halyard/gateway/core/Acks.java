@@ -17,6 +17,7 @@ final class Acks {
     private static final int AWAITING_REPORT = Integer.MAX_VALUE;
 
     private final Context context;
+    private final Shard parts;
     private final int shard;
     private final Int2ObjectHashMap<Session> sessions;
     private final Dispatch dispatch;
@@ -32,6 +33,7 @@ final class Acks {
 
     Acks(Context context, Shard parts, Dispatch dispatch, Int2ObjectHashMap<Session> sessions) {
         this.context = context;
+        this.parts = parts;
         shard = parts.index;
         holds = parts.holds;
         rivals = parts.rivals;
@@ -43,8 +45,8 @@ final class Acks {
     void onRepeat(long number, RepeatedGroup group) {
         Attempt attempt = table.find(number);
         if (attempt != null) {
-            attempt.owner().repeat(attempt, group);
-            forgetAcked(attempt);
+            group.isOriginal = attempt.doubtfulEpoch != 0 && claimAsOriginal(attempt, group.first());
+            answer(attempt, group);
         }
     }
 
@@ -59,8 +61,11 @@ final class Acks {
         }
         if (!awaitingCopy.isEmpty() && copy.append(buffer, start, event.offset() - start)) {
             for (int i = 0; i < awaitingCopy.size(); i++) {
-                copy.isOriginal = awaitingCopy.getLong(i) == original;
-                onRepeat(awaitingCopy.getLong(i), copy);
+                Attempt attempt = table.find(awaitingCopy.getLong(i));
+                if (attempt != null) {
+                    copy.isOriginal = attempt.number == original;
+                    answer(attempt, copy);
+                }
             }
             awaitingCopy.clear();
         }
@@ -76,6 +81,30 @@ final class Acks {
                 return;
             }
         }
+    }
+
+    private void answer(Attempt attempt, RepeatedGroup group) {
+        attempt.owner().repeat(attempt, group);
+        forgetAcked(attempt);
+    }
+
+    /** A cancel's second sending may be answered before the stream shows its first. Returns whether that is the case. */
+    private boolean claimAsOriginal(Attempt cancel, EventReader event) {
+        if (!cancel.isFor(event.action)
+                || event.position <= parts.streams.position()
+                || !mayHaveCaused(cancel, event)) {
+            return false;
+        }
+        for (Attempt twin = table.candidatesFor(cancel.action); twin != null; twin = table.candidateAfter(twin)) {
+            if (twin.isFor(cancel.action)) {
+                twin.sentAfter = Attempt.NOT_SEQUENCED;
+            }
+        }
+        return true;
+    }
+
+    private static boolean mayHaveCaused(Attempt attempt, EventReader event) {
+        return event.position > attempt.sentAfter && event.epoch <= attempt.epoch;
     }
 
     private void noteForeign(@Nullable Session session, Action action) {
@@ -105,7 +134,7 @@ final class Acks {
                 reportIsAnswer = false;
                 leaveToReport(attempt, streams.sentLiveAck());
             } else {
-                if (copyIsOriginal && (attempt.epoch == event.epoch || attempt.doubtfulEpoch == event.epoch)) {
+                if (copyIsOriginal && mayHaveCaused(attempt, event)) {
                     original = attempt.number; // The oldest comes last.
                 }
                 awaitingCopy.addLong(attempt.number);

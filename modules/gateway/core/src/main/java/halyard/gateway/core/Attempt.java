@@ -18,6 +18,8 @@ final class Attempt {
     /** In place of an epoch: not sent, and waiting in the {@link Holds}. */
     static final int IN_LINE = -3;
 
+    static final long NOT_SEQUENCED = Long.MAX_VALUE;
+
     final Action action = new Action();
     /** Unique to each sending. The low bits are the attempt's slot. */
     long number;
@@ -36,6 +38,8 @@ final class Attempt {
     int epoch;
     /** The last earlier epoch that this cancel went to, while the stream may still show it there. Otherwise 0. */
     int doubtfulEpoch;
+    /** It can only have been sequenced past this position. {@link #NOT_SEQUENCED} if it can't have been. */
+    long sentAfter;
 
     boolean resubmission;
     /** Its session's grace period for cancel-on-disconnect, or 0. */

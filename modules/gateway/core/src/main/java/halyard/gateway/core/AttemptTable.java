@@ -83,6 +83,7 @@ final class AttemptTable {
         }
         Attempt attempt = slots.get(slot);
         attempt.session = session;
+        attempt.sentAfter = Attempt.NOT_SEQUENCED;
         session.pendingAttempts[shard]++;
         shareOf(session).count(action, 1);
         all.count(action, 1);

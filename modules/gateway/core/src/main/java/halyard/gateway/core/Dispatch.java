@@ -32,6 +32,9 @@ final class Dispatch {
     void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
         table.renumber(attempt);
         attempt.epoch = epoch;
+        if (epoch != Attempt.LOOKUP) {
+            attempt.sentAfter = Math.min(attempt.sentAfter, to.position);
+        }
         Reader reports = attempt.owner().reports(shard);
         reports.attemptsAfter = Math.min(reports.attemptsAfter, to.position);
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
