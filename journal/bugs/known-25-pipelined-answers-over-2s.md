@@ -6,7 +6,7 @@
 
 **Cause.** The queue is in the sockets, where nothing can be answered. `SocketQueue` sheds what it reads, but nothing limited how long the reading takes.
 
-**Fix.** Every port ends a connection when it sheds an order and has not found the socket empty for 1.5 s. The rest is unknown to the client, and is never read. The gateway's own pauses don't count.
+**Fix.** Every port ends a connection when it sheds an order and has not found the socket empty for 1.5 s. The rest is unknown to the client, and is never read. The gateway's own pauses don't count, but its long turns do: at first they didn't, and a starved gateway closed too late.
 A connection is spared if its queue is shown to be short: by an order that is read before its deadline, a recent SendingTime, or a WebSocket's echo of a ping.
 At first HTTP also closed a client whose reading had paused because it took no answers, which lost a cancel. That time doesn't count now.
 

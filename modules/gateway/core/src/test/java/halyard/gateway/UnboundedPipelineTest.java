@@ -39,6 +39,13 @@ class UnboundedPipelineTest {
     }
 
     @Test
+    void soIsOneAtAGatewayWhoseTurnsAreLong() {
+        venue.gateway.setSlowness(6000);
+
+        assertAnsweredOrClosedWithinTwoSeconds(40_000);
+    }
+
+    @Test
     @KnownBug("known-29-cancels-not-always-first")
     void aCancelPassesTheOrdersThatWaitInItsSocket() {
         int orders = 5000;

@@ -73,7 +73,7 @@ final class Connection implements LinkHandler, Client {
     /** Whether an order that is read now counts as expired. */
     boolean sheds() {
         long awakeNs = server.core.awakeNs();
-        boolean sheds = queue.sheds(link.inputSinceNs(), awakeNs);
+        boolean sheds = queue.sheds(link.inputSinceNs(), awakeNs, server.core.busyNs());
         int wanted = sheds ? SHEDDING_READ_BYTES : queue.isFilled(awakeNs) ? FILLED_READ_BYTES : 0;
         if (wanted != readBytes) {
             readBytes = wanted;
@@ -84,7 +84,7 @@ final class Connection implements LinkHandler, Client {
 
     /** An order that is read before its deadline shows that the queue is short enough for its client. */
     void shed(long request, long deadlineNs) {
-        if (deadlineNs <= server.loop.nanoTime() && queue.isOverrun(server.core.awakeNs())) {
+        if (deadlineNs <= server.loop.nanoTime() && queue.isOverrun(server.core.busyNs())) {
             close(CloseCode.UNAVAILABLE, SocketQueue.OVERRUN);
         } else {
             Objects.requireNonNull(session).shed(request);

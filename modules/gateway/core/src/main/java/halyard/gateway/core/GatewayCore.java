@@ -211,6 +211,11 @@ public final class GatewayCore implements Duty {
         return shards[shard].replicas.absenceCause();
     }
 
+    /** Like {@link #awakeNs}, but long turns count in full. For promises to clients. */
+    public long busyNs() {
+        return context.clock().busyNs();
+    }
+
     /** Of the history that this gateway's positions in a shard belong to. */
     public int era(int shard) {
         return shards[shard].era();

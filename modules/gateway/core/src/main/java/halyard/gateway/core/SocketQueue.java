@@ -25,7 +25,8 @@ public final class SocketQueue {
     private long seenEmptyNs = Long.MIN_VALUE;
     private long filledSinceNs;
     private long standsUntilNs;
-    private long excusedNs;
+    /** On the busy clock. */
+    private long owedSinceNs;
 
     public SocketQueue() {
         this(0);
@@ -46,17 +47,22 @@ public final class SocketQueue {
     }
 
     /** For a new order that is being shed: whether what lies behind it may get no answer in time. */
-    public boolean isOverrun(long awakeNs) {
-        return awakeNs - Math.max(filledSinceNs, excusedNs) > ANSWER_LIMIT_NS;
+    public boolean isOverrun(long busyNs) {
+        return busyNs - owedSinceNs > ANSWER_LIMIT_NS;
     }
 
     /** What is unread was sent after this time, or has waited until then for its own client. */
-    public void excuseUpTo(long awakeNs) {
-        excusedNs = Math.max(excusedNs, awakeNs);
+    public void excuseUpTo(long busyNs) {
+        owedSinceNs = Math.max(owedSinceNs, busyNs);
     }
 
     public static SocketQueue ofText() {
         return new SocketQueue(TEXT_BATCH);
+    }
+
+    /** For a port whose one clock counts long turns in full. */
+    public boolean sheds(long emptyNs, long busyNs) {
+        return sheds(emptyNs, busyNs, busyNs);
     }
 
     /**
@@ -64,11 +70,13 @@ public final class SocketQueue {
      *
      * @param emptyNs when the socket was last found empty; only its changes matter
      * @param awakeNs a clock that leaves out this gateway's pauses
+     * @param busyNs one that does too, but counts long turns in full, as the client must
      */
-    public boolean sheds(long emptyNs, long awakeNs) {
+    public boolean sheds(long emptyNs, long awakeNs, long busyNs) {
         if (emptyNs != seenEmptyNs) {
             seenEmptyNs = emptyNs;
             filledSinceNs = awakeNs;
+            owedSinceNs = busyNs;
             requests = 0;
         }
         requests++;
