@@ -8,7 +8,7 @@
  * @typedef {{gateways: Gateway[], homes: Site[], latencyBoundsMicros: number[], riskyLagBytes: number}} Layout
  * @typedef {{name: string, sessions: number, acks: number[], rejects: Record<string, number>}} Traffic
  * @typedef {{startedMs: number, clockMs: number, interfaces: Traffic[]}} Reading
- * @typedef {"recovering" | "backup" | "seeking" | "primary" | "diverged" | "unreachable"} Phase
+ * @typedef {"recovering" | "backup" | "seeking" | "primary" | "diverged" | "stuck" | "unreachable"} Phase
  * @typedef {{site: Site, phase: Phase, epoch: number, position: number, lagBytes: number, openOrders: number, note: string}} Replica
  * @typedef {{id: number, epoch: number, primary: Site | null, replicas: Replica[]}} Shard
  * @typedef {{site: Site, shards: Shard[], roundTripMs: Partial<Record<Site, number>>}} View

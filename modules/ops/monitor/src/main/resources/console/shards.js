@@ -5,7 +5,15 @@ import { answers, serves } from "./venue.js";
 /** @import { Layout, Replica, Shard } from "./api.js" */
 /** @import { Picture } from "./venue.js" */
 
-const PHASE_TONES = { primary: "good", backup: "quiet", seeking: "warn", recovering: "warn", diverged: "bad", unreachable: "bad" };
+const PHASE_TONES = {
+  primary: "good",
+  backup: "quiet",
+  seeking: "warn",
+  recovering: "warn",
+  diverged: "bad",
+  stuck: "bad",
+  unreachable: "bad",
+};
 
 /**
  * @param {Picture} venue

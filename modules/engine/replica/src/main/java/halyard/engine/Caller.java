@@ -118,14 +118,15 @@ final class Caller implements LinkHandler {
         }
     }
 
-    void sendStatus(Phase phase, long openOrders, String note, long nowNs) {
+    void sendStatus(Phase phase, boolean diskIsStuck, long openOrders, String note, long nowNs) {
         Fences fences = desk.controls.fences();
         if (identified && fencedEpoch != fences.epoch()) {
             fencedEpoch = fences.epoch();
             fences.tell(replies, desk.matcher.progress.position, nowNs);
         }
         if (relayed != null) {
-            replies.status(phase, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, note);
+            Phase shown = diskIsStuck && phase == Phase.BACKUP && !identified ? Phase.STUCK : phase;
+            replies.status(shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, note);
             statusDue = false;
         }
     }

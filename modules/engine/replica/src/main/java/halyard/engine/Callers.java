@@ -59,7 +59,7 @@ final class Callers {
     }
 
     /** Sends the credit and the statuses that are due. Returns the next deadline. */
-    long work(Phase current, long backlog, long nowNs, long ownPauseNs) {
+    long work(Phase current, boolean diskIsStuck, long backlog, long nowNs, long ownPauseNs) {
         boolean announce =
                 nowNs >= nextStatusNs || current != phase || desk.replication().epoch() != epoch;
         if (announce) {
@@ -78,7 +78,7 @@ final class Callers {
             }
             caller.work(nowNs, ownPauseNs);
             if (announce || caller.isStatusDue()) {
-                caller.sendStatus(phase, census.openOrders(), announcedNote, nowNs);
+                caller.sendStatus(phase, diskIsStuck, census.openOrders(), announcedNote, nowNs);
             }
             gateways += caller.isLiveGateway() ? 1 : 0;
         }

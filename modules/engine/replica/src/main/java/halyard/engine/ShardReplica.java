@@ -43,6 +43,7 @@ public final class ShardReplica implements Duty {
     private final Admission admission;
     private final Controls controls;
     private final Callers callers;
+    private final SyncWatch syncs;
     /** The other thread's. */
     private final MatcherParts matcherParts;
 
@@ -112,6 +113,7 @@ public final class ShardReplica implements Duty {
         controls = new Controls(loop, shard, venue.shardCount(), matcher, sequencer, admission);
         var arrivals = new Arrivals(admission, shard, venue.shardCount());
         var credits = new Credits(settings.creditStep());
+        syncs = new SyncWatch(journal);
         callers = new Callers(
                 new Caller.Desk(venue, shard, loop, replication, matcher, arrivals, credits, controls),
                 census,
@@ -150,7 +152,10 @@ public final class ShardReplica implements Duty {
         more |= matcher.offset() != matchedBefore && !replication.hasCaughtUp();
 
         long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * callers.statusIntervalNs());
-        deadline = Math.min(deadline, callers.work(currentPhase(nowNs), sequencer.backlog(nowNs), nowNs, ownPauseNs));
+        syncs.work(nowNs);
+        deadline = Math.min(
+                deadline,
+                callers.work(currentPhase(nowNs), syncs.isStuck(), sequencer.backlog(nowNs), nowNs, ownPauseNs));
         deadline = Math.min(deadline, keepHouse(nowNs));
         lastTurnNs = nowNs;
         return more ? nowNs : deadline;
@@ -248,6 +253,9 @@ public final class ShardReplica implements Duty {
         long nowNs = loop.nanoTime();
         if (space.isFull() && !replication.isDiverged()) {
             return "stopped serving until its disk has room";
+        }
+        if (syncs.isStuck() && !replication.isDiverged()) {
+            return "its disk has finished no sync for 2 seconds, so it is no copy of what was acked since";
         }
         String note = replication.note(nowNs);
         if (!note.isEmpty()) {

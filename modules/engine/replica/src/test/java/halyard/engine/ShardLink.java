@@ -36,6 +36,7 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
+import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
@@ -78,6 +79,9 @@ final class ShardLink implements LinkHandler {
     int lastUsedInstrument;
     /** How long each attempt and ping from now on seems to have been held up on its way. */
     long delayNs;
+
+    /** From the replica's last status. */
+    Phase phase = Phase.RECOVERING;
 
     private long aheadNs = PingEncoder.aheadNsNullValue();
 
@@ -343,11 +347,11 @@ final class ShardLink implements LinkHandler {
     public void onFrame(Link from, DirectBuffer frame, int length) {
         var bytes = new UnsafeBuffer();
         switch (in.wrap(frame, 0).templateId()) {
-            case ReplicaStatusDecoder.TEMPLATE_ID ->
-                aheadNs = new ReplicaStatusDecoder()
-                                .wrapAndApplyHeader(frame, 0, in)
-                                .clockNs()
-                        - loop.nanoTime();
+            case ReplicaStatusDecoder.TEMPLATE_ID -> {
+                var status = new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, in);
+                aheadNs = status.clockNs() - loop.nanoTime();
+                phase = status.phase();
+            }
             case RepeatDecoder.TEMPLATE_ID -> {
                 var repeat = new RepeatDecoder().wrapAndApplyHeader(frame, 0, in);
                 repeat.wrapEvents(bytes);

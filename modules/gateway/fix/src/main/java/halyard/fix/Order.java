@@ -99,7 +99,10 @@ final class Order {
     /** For the trail of an event, before which the order had filled so much. */
     void follow(Trail trail, long filledBefore) {
         if (!trail.latestId.isEmpty() && !trail.latestId.equals(latestId)) {
+            // Another session has amended it since it was last seen.
             latestId = trail.latestId.copy();
+            price = UNKNOWN;
+            quantity = UNKNOWN;
         }
         takeValue(trail.value, filledBefore);
     }

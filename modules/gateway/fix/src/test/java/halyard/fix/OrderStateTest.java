@@ -136,6 +136,20 @@ class OrderStateTest extends SharedVenue {
     }
 
     @Test
+    void termsThatAnotherSessionHasReplacedAreNotReportedAsTheyWere() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(SOUTH)) {
+            owner.ask(order("a", 1, symbol, "buy", "2", "5"));
+            other.ask(replace("r", "a", symbol, "6")).has("150=5");
+
+            Received cancelled = owner.ask(cancel("c", "a", symbol)).has("150=4|41=r");
+
+            assertThat(cancelled.get(44)).isIn("", "6.00");
+        }
+    }
+
+    @Test
     void aReplayedRefusalDoesNotMakeAFilledOrderLive() {
         String symbol = venue().newSymbol();
         var first = venue().trader(NORTH);

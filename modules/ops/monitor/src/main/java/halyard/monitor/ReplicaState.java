@@ -24,6 +24,7 @@ public record ReplicaState(
         SEEKING,
         PRIMARY,
         DIVERGED,
+        STUCK,
         UNREACHABLE;
 
         @Override
