@@ -8,8 +8,8 @@
 
 **Fix.** Such a request gets a gap fill up to the connection's first report, however late it comes. The client has been sent the rest, and an engine that queues what lies behind a gap, as QuickFIX/J does, goes on with it.
 
-An engine that drops those messages asks again and is logged out, so it loses nothing, but it needs the replay to wait for its request. Waiting for a TestRequest's answer would not do, since a client may answer one that lies behind a gap.
+An engine that drops those messages asks again and is logged out, so it loses nothing, but it needs the replay to wait for its request. That wait is now 5 s. One that drops them and is slower at every logon must give NextExpectedMsgSeqNum or reset its numbers. Waiting for a TestRequest's answer would not do, since a client may answer one that lies behind a gap.
 
-**Cost.** None.
+**Cost.** A client that ignores the gap and sends nothing gets its replay after 5 s, not 1.
 
-**Test.** `ResumeTest.aResendRequestThatComesAfterALongReplayGetsItsGapFilled`.
+**Test.** `ResumeTest.aResendRequestThatComesAfterALongReplayGetsItsGapFilled` and `aSlowClientThatDropsWhatLiesBehindTheGapGetsTheWholeReplay`.

@@ -24,7 +24,8 @@ final class FixSession {
 
     static final long LOGON_LIMIT_NS = 4_000_000_000L;
 
-    private static final long RESEND_WAIT_NS = 1_000_000_000;
+    /** For a client that stays silent. Any message ends the wait. */
+    private static final long RESEND_WAIT_NS = 5_000_000_000L;
     /** Many engines count in 32 bits. */
     private static final long MAX_FIRST_NUMBER = 2_000_000_000;
 

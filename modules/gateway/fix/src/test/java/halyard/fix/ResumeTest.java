@@ -105,6 +105,7 @@ class ResumeTest extends SharedVenue {
         try (var again = new RawClient(venue().address(SOUTH), away.session)) {
             again.number = away.number;
             again.logOn(ACME_KEY, "553=any").has("35=A");
+            again.send("35=0");
             Received first = again.nextUnchecked();
             while (!first.get(35).equals("8")) {
                 first = again.nextUnchecked();
@@ -114,6 +115,24 @@ class ResumeTest extends SharedVenue {
             again.confirms = false;
             again.ask("35=2|7=5|16=0").has("35=4|34=5|123=Y|36=" + first.get(34));
             again.ask("35=2|16=0|7=" + first.get(34)).has("35=5").says("no longer kept");
+        }
+    }
+
+    @Test
+    void aSlowClientThatDropsWhatLiesBehindTheGapGetsTheWholeReplay() {
+        var away = venue().trader(NORTH);
+        missFills(away, 1000);
+
+        try (var again = new RawClient(venue().address(SOUTH), away.session)) {
+            again.number = away.number;
+            again.logOn(ACME_KEY, "553=any").has("35=A");
+            RawClient.pause(2000);
+            again.send("35=2|7=5|16=0");
+
+            while (!again.nextUnchecked().get(35).equals("4")) {
+                // It lies behind the gap.
+            }
+            assertThat(again.countFills(1000)).isEqualTo(1000);
         }
     }
 
