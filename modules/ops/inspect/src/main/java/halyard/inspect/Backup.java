@@ -34,6 +34,8 @@ public final class Backup {
     private static final Duration HISTORY_PATIENCE = Duration.ofSeconds(2);
 
     private static final Duration POLL = Duration.ofMillis(50);
+    private static final int JOURNAL_TRIES = 4;
+    private static final Duration JOURNAL_PAUSE = Duration.ofSeconds(1);
 
     private final Replica original;
     private final Replica copy;
@@ -51,10 +53,21 @@ public final class Backup {
 
     /**
      * Makes a data folder, which gets its name only once it is whole, verified and on disk. Throws {@link
-     * DamageException} if a replica is not sound.
+     * DamageException} if a replica is not sound, and {@link StaleException} if its journal lacks what its history has.
      */
     public static List<Verifier.Report> make(List<Replica> replicas, @Nullable Path venueFile, Path target)
             throws IOException {
+        return make(replicas, venueFile, target, false);
+    }
+
+    /** The same, but it ends wherever each journal does. */
+    public static List<Verifier.Report> makeAsIs(List<Replica> replicas, @Nullable Path venueFile, Path target)
+            throws IOException {
+        return make(replicas, venueFile, target, true);
+    }
+
+    private static List<Verifier.Report> make(
+            List<Replica> replicas, @Nullable Path venueFile, Path target, boolean asIs) throws IOException {
         Path folder = target.toAbsolutePath().normalize();
         if (Files.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
             throw new IllegalArgumentException(target + " is there already; a backup goes into a new folder");
@@ -68,7 +81,7 @@ public final class Backup {
         Path draft = Files.createTempDirectory(parent, folder.getFileName() + ".unfinished-");
         try {
             List<Verifier.Report> reports =
-                    replicas.stream().map(replica -> copy(replica, draft)).toList();
+                    replicas.stream().map(replica -> copy(replica, draft, asIs)).toList();
             if (venueFile != null) {
                 Files.write(
                         draft.resolve("venue.toml"),
@@ -86,13 +99,13 @@ public final class Backup {
         }
     }
 
-    private static Verifier.Report copy(Replica original, Path dataFolder) {
+    private static Verifier.Report copy(Replica original, Path dataFolder, boolean asIs) {
         if (original.ask(StoredHistory::hasEventsToFetch)) {
             throw new UnfetchedException(original);
         }
         try (var from = new ReadOnlyDisk(original.folder())) {
             var backup = new Backup(original, from, dataFolder.resolve("shard-" + original.shard()));
-            StoredState end = Replay.retrying(backup::copyJournal);
+            StoredState end = backup.copyJournalThrough(asIs ? 0 : original.ask(StoredHistory::end));
             backup.awaitHistory(end.historyOffset());
             backup.copyHistory(end.historyOffset());
             Verifier.Report report = Verifier.verify(backup.copy);
@@ -105,6 +118,20 @@ public final class Backup {
             }
             return report;
         }
+    }
+
+    /** A replica matches what is final elsewhere before its own disk has it, so its history may be ahead. */
+    private StoredState copyJournalThrough(long historyOffset) {
+        StoredState end = Replay.retrying(this::copyJournal);
+        for (int tries = 1; end.historyOffset() < historyOffset; tries++) {
+            if (tries == JOURNAL_TRIES) {
+                throw new StaleException(original + " is behind: the journal in " + original.folder()
+                        + " ends at position " + end.position() + ", before its history. Its disk may be slow");
+            }
+            LockSupport.parkNanos(JOURNAL_PAUSE.toNanos());
+            end = Replay.retrying(this::copyJournal);
+        }
+        return end;
     }
 
     /** Copies the checkpoint and the journal after it. Returns the state that they lead to. */

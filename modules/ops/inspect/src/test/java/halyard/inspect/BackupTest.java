@@ -100,6 +100,25 @@ class BackupTest {
     }
 
     @Test
+    void aJournalThatASlowDiskKeepsBehindItsHistoryLeavesNoBackup() throws IOException {
+        List<Action> flow = Flow.random(12, 30);
+        var shard = new TradingShard(root.resolve("live"))
+                .trade(flow.subList(0, 10))
+                .rest();
+        shard.slowSyncs(Site.WEST, 60_000 * TradingShard.MS);
+        shard.trade(flow.subList(10, 20)).trade(flow.subList(20, 30)).rest();
+        List<Replica> west = List.of(shard.replica(Site.WEST));
+        Path backups = Files.createDirectory(root.resolve("backups"));
+
+        assertThatThrownBy(() -> Backup.make(west, null, backups.resolve("new")))
+                .isInstanceOf(StaleException.class);
+
+        assertThat(backups).isEmptyDirectory();
+        assertThat(Backup.makeAsIs(west, null, backups.resolve("new")).get(0).actions())
+                .isLessThan(30);
+    }
+
+    @Test
     void aDamagedReplicaLeavesNoBackupAndNothingIsOverwritten() throws IOException {
         Replica replica = new TradingShard(root.resolve("live"))
                 .trade(Flow.random(9, 100))

@@ -178,6 +178,10 @@ final class TradingShard implements LinkHandler {
         return rest();
     }
 
+    void slowSyncs(Site site, long eachNs) {
+        loops.get(site.ordinal()).setWorkerLatency("sync", eachNs, eachNs);
+    }
+
     /** Lets the background writes finish. */
     TradingShard rest() {
         world.runFor(2500 * MS);

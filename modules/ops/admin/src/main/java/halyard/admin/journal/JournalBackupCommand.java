@@ -31,7 +31,9 @@ final class JournalBackupCommand extends JournalSubcommand {
         Path venueFile = source.findVenueFile()
                 .orElseThrow(() -> new IllegalArgumentException("give the venue file with --venue: a backup holds it"));
         requireCurrent(all);
-        for (Verifier.Report report : Backup.make(all, venueFile, target)) {
+        List<Verifier.Report> reports =
+                source.asIs ? Backup.makeAsIs(all, venueFile, target) : Backup.make(all, venueFile, target);
+        for (Verifier.Report report : reports) {
             print(report.replica() + ": copied and verified, through " + report.end());
         }
         print("The backup is in " + target + ". It has " + all.size() + " of the venue's "

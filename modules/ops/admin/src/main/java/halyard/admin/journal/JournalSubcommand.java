@@ -5,6 +5,7 @@ import halyard.inspect.Freshness.Standing;
 import halyard.inspect.Freshness.Verdict;
 import halyard.inspect.Mark;
 import halyard.inspect.Replica;
+import halyard.inspect.StaleException;
 import halyard.inspect.UnfetchedException;
 import java.io.IOException;
 import java.io.Writer;
@@ -29,14 +30,6 @@ abstract class JournalSubcommand implements Callable<Integer> {
 
     /** The exit status for a folder that is sound, but is or may be behind its shard. */
     static final int STALE = 4;
-
-    private static final class StaleException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        StaleException(String why) {
-            super(why, null, false, false);
-        }
-    }
 
     @Mixin
     ReplicaOptions source = new ReplicaOptions();
