@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One folder of files. Every call may block, so it belongs in a {@link Worker} task or in start-up. Failures are
@@ -67,6 +68,9 @@ public interface Disk {
     default ByteBuffer machineMemory() {
         return ByteBuffer.allocate(MACHINE_MEMORY_SIZE);
     }
+
+    /** Deletes the {@link #machineMemory} of every other folder on this machine for which the test holds. */
+    default void deleteOtherMemories(Predicate<ByteBuffer> isUnwanted) {}
 
     /** Zeroed memory that suits {@link #openWriteThrough}. */
     ByteBuffer allocateAligned(int capacity);

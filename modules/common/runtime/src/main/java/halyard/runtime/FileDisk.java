@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.BufferUtil;
 
@@ -179,6 +180,17 @@ public final class FileDisk implements Disk {
             return durable ? MachineMemory.OF_THIS_MACHINE.map(folder) : Disk.super.machineMemory();
         } catch (IOException e) {
             throw failure("map memory for", folder, e);
+        }
+    }
+
+    @Override
+    public void deleteOtherMemories(Predicate<ByteBuffer> isUnwanted) {
+        try {
+            if (durable) {
+                MachineMemory.OF_THIS_MACHINE.deleteOthers(folder, isUnwanted);
+            }
+        } catch (IOException e) {
+            throw failure("delete the memory of folders other than", folder, e);
         }
     }
 

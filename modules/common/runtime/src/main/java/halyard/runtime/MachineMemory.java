@@ -30,6 +30,10 @@ public final class MachineMemory {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
+    private interface Choice {
+        boolean test(Path file, Path owner) throws IOException;
+    }
+
     private final Path tmpfs;
 
     MachineMemory(Path tmpfs) {
@@ -40,7 +44,7 @@ public final class MachineMemory {
     public void forget(Path folder) {
         try {
             Path real = Files.exists(folder) ? folder.toRealPath() : folder.toAbsolutePath();
-            deleteIf(ownFolder(), owner -> owner.startsWith(real));
+            deleteIf(ownFolder(), (file, owner) -> owner.startsWith(real));
         } catch (IOException e) {
             // No process can have been given memory in a place that can't be used.
         }
@@ -63,6 +67,13 @@ public final class MachineMemory {
         }
     }
 
+    void deleteOthers(Path folder, Predicate<ByteBuffer> isUnwanted) throws IOException {
+        Path own = ownFolder().resolve(nameOf(folder));
+        deleteIf(
+                ownFolder(),
+                (file, owner) -> !file.equals(own) && isUnwanted.test(ByteBuffer.wrap(Files.readAllBytes(file))));
+    }
+
     /** Anyone may create names in the tmpfs, so this one is used only if nobody else can have put a file in it. */
     Path ownFolder() throws IOException {
         if (!Files.getFileStore(tmpfs).type().equals("tmpfs")) {
@@ -83,7 +94,7 @@ public final class MachineMemory {
         return home;
     }
 
-    private static void deleteIf(Path home, Predicate<Path> isUnwanted) throws IOException {
+    private static void deleteIf(Path home, Choice isUnwanted) throws IOException {
         List<Path> files;
         try (Stream<Path> listed = Files.list(home)) {
             files = listed.toList();
@@ -92,7 +103,7 @@ public final class MachineMemory {
             try {
                 String[] label = new String(labelOf(file), StandardCharsets.UTF_8).split("\n", 2);
                 // One without a label is being written by another process.
-                if (label.length == 2 && isUnwanted.test(Path.of(label[1]))) {
+                if (label.length == 2 && isUnwanted.test(file, Path.of(label[1]))) {
                     Files.delete(file);
                 }
             } catch (NoSuchFileException e) {

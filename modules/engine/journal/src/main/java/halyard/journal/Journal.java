@@ -51,7 +51,7 @@ public final class Journal {
         this.disk = disk;
         this.settings = settings;
         this.identity = identity;
-        witness = new Witness(loop, disk);
+        witness = new Witness(loop, disk, identity);
         state = new StateFile(disk, identity, settings.segment());
         int logSize = settings.commitLogBeside(state.segmentSize());
         LoggedBatches.Tagged logged = log.left(state.logTag());

@@ -30,10 +30,15 @@ public final class Witness {
     private static final int SLOT_SIZE = 16;
     private static final int PEER_LIVES_AT = SLOTS_AT + 2 * SLOT_SIZE;
 
+    /** Names the replica, whichever folder it runs on. */
+    private static final int OWNER_AT = Disk.MACHINE_MEMORY_SIZE - Long.BYTES;
+
     private final UnsafeBuffer memory;
 
-    Witness(Loop loop, Disk disk) {
-        memory = new UnsafeBuffer(open(loop, disk));
+    Witness(Loop loop, Disk disk, ReplicaIdentity replica) {
+        long owner = replica.shardMark() * 4 + replica.site();
+        memory = new UnsafeBuffer(open(loop, disk, owner));
+        memory.putLong(OWNER_AT, owner);
         if (memory.getInt(SEAL_AT) != SEAL) {
             erase();
             memory.putIntOrdered(SEAL_AT, SEAL);
@@ -61,7 +66,7 @@ public final class Witness {
     /** Makes the next start recover from both peers, unless this process first does. */
     public void erase() {
         vouchFor(NO_LIFE);
-        memory.setMemory(PEER_LIVES_AT, memory.capacity() - PEER_LIVES_AT, (byte) 0);
+        memory.setMemory(PEER_LIVES_AT, OWNER_AT - PEER_LIVES_AT, (byte) 0);
     }
 
     /** After a failed write, what a start reads back may not be on the disk. Safe from any thread. */
@@ -98,8 +103,10 @@ public final class Witness {
         return SLOTS_AT + (memory.getInt(SLOT_AT) & 1) * SLOT_SIZE;
     }
 
-    private static ByteBuffer open(Loop loop, Disk disk) {
+    /** The witness of a folder that the replica has left would vouch for that, and for its peers' former ones. */
+    private static ByteBuffer open(Loop loop, Disk disk, long owner) {
         try {
+            disk.deleteOtherMemories(other -> new UnsafeBuffer(other).getLong(OWNER_AT) == owner);
             return disk.machineMemory();
         } catch (UncheckedIOException e) {
             loop.log("has no witness, so its next start will need both peers: " + e.getMessage());

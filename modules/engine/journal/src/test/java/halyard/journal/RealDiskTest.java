@@ -8,12 +8,16 @@ import halyard.fakeruntime.FakeWorld;
 import halyard.runtime.DiskFile;
 import halyard.runtime.Duty;
 import halyard.runtime.FileDisk;
+import halyard.runtime.MachineMemory;
 import halyard.runtime.NettyLoop;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class RealDiskTest {
@@ -50,6 +54,28 @@ class RealDiskTest {
 
         own.grow(30_000);
         own.assertHoldsItsBatches();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aStartOnAnotherFolderEndsTheWitnessOfTheOneThatItsReplicaLeft(@TempDir Path root) {
+        long venue = new SplittableRandom().nextLong(); // The machine's memory is shared with other runs.
+        var north = new ReplicaIdentity(venue, 1, 0, 0);
+        var south = new ReplicaIdentity(venue, 1, 0, 1);
+        witnessIn(root.resolve("original"), north).vouchFor(7);
+        witnessIn(root.resolve("neighbour"), south).vouchFor(8);
+        assertThat(witnessIn(root.resolve("original"), north).life()).isEqualTo(7);
+
+        witnessIn(root.resolve("larger"), north).vouchFor(9);
+
+        assertThat(witnessIn(root.resolve("larger"), north).life()).isEqualTo(9);
+        assertThat(witnessIn(root.resolve("neighbour"), south).life()).isEqualTo(8);
+        assertThat(witnessIn(root.resolve("original"), north).life()).isEqualTo(Witness.NO_LIFE);
+        MachineMemory.OF_THIS_MACHINE.forget(root);
+    }
+
+    private static Witness witnessIn(Path folder, ReplicaIdentity owner) {
+        return new Witness(new FakeWorld(1).newLoop("journal", 0), new FileDisk(folder), owner);
     }
 
     @Test

@@ -29,11 +29,16 @@ final class Inbox implements PeerLinks.Listener {
     private final Journal journal;
     private final Loop loop;
     private final Readers readers;
+
+    /** By then a peer that is in reach has answered this start. */
+    private final long peersDueNs;
+
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final StatusDecoder incomingStatus = new StatusDecoder();
     private final EntriesDecoder entries = new EntriesDecoder();
 
-    Inbox(Standing self, Peer[] peers, Loop loop, Readers readers) {
+    Inbox(Standing self, Peer[] peers, Loop loop, Timeouts timeouts, Readers readers) {
+        peersDueNs = loop.nanoTime() + timeouts.patienceNs();
         this.peers = peers;
         this.self = self;
         this.loop = loop;
@@ -50,13 +55,18 @@ final class Inbox implements PeerLinks.Listener {
             requireKnownCodes(incomingStatus.wrapAndApplyHeader(frame, 0, header));
             if (isOfThisIncarnation(incomingStatus)) {
                 peer.remember(frame, body, nowNs);
+                if (self.runs.isExposedBy(peer)) {
+                    readers.stop.accept("it went on from a folder that it had left, as " + peer.site
+                            + " knows; keep this one, and start it on the one that it last ran on");
+                    return;
+                }
                 onStatus(peer, nowNs);
                 readers.ballot.considerProposal(peer, nowNs);
                 readers.backing.work(nowNs); // Batches may be right behind.
             }
         } else if (template == EntriesDecoder.TEMPLATE_ID && Intake.isWellFormed(frame)) {
             if (!readers.intake.take(peer, entries.wrapAndApplyHeader(frame, 0, header), frame)) {
-                readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s");
+                readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s" + Replication.EMPTY_IT);
             }
         } else {
             throw new MalformedDataException("it sent a frame that no replica sends");
@@ -107,7 +117,7 @@ final class Inbox implements PeerLinks.Listener {
             self.life.giveUpClaim();
         }
         boolean claimed = self.life.isClaimed();
-        if (self.life.onStatus(peer, other)) {
+        if (self.life.onStatus(peer, other, nowNs >= peersDueNs)) {
             loop.log("goes on by its witness, which " + peer.site + " confirms");
             self.finishRecovery();
         } else if (claimed && !self.life.isClaimed()) {
@@ -143,7 +153,7 @@ final class Inbox implements PeerLinks.Listener {
             boolean tookPart = journal.state().promisedInOverride() == status.incarnation()
                     || journal.lastEpoch() >= status.incarnation();
             if (!tookPart && journal.end() > 0) {
-                readers.stop.accept("an operator let the shard go on without it");
+                readers.stop.accept("an operator let the shard go on without it" + Replication.EMPTY_IT);
                 return false;
             }
             self.enterIncarnation(status.incarnation());

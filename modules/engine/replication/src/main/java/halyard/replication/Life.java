@@ -40,11 +40,13 @@ final class Life {
 
     /**
      * Returns true if the status upholds the claim. A peer that names no life has only lost its own witness, so the other
-     * may still confirm.
+     * may still confirm. Two that only claim their lives may both be on machines that they had left, so they first give the
+     * third time to object.
      */
-    boolean onStatus(Peer peer, Peer other) {
-        boolean upheld = claimed && isKnownTo(peer);
-        if (!upheld && hasAnswered(peer) && (!isForgottenBy(peer) || isForgottenBy(other))) {
+    boolean onStatus(Peer peer, Peer other, boolean otherIsOverdue) {
+        boolean confirmed = claimed && isKnownTo(peer);
+        boolean upheld = confirmed && (peer.said.lifeClaimedRaw() == 0 || hasAnswered(other) || otherIsOverdue);
+        if (!confirmed && hasAnswered(peer) && (!isForgottenBy(peer) || isForgottenBy(other))) {
             giveUpClaim();
         }
         if (peer.said.lifeClaimedRaw() == 0) {

@@ -26,7 +26,7 @@ public final class Replication {
     /** Less than 'halyard resume' waits, so that a command which has failed can't take effect later. */
     private static final long WAIVER_LIFE_NS = 12_000_000_000L;
 
-    private static final String EMPTY_IT = "; empty this replica's folder and start it again";
+    static final String EMPTY_IT = "; empty this replica's folder and start it again";
 
     private final Loop loop;
     private final Journal journal;
@@ -68,9 +68,8 @@ public final class Replication {
         outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);
-        var readers =
-                new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, this::stopForAnotherJournal);
-        links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, readers));
+        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, this::stop);
+        links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, timeouts, readers));
         startNs = loop.nanoTime();
         lastTurnNs = startNs;
     }
@@ -288,10 +287,6 @@ public final class Replication {
     }
 
     /** This is not stored: the fault may be the peer's, and otherwise each start finds it again before it serves. */
-    private void stopForAnotherJournal(String why) {
-        stop(why + EMPTY_IT);
-    }
-
     private void stop(String why) {
         if (!self.diverged) {
             divergence = "stopped serving: " + why;

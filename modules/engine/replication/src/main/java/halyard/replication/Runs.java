@@ -16,6 +16,9 @@ final class Runs {
     /** Its own number as the disk has it. Peers must not hear one that a crash could take back. */
     private int stored;
 
+    /** It went on by its witness, and takes its number only once both peers have said which they know of. */
+    private boolean awaitsPeers;
+
     Runs(Site site, StateFile state) {
         this.site = site;
         this.state = state;
@@ -23,7 +26,18 @@ final class Runs {
     }
 
     void begin() {
+        awaitsPeers = false;
         state.noteRun(site.ordinal(), latestOf(site) + 1);
+    }
+
+    /** A number that it took now could be the very one that a later folder has had, and would hide that. */
+    void beginOnceBothAreHeard() {
+        awaitsPeers = true;
+    }
+
+    /** Whether it went on by the witness of a folder that, as this peer knows, it had left. */
+    boolean isExposedBy(Peer peer) {
+        return awaitsPeers && peer.said.runHeard() > latestOf(site);
     }
 
     /** Returns true if the status shows that this replica has run on a later folder than the one it is recovering on. */
@@ -33,6 +47,9 @@ final class Runs {
         judge(peer);
         judge(other);
         if (peer.said.runHeard() <= latestOf(site)) {
+            if (awaitsPeers && other.heard) {
+                begin();
+            }
             return false;
         }
         state.noteRun(site.ordinal(), peer.said.runHeard());

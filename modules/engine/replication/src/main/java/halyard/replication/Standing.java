@@ -113,7 +113,9 @@ final class Standing {
     }
 
     void finishRecovery() {
-        if (recovering) {
+        if (recovering && life.isClaimed()) {
+            runs.beginOnceBothAreHeard();
+        } else if (recovering) {
             runs.begin();
         }
         recovering = false;

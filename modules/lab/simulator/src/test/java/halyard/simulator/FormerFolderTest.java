@@ -4,11 +4,15 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.client.Cursors;
 import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Site;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import halyard.shardprotocol.sbe.Phase;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +111,79 @@ final class FormerFolderTest extends Scenario {
 
         runUntil("all three to serve", 3 * SECOND, () -> venue.replicas.stream().allMatch(SimulatedReplica::isServing));
         assertThat(timesLogged("has run on a later one")).isZero();
+    }
+
+    @Test
+    void twoFormerMachinesDoNotConfirmEachOthersWitnessesAheadOfWest() {
+        returnToFormerMachines(() -> {});
+
+        assertNoAckFor(send(north, 1), 3 * SECOND);
+
+        assertThat(timesLogged("goes on by its witness")).isZero();
+        assertThat(timesLogged(HALT)).isPositive();
+        emptyBothAndResume();
+    }
+
+    @Test
+    void ifWestIsAwayThenTheyStopWhenItIsBackAndWestDoesNot() {
+        returnToFormerMachines(west::kill);
+        north.expectAlarm();
+        south.expectAlarm();
+        runUntil("their start", 3 * SECOND, () -> north.isServing() && south.isServing());
+        ack(venue.newClient(Site.NORTH, 9, Cursors.NONE), order());
+
+        west.startIfDown();
+        world.runFor(2 * SECOND);
+
+        assertThat(north.isIn(Phase.DIVERGED) && south.isIn(Phase.DIVERGED)).isTrue();
+        emptyBothAndResume();
+    }
+
+    private void returnToFormerMachines(Runnable meanwhile) {
+        List<SimulatedReplica> moving = List.of(north, south);
+        venue.replicas.forEach(SimulatedReplica::kill);
+        List<FakeDisk> former =
+                moving.stream().map(FormerFolderTest::moveToAnotherMachine).toList();
+        healAndSettle();
+        trade(north, 10);
+        world.runFor(2 * SECOND);
+
+        venue.acceptLoss(); // The ledger would stop the story here.
+        venue.gateways.forEach(gateway -> gateway.loop().kill());
+        venue.clients.stream().filter(client -> client != clientAt(north)).forEach(SimulatedClient::leave);
+        for (int i = 0; i < moving.size(); i++) {
+            FakeDisk left = former.get(i);
+            moving.get(i).tamper(disk -> disk.restore(left));
+            moving.get(i).disk.takeMemoryOf(left);
+        }
+        meanwhile.run();
+        moving.forEach(SimulatedReplica::startIfDown);
+        venue.gateways.forEach(SimulatedGateway::startIfDown);
+    }
+
+    /** Returns what it leaves behind, witness and all. */
+    private static FakeDisk moveToAnotherMachine(SimulatedReplica replica) {
+        FakeDisk left = replica.disk.copy();
+        left.takeMemoryOf(replica.disk);
+        replica.tamper(disk -> {
+            disk.restoreFiles(left);
+            disk.folder("journal").open("moved").close();
+        });
+        return left;
+    }
+
+    /** West alone still has all that was acked on the new machines. */
+    private void emptyBothAndResume() {
+        venue.clients.forEach(SimulatedClient::leave);
+        long position = west.replica().position();
+        south.kill();
+        restartWith(north, FakeDisk::wipe);
+        world.runFor(2 * SECOND);
+        assertThat(Operator.resume(venue, north, Site.SOUTH)).isEmpty();
+        assertThat(Operator.resume(venue, west, Site.SOUTH)).isEmpty();
+        runUntil("the resume", 3 * SECOND, north::isServing);
+        assertThat(north.replica().position()).isGreaterThan(position);
+        restartWith(south, FakeDisk::wipe);
     }
 
     private void assertHaltWhenNorthReturnsOn(FakeDisk former) {
