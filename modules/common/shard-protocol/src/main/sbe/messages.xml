@@ -155,6 +155,7 @@
     <field name="handedOver" id="22" type="Bool" sinceVersion="2" description="It led this epoch and has named a successor, which is only moments away."/>
     <field name="silenceNs" id="23" type="int64" sinceVersion="2" description="How long it has heard nothing on this link."/>
     <field name="clockNs" id="24" type="int64" sinceVersion="3" description="The replica's own clock, for the next Ping."/>
+    <field name="lacksIndex" id="25" type="Bool" sinceVersion="3" description="It is loading or rebuilding its ID index, so its lookups may wait."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

@@ -207,6 +207,7 @@ final class RestingOrders {
     /** Forgets a withdrawn order. */
     void discard(long book, int order, long at) {
         owners.remove(Order.session(at));
+        views.beforeChange(order); // A replace's trades may have brought a tour of its session to it since.
         sessions.remove(order, at);
         trails.free(at);
         index.remove(order, at);

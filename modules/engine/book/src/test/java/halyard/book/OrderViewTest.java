@@ -64,6 +64,11 @@ class OrderViewTest {
     }
 
     @Test
+    void aTourOfASessionPassesAnOrderThatItsReplaceEnds() {
+        soDoViewsOfAFewSessionsAmongMany(3_110_758_632L);
+    }
+
+    @Test
     void aClosedViewDeliversNothingMore() {
         var market = new TestMarket();
         market.sell(1, "a", 10, 1);

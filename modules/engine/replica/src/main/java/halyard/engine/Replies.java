@@ -172,6 +172,7 @@ final class Replies {
                 .handedOver(replication.hasHandedOver() ? Bool.YES : Bool.NO)
                 .silenceNs(nowNs - heardNs)
                 .clockNs(nowNs)
+                .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)
                 .note(note);
         link.commit(status.limit());
     }

@@ -32,6 +32,20 @@ class LookupsTest {
         assertThat(admitted(loud, 2 * PLACES)).isEqualTo(share);
     }
 
+    @Test
+    void aReplicaThatIsRebuildingItsIndexIsNotAsked() {
+        venue.shard.lead(Site.SOUTH);
+        ScriptedReplica local = venue.shard.in(Site.NORTH);
+        local.lacksIndex = true;
+        venue.run(200);
+
+        admitted(open(TestVenue.KEY), 1);
+        venue.run(20);
+
+        assertThat(local.attempts).isEmpty();
+        assertThat(venue.shard.in(Site.SOUTH).attempts).hasSize(1);
+    }
+
     /** No time passes, so only refusals are heard. */
     private static int admitted(Session session, int lookups) {
         int[] left = {lookups};

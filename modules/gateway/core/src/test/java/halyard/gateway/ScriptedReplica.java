@@ -89,6 +89,8 @@ final class ScriptedReplica implements Duty {
 
     /** No peer confirms its fresh positions. */
     boolean isAlone;
+    /** What its status says. */
+    boolean lacksIndex;
 
     int pagesRead;
     int pings;
@@ -256,6 +258,7 @@ final class ScriptedReplica implements Duty {
                     .handedOver(handedOver ? Bool.YES : Bool.NO)
                     .silenceNs(0)
                     .clockNs(loop.nanoTime())
+                    .lacksIndex(lacksIndex ? Bool.YES : Bool.NO)
                     .note("")
                     .limit());
         }

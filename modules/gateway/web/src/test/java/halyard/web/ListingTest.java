@@ -16,6 +16,26 @@ class ListingTest extends VenueTest {
     }
 
     @Test
+    void aReplaceThatItRejectedForWantOfItsSymbolStillNamesItsOrder() {
+        north.place(101, "I3", "a", "buy", "5", "1");
+        String name = "{'account':101,'instrument':'i3',";
+        venue.freeze(Site.values());
+        var fresh = new Caller(venue.newServer(Site.WEST), "key-1");
+        try {
+            String replace = name + "'client_id':'b','ref_id':'a','quantity':5,'price':2}";
+            assertThat(fresh.post("/v1/orders/replace", replace).status()).isEqualTo(503);
+        } finally {
+            venue.thaw();
+            venue.awaitPrimaries();
+        }
+
+        String cancel = name + "'client_id':'c','ref_id':'b'}";
+        TestVenue.await(() -> fresh.post("/v1/orders/cancel", cancel).status() == 200);
+
+        assertHas(fresh.post("/v1/orders/cancel", cancel).ok(), "{'outcome':'cancelled'}");
+    }
+
+    @Test
     void aGatewayThatIsOutOfTouchDoesNotSayThatNothingIsListed() {
         north.get("/v1/instruments").ok();
         venue.freeze(Site.values());

@@ -40,6 +40,11 @@ final class FirstIdQuery extends Query {
     }
 
     @Override
+    boolean needsIndex() {
+        return true;
+    }
+
+    @Override
     int firm() {
         return SessionKey.firm(probe.session);
     }

@@ -35,7 +35,7 @@ final class Lookups {
 
     /** Any replica may answer a hit, and the nearest is quickest. Only the primary's miss counts. */
     void find(Action action, Lookup listener) {
-        ask(attemptAt(action, Attempt.LOOKUP), listener, replicas.source());
+        ask(attemptAt(action, Attempt.LOOKUP), listener, replicas.index());
     }
 
     /** The first sending sequences it, and the second is answered as a repeat once that is final. */

@@ -158,7 +158,7 @@ final class Queries {
 
     /** Returns false if the query is still queued. */
     private boolean tryToAsk(Query query) {
-        ReplicaLink source = replicas.source();
+        ReplicaLink source = query.needsIndex() ? replicas.index() : replicas.source();
         if (source == null && !query.isPatient()) {
             query.onFailed(RejectCause.UNREACHABLE);
             return true;

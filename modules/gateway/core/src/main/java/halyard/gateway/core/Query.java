@@ -52,6 +52,10 @@ abstract class Query {
         return true;
     }
 
+    boolean needsIndex() {
+        return false;
+    }
+
     /** Whether it holds a view open on the replica. */
     boolean isView() {
         return false;

@@ -53,6 +53,8 @@ final class ReplicaLink implements LinkHandler {
     long filterVersion;
     /** It has turned an attempt away since it last said that it leads. */
     boolean refusing;
+    /** Its lookups may wait. */
+    boolean lacksIndex;
     /** It led its epoch, and has named a successor. */
     boolean hasHandedOver;
     /** Counts the links that have ended. What was asked on one is never answered on the next. */
@@ -276,6 +278,7 @@ final class ReplicaLink implements LinkHandler {
         if (isFirst) {
             ping(); // Ahead of any attempt, whose deadline it makes true.
         }
+        lacksIndex = status.lacksIndex() == Bool.YES;
         refusing = false;
         hasHandedOver = status.handedOver() == Bool.YES && site == Site.owning(epoch);
         lastTrouble = isAbsence(lastTrouble) ? "" : lastTrouble;

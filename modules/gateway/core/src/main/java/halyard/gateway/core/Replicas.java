@@ -51,6 +51,12 @@ final class Replicas {
         return source;
     }
 
+    /** Where IDs are looked up first. */
+    @Nullable
+    ReplicaLink index() {
+        return source != null && source.lacksIndex && primary != null ? primary : source;
+    }
+
     /** Whether this gateway can't read events as fast as they are made. Loud sessions must then not add to them. */
     boolean isStreamBehind() {
         return streamIsBehind;

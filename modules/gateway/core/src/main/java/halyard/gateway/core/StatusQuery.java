@@ -55,6 +55,11 @@ final class StatusQuery extends Query implements Freshness {
     }
 
     @Override
+    boolean needsIndex() {
+        return true;
+    }
+
+    @Override
     int firm() {
         return session.firmId();
     }

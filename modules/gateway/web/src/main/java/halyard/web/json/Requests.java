@@ -65,9 +65,18 @@ public final class Requests {
     }
 
     public static OrderName orderName(Fields fields, GatewayCore core) {
-        int account = (int) fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE);
+        int account = readAccount(fields);
         Instrument instrument = instrument(fields.text(Field.INSTRUMENT), core);
         return new OrderName(account, instrument, readId(fields, Field.CLIENT_ID, new ClientId()));
+    }
+
+    /** The same, whatever symbol it gives. */
+    public static OrderName orderName(Fields fields, Instrument instrument) {
+        return new OrderName(readAccount(fields), instrument, readId(fields, Field.CLIENT_ID, new ClientId()));
+    }
+
+    private static int readAccount(Fields fields) {
+        return (int) fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE);
     }
 
     public static Scope scope(Fields fields, GatewayCore core) {
