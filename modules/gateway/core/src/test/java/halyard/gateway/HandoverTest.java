@@ -52,6 +52,23 @@ class HandoverTest {
     }
 
     @Test
+    void oneThatALaterOrderHasPassedIsRejected() {
+        north.swallowing = true;
+        client.submit(sell("passed", 1, 100));
+        venue.run(5);
+        north.swallowing = false;
+        client.submit(sell("later", 1, 100));
+        venue.run(5);
+
+        north.handOver();
+        venue.run(5);
+        venue.shard.lead(SOUTH);
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("later RESTED #1", "reject 1 EPOCH_ENDED");
+    }
+
+    @Test
     void theyAreRejectedSoonIfNoSuccessorComes() {
         north.handOver();
         venue.run(5);

@@ -128,6 +128,9 @@ final class Acks {
                 continue;
             }
             awaited = true;
+            if (event.action.kind != ActionKind.CANCEL) {
+                attempt.owner().onPassing(shard, attempt.turn);
+            }
             if (!attempt.owner().isOpen()) {
                 dispatch.forget(attempt);
             } else if (reportIsAnswer) {

@@ -98,7 +98,7 @@ final class Router {
 
     /** A mass cancel may pass nothing of its own session's. What waits is rejected if it adds risk, and else sent. */
     void clearWayFor(Session session, long turn) {
-        session.massCancelTurns[shard] = Math.max(session.massCancelTurns[shard], turn);
+        session.onPassing(shard, turn);
         for (Attempt attempt = backlog.firstOf(session);
                 attempt != null && replicas.primary() != null;
                 attempt = backlog.firstOf(session)) {
@@ -330,11 +330,9 @@ final class Router {
         }
     }
 
-    /** Cancels are held anyway. An order must not outlive a mass cancel that its session sent behind it. */
+    /** Cancels are held anyway. */
     private boolean parks(Attempt attempt) {
-        boolean parks = handover.keeps(attempt)
-                && attempt.action.kind != ActionKind.CANCEL
-                && attempt.turn > attempt.owner().massCancelTurns[shard];
+        boolean parks = handover.keeps(attempt) && attempt.action.kind != ActionKind.CANCEL && !isPassed(attempt);
         if (parks) {
             table.renumber(attempt);
             attempt.epoch = Attempt.PARKED;
@@ -342,10 +340,15 @@ final class Router {
         return parks;
     }
 
+    /** The old primary may have turned it away and gone on, without its reject having come. */
+    private boolean isPassed(Attempt attempt) {
+        return attempt.turn <= attempt.owner().passingTurns[shard];
+    }
+
     private void endHandover(boolean completed) {
         for (Attempt attempt = handover.isUnderWay() ? table.oldest() : null, next; attempt != null; attempt = next) {
             next = attempt.newer;
-            if (attempt.epoch == Attempt.PARKED && completed) {
+            if (attempt.epoch == Attempt.PARKED && completed && !isPassed(attempt)) {
                 dispatch.enqueue(attempt, false);
             } else if (attempt.epoch == Attempt.PARKED) {
                 rejects.turnAway(attempt, replicas.primary() == null ? rejects.ownCause() : RejectCause.EPOCH_ENDED);

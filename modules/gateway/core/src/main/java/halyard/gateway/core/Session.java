@@ -31,8 +31,8 @@ public final class Session {
     final AttemptTable.@Nullable Share[] shares;
 
     final Rivals.@Nullable News[] rivals;
-    /** The turn of the latest mass cancel that was sent. */
-    final long[] massCancelTurns;
+    /** The turn of the latest mass cancel that was sent, or action that was sequenced. Nothing earlier may follow it. */
+    final long[] passingTurns;
 
     final Input input;
     final Outflow outflow;
@@ -68,7 +68,7 @@ public final class Session {
         queries = new SessionQueries(core, this, permissions);
         pendingAttempts = new int[core.shards.length];
         rivals = new Rivals.News[core.shards.length];
-        massCancelTurns = new long[core.shards.length];
+        passingTurns = new long[core.shards.length];
         input = new Input(core.context.clock(), core.context.loop().nanoTime());
         lines = new Backlog.Lines[core.shards.length];
         shares = new AttemptTable.Share[core.shards.length];
@@ -339,6 +339,10 @@ public final class Session {
     void forsake() {
         open = false;
         subscription = null;
+    }
+
+    void onPassing(int shard, long turn) {
+        passingTurns[shard] = Math.max(passingTurns[shard], turn);
     }
 
     int firmId() {
