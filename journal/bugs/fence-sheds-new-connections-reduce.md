@@ -10,4 +10,4 @@
 We weighed two fixes. Letting a young connection go on after 100 ms would sequence an abandoned one's action late whenever its close is lost.
 Waiting for later input, as proof that it is in use, keeps the order, but turns an idle client's prompt reject into one after 400 ms. A retryable reject does the least harm.
 
-**Test.** `ReconnectOrderTest.theNewConnectionIsNotShedForTheOldOnesFence`, which is expected to fail.
+**Test.** `ReconnectOrderTest.theNewConnectionIsNotShedForTheOldOnesFence`, which is expected to fail. The audit's check of cancels first may fail on it: on a starved machine, one reduce sent right behind a logon was shed.
