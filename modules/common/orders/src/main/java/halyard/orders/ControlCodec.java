@@ -21,6 +21,7 @@ final class ControlCodec {
     private static final int LIMITS = FIRST_TAG + 13;
     private static final int DAY_END = FIRST_TAG + 15;
     private static final int SIGNATURE = FIRST_TAG + 16;
+    private static final int ACCESS = FIRST_TAG + 17;
     private static final TradingState[] STATES = TradingState.values();
 
     private ControlCodec() {}
@@ -55,6 +56,9 @@ final class ControlCodec {
             return switch (tag) {
                 case LISTING -> new Setting.Listing(in.readVarInt(), readText(in), readText(in), readText(in));
                 case ACCOUNTS -> new Setting.Accounts(in.readVarInt(), readText(in), in.readVarInt(), in.readVarInt());
+                case ACCESS ->
+                    new Setting.Access(
+                            in.readVarInt(), readText(in), in.readVarInt(), in.readVarInt(), in.readVarInt());
                 case SEEDED -> new Setting.Seeded(in.readVarInt());
                 case TRADING -> new Setting.Trading(in.readVarInt(), ByteReader.constant(STATES, in.readVarInt()));
                 case LIMITS, ENTRY_LIMITS ->
@@ -101,6 +105,12 @@ final class ControlCodec {
             writeText(accounts.name(), out);
             out.writeVarLong(accounts.first());
             out.writeVarLong(accounts.last());
+        } else if (setting instanceof Setting.Access access) {
+            write(out, ACCESS, access.firm());
+            writeText(access.gateway(), out);
+            out.writeVarLong(access.change());
+            out.writeVarLong(access.first());
+            out.writeVarLong(access.last());
         } else if (setting instanceof Setting.Seeded seeded) {
             write(out, SEEDED, seeded.firstInstrument());
         } else if (setting instanceof Setting.Trading trading) {

@@ -26,6 +26,8 @@ public final class Definitions {
     /** By first account. One firm's ranges may overlap, but none that is here lies within another. */
     private final TreeMap<Integer, Setting.Accounts> outermost = new TreeMap<>();
 
+    private final AccessHistory access = new AccessHistory();
+
     private Setting.@Nullable Seeded seeded;
 
     /** Whether it is new, and agrees with all before it. */
@@ -35,6 +37,9 @@ public final class Definitions {
         }
         if (definition instanceof Setting.Accounts range) {
             return !covers(range) && rivalOf(range) == null;
+        }
+        if (definition instanceof Setting.Access change) {
+            return access.admits(change);
         }
         return firstInstrument() == 0 && !definition.equals(seeded);
     }
@@ -58,6 +63,9 @@ public final class Definitions {
                     .values()
                     .removeIf(each -> each.last() <= range.last());
             outermost.put(range.first(), range);
+            access.add(range);
+        } else if (definition instanceof Setting.Access change) {
+            access.add(change);
         } else {
             seeded = (Setting.Seeded) definition;
         }
@@ -97,10 +105,9 @@ public final class Definitions {
                 : 0;
     }
 
-    /** Whether a venue file has given the firm just these accounts, and they were news then. */
-    public boolean hasGiven(int firm, int first, int last) {
-        return accountsByFirm.getOrDefault(firm, List.of()).stream()
-                .anyMatch(each -> each.first() == first && each.last() == last);
+    /** For reading only. */
+    public AccessHistory access() {
+        return access;
     }
 
     /** Whether the whole range is already that firm's. */

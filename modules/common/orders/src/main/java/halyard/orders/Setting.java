@@ -21,7 +21,7 @@ public sealed interface Setting extends Control {
 
     /** Whether it is about a firm, and so is given to every shard. */
     default boolean isOfFirm() {
-        return this instanceof Block || this instanceof Rate || this instanceof Accounts;
+        return this instanceof Block || this instanceof Rate || this instanceof Accounts || this instanceof Access;
     }
 
     /** Whether the gateways enforce it, and not the matcher. */
@@ -63,7 +63,28 @@ public sealed interface Setting extends Control {
         public Accounts {
             requireFirm(firm);
             require(NAME.matcher(name).matches(), "a firm's name is 1 to 64 printable ASCII characters");
-            require(first >= 1 && first <= last, "a range of accounts must start at 1 or above, and not be empty");
+            requireAccounts(first, last);
+        }
+
+        @Override
+        public int subject() {
+            return firm;
+        }
+    }
+
+    /**
+     * A gateway's venue file has come to give a firm another range of accounts: see {@link AccessHistory}.
+     *
+     * @param change counts that gateway's changes for the firm from 1, so that a late copy has no effect
+     */
+    record Access(int firm, String gateway, int change, int first, int last) implements Definition {
+        private static final Pattern NAME = Pattern.compile("[!-~]{1,64}");
+
+        public Access {
+            requireFirm(firm);
+            require(NAME.matcher(gateway).matches(), "a gateway's name is 1 to 64 printable ASCII characters");
+            require(change >= 1, "changes are counted from 1");
+            requireAccounts(first, last);
         }
 
         @Override
@@ -269,6 +290,10 @@ public sealed interface Setting extends Control {
 
     private static void requireInstrument(int instrument) {
         require(instrument >= 1 && instrument <= Action.MAX_INSTRUMENT, "an instrument's ID is 1 to 1,000,000");
+    }
+
+    private static void requireAccounts(int first, int last) {
+        require(first >= 1 && first <= last, "a range of accounts must start at 1 or above, and not be empty");
     }
 
     private static void requireFirm(int firm) {

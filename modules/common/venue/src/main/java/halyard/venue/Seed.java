@@ -31,6 +31,13 @@ public record Seed(Venue venue) {
                 .toList();
     }
 
+    /** For each firm whose accounts differ from those that the shard last heard of from the gateway. */
+    public List<Setting.Access> changesMissingFrom(Definitions journal, String gateway) {
+        return venue.firms().stream()
+                .flatMap(firm -> Stream.ofNullable(journal.access().changeTo(firm.toAccounts(), gateway)))
+                .toList();
+    }
+
     /** The instruments that a shard lacks, and then its {@link Setting.Seeded} if that is due. */
     public List<Setting.Definition> listingsMissingFrom(Definitions journal, int shard) {
         var missing = new ArrayList<Setting.Definition>();

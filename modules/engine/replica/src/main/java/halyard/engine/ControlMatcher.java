@@ -46,7 +46,8 @@ final class ControlMatcher {
     private static void start(Control control, MatchedState state) {
         Rules rules = state.books.rules();
         if (control instanceof Control.StartMassCancel start) {
-            sweep(state, CancelCause.MASS_CANCEL, start.session(), scopeOf(start, rules));
+            MassCancel request = rules.definitions().access().widen(SessionKey.firm(start.session()), start.request());
+            sweep(state, CancelCause.MASS_CANCEL, start.session(), request);
         } else if (control instanceof Control.Disconnect gone) {
             int number = SessionKey.number(gone.session());
             if (number != 0 && rules.apply(new Setting.Guard(gone.session(), 0))) {
@@ -62,15 +63,6 @@ final class ControlMatcher {
                 sweep(state, CancelCause.BLOCK, SessionKey.of(block.firm(), 0), MassCancel.ofFirm(0, VENUE));
             }
         }
-    }
-
-    /** A range that the journal has since widened is an outdated venue file's, and must not spare the new accounts. */
-    private static MassCancel scopeOf(Control.StartMassCancel start, Rules rules) {
-        MassCancel request = start.request();
-        int firm = SessionKey.firm(start.session());
-        return rules.definitions().hasGiven(firm, request.firstAccount(), request.lastAccount())
-                ? request.within(1, Integer.MAX_VALUE)
-                : request;
     }
 
     private static void sweep(MatchedState state, CancelCause cause, int session, MassCancel request) {

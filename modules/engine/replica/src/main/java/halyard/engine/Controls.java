@@ -9,6 +9,7 @@ import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
@@ -97,9 +98,17 @@ final class Controls {
         if (!offered.stream().allMatch(Setting.Definition.class::isInstance)) {
             throw new MalformedDataException("a seed holds only definitions");
         }
-        if (!isCheckingSeed && !hasSeed()) {
+        List<Setting> seed = new ArrayList<>();
+        for (Setting setting : offered) {
+            if (!(setting instanceof Setting.Access)) {
+                seed.add(setting);
+            } else if (isOpen() && sequencer.hasRoom(true)) {
+                sequencer.append(setting); // At once, so that the gateway's next mass cancel finds it.
+            }
+        }
+        if (!seed.isEmpty() && !isCheckingSeed && !hasSeed()) {
             isCheckingSeed = true;
-            matcher.ask(stage -> stage.seedCheck().newsIn(offered), this::onSeedChecked);
+            matcher.ask(stage -> stage.seedCheck().newsIn(seed), this::onSeedChecked);
         }
     }
 

@@ -126,10 +126,11 @@ class ShardReplicaTest {
         assertThat(disks.get(0).paths()).isEqualTo(paths);
     }
 
-    /** The first is the range of a file from before the firm got more accounts, and the second of one that took some. */
+    /** The asking gateway's file ends at the first number, and the file that changed last at the second. */
     @ParameterizedTest
-    @CsvSource({"10, 2", "8, 1"})
-    void aMassCancelSparesLostAccountsButNotThoseThatItsGatewayHasYetToLearnOf(int lastAccount, int cancelled) {
+    @CsvSource({"10, 20, 2", "8, 8, 1", "10, 10, 1", "8, 20, 2", "20, 8, 2"})
+    void aMassCancelSparesLostAccountsButNotThoseThatItsGatewayHasYetToLearnOf(
+            int lastAccount, int lastAtPresent, int cancelled) {
         var shard = new TestShard(world, disks, ReplicaSettings.tiny());
         ShardLink link = shard.connect(shard.primary());
         link.define(List.of(new Setting.Accounts(1, "acme", 1, 10), new Setting.Accounts(1, "acme", 1, 20)));
@@ -137,6 +138,8 @@ class ShardReplicaTest {
         List<Action> orders = List.of(order(5, "a", Side.BUY, 1, 1), order(15, "b", Side.BUY, 1, 1));
         orders.forEach(each -> each.session = session);
         shard.trade(orders);
+        link.define(
+                List.of(new Setting.Access(1, "north", 1, 1, 20), new Setting.Access(1, "north", 2, 1, lastAtPresent)));
 
         MassCancel ofFirm = MassCancel.ofFirm(0, ClientId.of("m")).within(1, lastAccount);
 

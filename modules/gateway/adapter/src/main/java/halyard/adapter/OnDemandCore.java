@@ -101,7 +101,8 @@ public final class OnDemandCore implements Duty {
     GatewayCore demand() {
         usedNs = loop.nanoTime();
         if (core == null) {
-            core = new GatewayCore(host.venue().forDialling(), host.site(), trunks, GatewaySettings.DEFAULT, meters);
+            core = new GatewayCore(
+                    host.venue().forDialling(), host.name(), host.site(), trunks, GatewaySettings.DEFAULT, meters);
             hurried.open = false;
             patient.open = false;
         }

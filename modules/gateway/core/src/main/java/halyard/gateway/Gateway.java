@@ -28,7 +28,7 @@ public final class Gateway implements Duty {
     public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings, Meters meters, FeedDesk feeds) {
         this.meters = meters;
         shardCount = venue.shardCount();
-        core = new GatewayCore(venue, node.site(), loop, settings, meters);
+        core = new GatewayCore(venue, node.name(), node.site(), loop, settings, meters);
         binary = new BinaryServer(venue, node.site(), loop, settings, core, feeds);
         binary.listen(node.address());
     }

@@ -5,7 +5,6 @@ import static halyard.web.Caller.order;
 import static halyard.web.RawSocket.get;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.Firm;
@@ -76,7 +75,6 @@ class KeysTest extends VenueTest {
     }
 
     @Test
-    @KnownBug("stale-file-narrows-mass-cancel")
     void norOnAccountsThatItWasGivenAndThatWereTakenBack() throws IOException {
         Caller third = venue.caller(Site.NORTH, 3);
         edit("last_account = 399", "last_account = 450");

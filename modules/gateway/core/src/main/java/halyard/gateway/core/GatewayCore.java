@@ -47,10 +47,11 @@ public final class GatewayCore implements Duty {
     private long totalBacklog;
 
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
-        this(venue, site, loop, settings, new Meters());
+        this(venue, site.toString(), site, loop, settings, new Meters());
     }
 
-    public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings, Meters meters) {
+    /** The cores of one node share its name, as they do its venue file. */
+    public GatewayCore(Venue venue, String node, Site site, Loop loop, GatewaySettings settings, Meters meters) {
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
         instruments = new Instruments(this::announce);
         context = new Context(
@@ -68,7 +69,7 @@ public final class GatewayCore implements Duty {
         logins = new Logins(venue);
         shards = new Shard[venue.shardCount()];
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update));
-        seeding = new Seeding(context, shards);
+        seeding = new Seeding(context, node, shards);
     }
 
     /** The firm that a key logs on as, if any. */

@@ -28,9 +28,13 @@ final class Seeding {
         boolean awaitsListings;
         List<Setting.Definition> missingAccounts = List.of();
         List<Setting.Definition> missingListings = List.of();
+        List<Setting.Access> missingChanges = List.of();
+        /** Each file is told once, or two processes under one name would contradict each other for ever. */
+        boolean hasToldChanges;
     }
 
     private final Context context;
+    private final String gateway;
     private final Shard[] shards;
     private final Standing[] standings;
     private Seed seed;
@@ -41,7 +45,8 @@ final class Seeding {
     private boolean hasChanged;
     private @Nullable InvalidVenueException refusal;
 
-    Seeding(Context context, Shard[] shards) {
+    Seeding(Context context, String gateway, Shard[] shards) {
+        this.gateway = gateway;
         this.context = context;
         this.shards = shards;
         seed = new Seed(context.venue());
@@ -55,7 +60,11 @@ final class Seeding {
             seed = new Seed(venue);
             hasChanged = true;
             contradicts = false;
-            Arrays.stream(standings).forEach(standing -> standing.compared = null);
+            offerNs = 0;
+            for (Standing standing : standings) {
+                standing.compared = null;
+                standing.hasToldChanges = false;
+            }
         }
     }
 
@@ -95,7 +104,9 @@ final class Seeding {
                             || standing.comparedCount != rules.definitions.all().size())) {
                 compare(shard, standing, rules.definitions);
             }
-            lacking |= !standing.missingAccounts.isEmpty() || !standing.missingListings.isEmpty();
+            lacking |= !standing.missingAccounts.isEmpty()
+                    || !standing.missingListings.isEmpty()
+                    || !standing.missingChanges.isEmpty();
         }
         if (lacking && !contradicts && context.clock().nowNs() >= offerNs) {
             Arrays.stream(shards).forEach(this::offer);
@@ -109,6 +120,10 @@ final class Seeding {
         standing.comparedCount = journal.all().size();
         standing.missingAccounts = seed.accountsMissingFrom(journal);
         standing.missingListings = seed.listingsMissingFrom(journal, shard);
+        if (!standing.hasToldChanges) {
+            standing.missingChanges = seed.changesMissingFrom(journal, gateway);
+            standing.hasToldChanges = standing.missingChanges.isEmpty() && standing.missingAccounts.isEmpty();
+        }
         standing.awaitsListings = standing.missingListings.stream()
                 .anyMatch(each -> !(each instanceof Setting.Listing listing)
                         || !shards[shard].rules.mayHaveRetired(listing.instrument()));
@@ -136,8 +151,11 @@ final class Seeding {
         boolean mayList = Arrays.stream(shards).allMatch(each -> each.rules.isKnown())
                 || (!shard.rules.definitions.isSeeded() && hasWaited());
         Standing standing = standings[shard.index];
-        List<Setting.Definition> missing = Stream.concat(
-                        standing.missingAccounts.stream(), mayList ? standing.missingListings.stream() : Stream.empty())
+        List<Setting.Definition> missing = Stream.of(
+                        standing.missingChanges,
+                        standing.missingAccounts,
+                        mayList ? standing.missingListings : List.<Setting.Definition>of())
+                .<Setting.Definition>flatMap(List::stream)
                 .limit(DEFINITIONS_AN_OFFER)
                 .toList();
         if (!missing.isEmpty() && (mayList || shard.rules.definitions.isSeeded())) {

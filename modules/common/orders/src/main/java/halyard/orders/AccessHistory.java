@@ -1,0 +1,82 @@
+package halyard.orders;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ranges of accounts that each firm has had, in order, and how far each gateway's venue file has come through them.
+ * Files carry no version, so only a change tells which is newer: a gateway that changes to a range that lies ahead of it
+ * is catching up, and any other change is news.
+ */
+public final class AccessHistory {
+    private record Range(int first, int last) {}
+
+    private record Reader(int firm, String gateway) {}
+
+    /** @param index of the gateway's range among the firm's */
+    private record Place(int index, int changes) {
+        static final Place START = new Place(0, 0);
+    }
+
+    private final Int2ObjectHashMap<List<Range>> rangesByFirm = new Int2ObjectHashMap<>();
+    private final Map<Reader, Place> places = new HashMap<>();
+
+    /** What the gateway must journal if its file has these accounts. Null if that is known, or the firm isn't. */
+    public Setting.@Nullable Access changeTo(Setting.Accounts inFile, String gateway) {
+        int number = placeOf(inFile.firm(), gateway).changes + 1;
+        var change = new Setting.Access(inFile.firm(), gateway, number, inFile.first(), inFile.last());
+        return admits(change) ? change : null;
+    }
+
+    /**
+     * Adds the firm's present accounts to those of the gateway that the request came through. Those stay even if its
+     * file looks outdated, since the firm can still trade on them there.
+     */
+    public MassCancel widen(int firm, MassCancel request) {
+        List<Range> ranges = rangesByFirm.get(firm);
+        if (ranges == null) {
+            return request;
+        }
+        Range present = ranges.get(ranges.size() - 1);
+        return request.within(
+                Math.min(present.first, request.firstAccount()), Math.max(present.last, request.lastAccount()));
+    }
+
+    boolean admits(Setting.Access change) {
+        List<Range> ranges = rangesByFirm.get(change.firm());
+        Place place = placeOf(change.firm(), change.gateway());
+        return ranges != null
+                && change.change() == place.changes + 1
+                && !ranges.get(place.index).equals(new Range(change.first(), change.last()));
+    }
+
+    /** New accounts are always news, but a gateway's change may have told of them first. */
+    void add(Setting.Accounts given) {
+        List<Range> ranges = rangesByFirm.computeIfAbsent(given.firm(), firm -> new ArrayList<>());
+        var range = new Range(given.first(), given.last());
+        if (!ranges.contains(range)) {
+            ranges.add(range);
+        }
+    }
+
+    void add(Setting.Access change) {
+        List<Range> ranges = rangesByFirm.get(change.firm());
+        var range = new Range(change.first(), change.last());
+        int from = placeOf(change.firm(), change.gateway()).index;
+        int ahead = ranges.subList(from, ranges.size()).indexOf(range);
+        if (ahead < 0) {
+            ranges.add(range);
+        }
+        int latest = ranges.size() - 1;
+        int index = ranges.get(latest).equals(range) ? latest : from + ahead;
+        places.put(new Reader(change.firm(), change.gateway()), new Place(index, change.change()));
+    }
+
+    private Place placeOf(int firm, String gateway) {
+        return places.getOrDefault(new Reader(firm, gateway), Place.START);
+    }
+}

@@ -1,0 +1,82 @@
+package halyard.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AccessHistoryTest {
+    private final Definitions journal = new Definitions();
+
+    @BeforeEach
+    void seed() {
+        journal.add(upTo(20));
+    }
+
+    @Test
+    void anUnchangedFileJournalsNothing() {
+        assertThat(journal.access().changeTo(upTo(20), "north")).isNull();
+    }
+
+    @Test
+    void aGatewayThatRestartsOnAnOutdatedFileChangesNothing() {
+        read("north", 10);
+        read("south", 10);
+        read("north", 30);
+
+        assertThat(journal.access().changeTo(upTo(10), "south")).isNull();
+        assertThat(lastTaken(10)).isEqualTo(30);
+    }
+
+    @Test
+    void aFileThatArrivesLateIsNoNews() {
+        read("north", 10);
+        read("north", 20);
+        read("south", 10);
+
+        assertThat(lastTaken(10)).isEqualTo(20);
+    }
+
+    @Test
+    void accountsMayGoBackAndForth() {
+        for (int last : new int[] {30, 20, 30, 10, 20, 10}) {
+            read("north", last);
+            assertThat(lastTaken(1)).isEqualTo(last);
+            read("south", last);
+            assertThat(lastTaken(1)).isEqualTo(last);
+        }
+    }
+
+    @Test
+    void aLateCopyOfAChangeHasNoEffect() {
+        Setting.Access first = read("north", 10);
+        read("north", 20);
+
+        assertThat(journal.add(first)).isFalse();
+        assertThat(lastTaken(10)).isEqualTo(20);
+    }
+
+    @Test
+    void accountsOnWhichTheAskingGatewayStillTradesAreTaken() {
+        read("north", 10);
+
+        assertThat(lastTaken(20)).isEqualTo(20);
+    }
+
+    private Setting.Access read(String gateway, int last) {
+        Setting.Access change = Objects.requireNonNull(journal.access().changeTo(upTo(last), gateway));
+        journal.add(change);
+        journal.add(upTo(last));
+        return change;
+    }
+
+    private int lastTaken(int lastInAskersFile) {
+        MassCancel request = MassCancel.ofFirm(0, ClientId.of("m")).within(1, lastInAskersFile);
+        return journal.access().widen(1, request).lastAccount();
+    }
+
+    private static Setting.Accounts upTo(int last) {
+        return new Setting.Accounts(1, "acme", 1, last);
+    }
+}
