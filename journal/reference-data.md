@@ -21,6 +21,7 @@ gains one test of a session's flag in the gateway, and nothing in the engine.
 
 - **Definitions are never changed.** So any replica's are true, however far it lags, and a gateway is sent only the new ones.
 - **Leaving out is no contradiction.** Otherwise a node with yesterday's file could not start, and nor could any after `instrument list`.
+- **A firm's present accounts are those of the latest change** that a gateway has read, [which it journals](bugs/stale-file-narrows-mass-cancel.md).
 - **The first seed needs two files,** a gateway's and the primary's, because it fixes the meaning of all older entries.
 - **Only a start fails.** A file that loses a race with `instrument list` would otherwise stop every gateway at once.
 - **A gateway never announces its file's symbols.** A client keeps a listing across gateways, so one wrong ID would outlive the refusal.

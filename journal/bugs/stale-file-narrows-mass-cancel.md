@@ -4,14 +4,22 @@
 
 **How it showed.** A firm got more accounts, and traded on one in North. South's gateway had not got the file yet. The firm's kill switch there was confirmed, and left that order resting.
 
-**Cause.** A gateway took every account that the journal has and its file lacks for one that the firm had lost.
+**Cause.** A gateway took every account that the journal has and its file lacks for one that the firm had lost. Taking accounts away was not journaled, and nothing ordered two files.
 
-**Fix.** If the journal holds the very range that a mass cancel carries, the gateway's file is one that a later file has widened, and the matcher ignores the range.
+**Fix.** A gateway journals each change that its file makes to a firm's range, under its own name, so a restart on an outdated file is no change. `AccessHistory` keeps the firm's
+ranges in order, and each gateway's place among them. A change to a range that lies ahead of the gateway is catching up, and any other is the firm's present range.
+A mass cancel takes the present range, the asking gateway's, and any accounts between the two.
 
-**Still open.** Taking accounts away is not journaled, so two cases look like others. A file that goes back to exactly an earlier range looks outdated, and the firm's mass cancel then
-takes the orders of the accounts that it lost. We chose that side, since a kill switch that misses orders does more harm. And an outdated file whose range was never journaled,
-because it only took accounts away, still spares accounts that were added later. The full fix is to journal a firm's present range, with something that orders two files.
+The first fix ignored a range that the journal had since widened. That took the orders of lost accounts when a file went back to an earlier range, and still missed orders
+when the outdated file had only taken accounts away. We rejected a version in the file, which is a new step for operators, and the file's time, which a copy resets.
 
-**Cost.** None.
+**Where files can't be ordered.** In each case, a gateway's mass cancel takes every account on which that gateway lets the firm trade.
 
-**Test.** `ShardReplicaTest.aMassCancelSparesLostAccountsButNotThoseThatItsGatewayHasYetToLearnOf`. `KeysTest.norOnAccountsThatItWasGivenAndThatWereTakenBack` is expected to fail.
+- A gateway whose file still gives the firm a lost account takes its orders. North on the narrower file and South on the wider may mean that South is outdated, or that the
+  change was undone before it reached South. No node can tell these apart, and sparing the orders in the second case is the worse failure.
+- Changes from before the upgrade were not journaled. If a firm went back to exactly its first range then, its mass cancel takes the accounts that it was given last as well,
+  as in the release before, until its range next changes.
+
+**Cost.** Format 5 has one more control, 0x61. It is journaled and kept once for each gateway, shard and changed firm, and never in a venue whose accounts don't change.
+
+**Test.** `KeysTest.norOnAccountsThatItWasGivenAndThatWereTakenBack`, `AccessHistoryTest` and `ShardReplicaTest.aMassCancelSparesLostAccountsButNotThoseThatItsGatewayHasYetToLearnOf`.
