@@ -24,6 +24,9 @@ A SendingTime that is far from the venue's clock counts only once it has changed
 A request that carries no time at all can't be fixed: one that was held up is the same bytes, at the same moment, as one that was sent later.
 That leaves HTTP, and binary and WebSocket orders with no deadline. The README's limits say so.
 
+The model tester of the fixes found two gaps. A step of under a second caused no TestRequest, and left orders only the rest of their second, so one that seems 250 ms late now does.
+And a clock that stood on a whole second was never given up. It is now, once its answer has a time that had come well before the question.
+
 ## Cost
 
 A client whose clock is set back, or stops, has its orders rejected for one round trip. A timestamp is parsed for each message whose SendingTime differs from the last.

@@ -87,6 +87,7 @@ final class RawClient implements LinkHandler {
     long feedPosition = -1;
     boolean reachable;
     long startedMicros;
+    int earlierReports;
     boolean pinging = true;
     /** Of the last ack. */
     CancelCauseCode cancelCause = CancelCauseCode.NONE;
@@ -256,7 +257,7 @@ final class RawClient implements LinkHandler {
                 report(ack.repeat(), ack.reportNumber(), ack.clientId() + " " + ack.outcome() + " #" + ack.sequence());
             }
             case OriginalDecoder.TEMPLATE_ID -> originals++;
-            case EarlierDecoder.TEMPLATE_ID -> {}
+            case EarlierDecoder.TEMPLATE_ID -> earlierReports++;
             case FillReportDecoder.TEMPLATE_ID -> {
                 var fill = new FillReportDecoder().wrapAndApplyHeader(frame, 0, in);
                 String role = fill.maker() == Bool.YES ? "made" : "took";

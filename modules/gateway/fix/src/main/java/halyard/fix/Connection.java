@@ -94,6 +94,11 @@ final class Connection extends ByteToMessageDecoder {
         }
     }
 
+    /** For a message from before the Logon. The gateway asked for it, and the next logon would only ask again. */
+    void excuseResend() {
+        queue.excuseUpTo(server.loop.awakeNs());
+    }
+
     /** Reads what came behind the Logon, which has now been answered. */
     void readOn() {
         ChannelHandlerContext own = channel.pipeline().context(this);

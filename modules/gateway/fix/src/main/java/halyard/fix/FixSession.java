@@ -99,7 +99,9 @@ final class FixSession {
                 long expiresNs = connection.expiryNs(message);
                 dispatch(message, number, expiresNs);
                 int type = MsgType.of(message);
-                if (expiresNs == Expiry.SHED && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)) {
+                if (number < logon.number()) {
+                    connection.excuseResend();
+                } else if (expiresNs == Expiry.SHED && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)) {
                     connection.logOutIfOverrun(message);
                 }
             }

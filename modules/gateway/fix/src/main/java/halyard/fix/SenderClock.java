@@ -22,6 +22,10 @@ final class SenderClock {
     /** A first SendingTime that is further off than this may be a constant, until it is seen to change. */
     private static final Duration PLAUSIBLE = Duration.ofMinutes(2);
 
+    /** A message that seems this late causes a TestRequest, so that a small step of the clock doesn't last either. */
+    private static final long NOTABLE_NS = 250_000_000;
+
+    private static final long ASK_AGAIN_NS = 1_000_000_000;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Loop loop;
@@ -30,15 +34,18 @@ final class SenderClock {
     /** What the message being read says, counted from {@link #first}. */
     private long sentNs = NEVER;
 
+    /** When that SendingTime first came. */
+    private long textSinceNs;
+
     private long resolutionNs;
     private boolean ticks;
     private boolean useless;
     // The loop's clock less the client's, with the quickest trip, and when that was last worked out.
     private long offsetNs = NEVER;
     private long offsetAtNs;
-    // Of the TestRequest that is out, and the late message that caused it.
+    /** Of the TestRequest that is out. */
     private long askedNs = NEVER;
-    private long lateSentNs;
+
     private long questions;
 
     SenderClock(Loop loop) {
@@ -69,21 +76,21 @@ final class SenderClock {
         return !isTelling() ? NEVER : expiryOf(firstSent == null ? sentNs : Math.min(sentNs, sinceFirst(firstSent)));
     }
 
-    /** Returns the ID of a TestRequest to send now, if that message was late and none is out. */
+    /** Returns the ID of a TestRequest to send now, if that message was late and none has lately gone unanswered. */
     @Nullable
     String question() {
-        if (askedNs != NEVER || !isTelling() || expiryOf(sentNs) > offsetAtNs) {
+        boolean isOut = askedNs != NEVER && offsetAtNs - askedNs < ASK_AGAIN_NS;
+        if (isOut || !isTelling() || offsetAtNs - (sentNs + offsetNs + resolutionNs) < NOTABLE_NS) {
             return null;
         }
         askedNs = loop.nanoTime();
-        lateSentNs = sentNs;
         return "clock-" + ++questions;
     }
 
     /** The answer left the client after the question left here, however long it then took. */
     void onTestAnswered(CharSequence id) {
         if (askedNs != NEVER && ("clock-" + questions).contentEquals(id)) {
-            useless = sentNs == NEVER || (sentNs == lateSentNs && resolutionNs == 0);
+            useless = sentNs == NEVER || askedNs - textSinceNs > resolutionNs + NOTABLE_NS;
             offsetNs = useless ? offsetNs : Math.max(offsetNs, askedNs - sentNs);
             askedNs = NEVER;
         }
@@ -104,6 +111,7 @@ final class SenderClock {
     private void read(String time) {
         Instant instant = Header.instantOf(time);
         text = time;
+        textSinceNs = loop.nanoTime();
         useless = instant == null;
         if (instant != null) {
             Instant now = Instant.ofEpochMilli(TimeUnit.MICROSECONDS.toMillis(loop.wallMicros()));

@@ -2,6 +2,7 @@ package halyard.fix;
 
 import static halyard.fix.RawClient.order;
 import static halyard.orders.Site.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,7 +64,7 @@ class LateOrdersTest {
     }
 
     @Test
-    void aClockThatIsSetBackOrStopsCostsOneReject(@TempDir Path folder) throws Exception {
+    void aClockThatIsSetBackCostsOneReject(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var client = venue.trader(NORTH)) {
             String symbol = venue.newSymbol();
@@ -75,18 +76,47 @@ class LateOrdersTest {
             client.next().has("35=j|20020=OVERLOAD");
             client.send(order("b", 1, symbol, "buy", "1", "5"));
             client.next().has("150=0");
+        }
+    }
 
-            client.clock = () -> "20270105-06:00:00.001";
-            client.send(order("c", 1, symbol, "buy", "1", "5"));
+    @Test
+    void aClockThatStopsOnAWholeSecondCostsOneToo(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            client.clock = () -> "20270105-07:00:00";
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+
+            RawClient.pause(2200);
+            client.send(order("b", 1, symbol, "buy", "1", "5"));
             client.next().has("35=j|20020=OVERLOAD");
-            RawClient.pause(1200);
-            client.send(order("c", 1, symbol, "buy", "1", "5"));
+            RawClient.pause(2200);
+
+            client.send(order("b", 1, symbol, "buy", "1", "5"));
             client.next().has("150=0");
         }
     }
 
     @Test
-    void aConstantSendingTimeCostsNone(@TempDir Path folder) throws Exception {
+    void aSmallStepBackIsAskedAbout(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            client.clock = () -> timeAt(Duration.ofHours(5));
+            client.ask("35=1|112=before").has("35=0");
+
+            client.clock = () -> timeAt(Duration.ofHours(5).minusMillis(600));
+            client.send("35=1|112=after");
+
+            Received next = client.nextOfAnyType();
+            while (next.get(112).startsWith("receipt")) {
+                next = client.nextOfAnyType();
+            }
+            assertThat(next.get(112)).startsWith("clock");
+        }
+    }
+
+    @Test
+    void aConstantSendingTimeFromAnotherDayCostsNone(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var client = venue.trader(NORTH)) {
             RawClient.pause(2200);

@@ -29,6 +29,23 @@ class OverrunTest extends SharedVenue {
         }
     }
 
+    @Test
+    void aResendThatTheGatewayAskedForIsNoOverrun() {
+        String order = order("a", 1, venue().newSymbol(), "buy", "1", "5") + "|43=Y";
+        venue().trader(NORTH).close(); // It waits for the primaries.
+        try (var client = new RawClient(venue().address(NORTH), venue().newSession())) {
+            client.number = 1_000_000_000;
+            client.logOn(TestVenue.ACME_KEY, "789=1").has("35=A");
+            client.number = 1;
+            String duplicates = client.frame("35=0|43=Y").repeat(1000);
+            new Thread(() -> flood(client, order, duplicates)).start();
+
+            for (long endNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(4); System.nanoTime() < endNs; ) {
+                assertThat(client.nextUnchecked().get(35)).isNotEqualTo("5");
+            }
+        }
+    }
+
     private static void flood(RawClient client, String order, String filler) {
         try {
             while (true) {
