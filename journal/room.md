@@ -14,8 +14,8 @@ disks refused new orders but took any cancel, so cancels of unknown IDs filled t
 | The primary watches its own free memory. | Free lists differ with each replica's restarts, and so may budgets. Its reading says nothing of a peer's. |
 | **The primary counts orders** against the least capacity that any replica has named. | Chosen. The journal's format and meaning are unchanged. |
 
-A count must assume the costliest order: 96 bytes for its record, 8 in the index, 24 for a long ID, and 128 for a level and a fork of its own. That is 256, against
-about 104 for most. It is doubled because a replica loads a peer's checkpoint before it drops its own books. So most books use a fifth of their part of the budget.
+A count must assume the costliest order: 112 bytes for its record, 56 for a trail, 8 in the index, 24 for a long ID, and 128 for a level and a fork of its own. That is 328, against
+about 120 for most. It is doubled because a replica loads a peer's checkpoint before it drops its own books. So most books use a fifth of their part of the budget.
 Dropping the old books first would halve that, but a copy that then failed would leave the replica with none.
 
 The primary doesn't look into the books. It adds the orders that it has admitted since the matcher last published its counts, as if all would rest. A fixed slack
@@ -40,7 +40,7 @@ Rejects can't save a single full disk, because the other two go on. That replica
 
 ## Not covered
 
-- Budgets for buffers and the heap are estimates. Only the 256 bytes are tested. Sockets' backlogs have limits of their own, outside the budget.
+- Budgets for buffers and the heap are estimates. Only the 328 bytes are tested. Sockets' backlogs have limits of their own, outside the budget.
 - A replica is checked against the present books, not against their peak in the journal that it has yet to replay. That matters only when a budget is lowered.
 
 ## A firm's share of a nearly full disk

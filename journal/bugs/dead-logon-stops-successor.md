@@ -22,6 +22,7 @@ A wait of 200 ms in the simulator only hid the bug, and is gone. Taking the sess
 
 That left a binary connection that arrives after its successor's and never ends. Waiting for proof of life failed there: it may take a second, and the older client leaves a silent gateway after 300 ms.
 So a logon now [says when its client started](older-client-wins-by-moving.md), and a dead program's yields to its successor's.
+For clients that don't say so the bug is still open, and `LateLogonTest.norIsOneThatDoesNotSayWhenItStarted` is expected to fail.
 
 ## Cost
 

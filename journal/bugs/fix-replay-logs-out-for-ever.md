@@ -13,3 +13,4 @@ An engine that drops those messages asks again and is logged out, so it loses no
 **Cost.** A client that ignores the gap and sends nothing gets its replay after 5 s, not 1.
 
 **Test.** `ResumeTest.aResendRequestThatComesAfterALongReplayGetsItsGapFilled` and `aSlowClientThatDropsWhatLiesBehindTheGapGetsTheWholeReplay`.
+`soDoesOneThatAsksAfterTheReplayHasBegun` is expected to fail.

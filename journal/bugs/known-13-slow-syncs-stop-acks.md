@@ -28,3 +28,4 @@ A candidate that asks early makes no proposal, which costs a round trip to West.
 ## Test
 
 `SlowDiskTest.aHandoverAmongSyncsOfASecondAddsTwoSecondsToAnAckAtMost`, and `LongTakeoverTest.whileEveryDiskIsSlow` for the answers.
+The 3 s are still open: `aHandoverAmongSyncsOfASecondStopsAcksForTwoSecondsAtMost` is expected to fail.

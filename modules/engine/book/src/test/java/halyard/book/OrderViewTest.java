@@ -66,6 +66,7 @@ class OrderViewTest {
     @Test
     void aTourOfASessionPassesAnOrderThatItsReplaceEnds() {
         soDoViewsOfAFewSessionsAmongMany(3_110_758_632L);
+        soDoViewsOfAFewSessionsAmongMany(-2_287_332_124_078_007_155L);
     }
 
     @Test

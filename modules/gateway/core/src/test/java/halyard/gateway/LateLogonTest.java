@@ -3,6 +3,7 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +71,19 @@ class LateLogonTest {
         venue.run(2000);
 
         assertThat(successor.answers).isEmpty();
+    }
+
+    @Test
+    @KnownBug("dead-logon-stops-successor")
+    void norIsOneThatDoesNotSayWhenItStarted() {
+        RawClient successor = venue.logOn(1);
+        RawClient dead = venue.connect();
+        dead.pinging = false;
+
+        dead.logOn(KEY, 1);
+        venue.run(2000);
+
+        assertThat(successor.answers).doesNotContain("close SUPERSEDED");
     }
 
     @Test

@@ -6,7 +6,9 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -120,13 +122,23 @@ class ResumeTest extends SharedVenue {
 
     @Test
     void aSlowClientThatDropsWhatLiesBehindTheGapGetsTheWholeReplay() {
+        requireWholeReplayWhenAskedAfter(2000);
+    }
+
+    @Test
+    @KnownBug(value = "fix-replay-logs-out-for-ever", race = true)
+    void soDoesOneThatAsksAfterTheReplayHasBegun() {
+        assertThatCode(() -> requireWholeReplayWhenAskedAfter(6500)).doesNotThrowAnyException();
+    }
+
+    private void requireWholeReplayWhenAskedAfter(int ms) {
         var away = venue().trader(NORTH);
         missFills(away, 1000);
 
         try (var again = new RawClient(venue().address(SOUTH), away.session)) {
             again.number = away.number;
             again.logOn(ACME_KEY, "553=any").has("35=A");
-            RawClient.pause(2000);
+            RawClient.pause(ms);
             again.send("35=2|7=5|16=0");
 
             while (!again.nextUnchecked().get(35).equals("4")) {

@@ -5,6 +5,7 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -101,6 +102,17 @@ final class SlowDiskTest extends Scenario {
 
     @Test
     void aHandoverAmongSyncsOfASecondAddsTwoSecondsToAnAckAtMost() {
+        // Any ack may wait for two syncs: the one under way, and its own.
+        assertThat(msWithoutAnAckInASlowHandover()).isLessThanOrEqualTo(2000 + 2 * 1000);
+    }
+
+    @Test
+    @KnownBug("known-13-slow-syncs-stop-acks")
+    void aHandoverAmongSyncsOfASecondStopsAcksForTwoSecondsAtMost() {
+        assertThat(msWithoutAnAckInASlowHandover()).isLessThanOrEqualTo(2000);
+    }
+
+    private long msWithoutAnAckInASlowHandover() {
         venue.replicas.forEach(replica -> slowSyncs(replica, SECOND));
         send(south, 1);
         world.runFor(100 * MS);
@@ -110,9 +122,7 @@ final class SlowDiskTest extends Scenario {
         long fromNs = world.nowNs();
         Action order = send(south, 1).get(0);
         world.runUntil(() -> venue.ackOf(order) != null, 20 * SECOND);
-
-        // Any ack may wait for two syncs: the one under way, and its own.
-        assertThat((world.nowNs() - fromNs) / MS).as("ms without an ack").isLessThanOrEqualTo(2000 + 2 * 1000);
+        return (world.nowNs() - fromNs) / MS;
     }
 
     @Test
