@@ -9,6 +9,7 @@
 **Fix.** Every port ends a connection when it sheds an order and has not found the socket empty for 1.5 s. The rest is unknown to the client, and is never read. The gateway's own pauses don't count, but its long turns do: at first they didn't, and a starved gateway closed too late.
 A connection is spared if its queue is shown to be short: by an order that is read before its deadline, a recent SendingTime, or a WebSocket's echo of a ping.
 At first HTTP also closed a client whose reading had paused because it took no answers, which lost a cancel. That time doesn't count now.
+The first such excuse forgave all that was owed before the pause too, so a client that read a little slower than it wrote was never closed. The web's `OverrunTest` then failed in the build, and in 3 of 3 runs alone. A pause now forgives only its own length, and the same test passed 5 of 5.
 
 **Cost.** A client that gives no such sign and stays behind for 1.5 s is closed, however short its queue. Cancels in the unread rest must be sent again.
 A pipeline with no new order or replace in it is [never closed](known-29-cancels-not-always-first.md).

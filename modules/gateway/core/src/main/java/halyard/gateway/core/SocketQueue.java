@@ -51,9 +51,14 @@ public final class SocketQueue {
         return busyNs - owedSinceNs > ANSWER_LIMIT_NS;
     }
 
-    /** What is unread was sent after this time, or has waited until then for its own client. */
+    /** What is unread was sent after this time, or was asked for again by this gateway. */
     public void excuseUpTo(long busyNs) {
         owedSinceNs = Math.max(owedSinceNs, busyNs);
+    }
+
+    /** Reading waited for the client for this span. What was owed before it is still owed. */
+    public void excusePause(long fromNs, long toNs) {
+        excuseUpTo(Math.min(toNs, owedSinceNs + toNs - fromNs));
     }
 
     public static SocketQueue ofText() {

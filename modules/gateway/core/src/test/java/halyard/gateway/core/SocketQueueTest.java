@@ -45,6 +45,15 @@ class SocketQueueTest {
         assertThat(queue.isOverrun(2_600_000_000L)).isTrue();
     }
 
+    @Test
+    void aPauseForTheReaderForgivesOnlyItsOwnTime() {
+        queue.sheds(0, 0);
+        queue.excusePause(1_000_000_000, 4_000_000_000L);
+
+        assertThat(queue.isOverrun(4_400_000_000L)).isFalse();
+        assertThat(queue.isOverrun(4_600_000_000L)).isTrue();
+    }
+
     private int shedMsOfABacklog(int ms) {
         long emptyNs = nowMs * 1_000_000;
         int shed = 0;

@@ -57,6 +57,8 @@ public final class HttpConnection implements Peer.Protocol {
     private boolean used;
     /** Reading has paused until the client takes its answers. */
     private boolean awaitsReader;
+
+    private long lastTurnStamp;
     /** No more requests are taken. */
     private boolean ending;
     /** The last answer has been queued. */
@@ -106,8 +108,9 @@ public final class HttpConnection implements Peer.Protocol {
             send(first, first.answer);
         }
         if (awaitsReader) {
-            peer.excuseUpTo(peer.stamp());
+            peer.excusePauseSince(lastTurnStamp);
         }
+        lastTurnStamp = peer.stamp();
         awaitsReader = !peer.channel().isWritable();
         if (closing) {
             closeOnceSent();

@@ -187,7 +187,12 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         return peers.awakeNs();
     }
 
-    /** What is unread was sent after this {@link #stamp}, or has waited until then for its own client. */
+    /** Reading has waited for the client since this {@link #stamp}. */
+    public void excusePauseSince(long stamp) {
+        queue.excusePause(stamp, peers.awakeNs());
+    }
+
+    /** What is unread was sent after this {@link #stamp}. */
     public void excuseUpTo(long stamp) {
         queue.excuseUpTo(Math.min(stamp, peers.awakeNs()));
     }
