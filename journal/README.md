@@ -41,6 +41,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [baseline](baseline.md) | The commit and figures that later versions are timed against. |
 | [earlier-figures](earlier-figures.md) | Runs on 0.1.0 and before it, with their methods. |
 | [room](room.md) | Refusing before memory or disks run out, and each firm's share. |
+| [contradictions](contradictions.md) | Where two pages of the manual disagreed, and which one the system keeps. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [check](check.md) | Recording and checking what clients saw. |
 | [audit](audit.md) | Checking FIX and cancel-on-disconnect from outside, and what that found. |
