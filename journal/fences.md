@@ -40,6 +40,15 @@ The 250 ms are less than the silence after which a client leaves.
 | 7131027 | 5.35, 3.60, 3.98 | 14.7, 7.7, 8.6 | 668, 629, 651 |
 | f386b19d | 3.56, 5.11, 4.00 | 7.2, 13.3, 8.6 | 660, 623, 699 |
 
+The books then gained a [trail](bugs/known-07-reports-lack-history.md) for each order that trades or is replaced, and [a list for each session](bugs/disconnect-late-on-large-books.md). The same runs again, with nothing rejected:
+
+| commit | North's p50, ms | p99, ms | CPU of a whole run, s |
+| --- | --- | --- | --- |
+| 7131027 | 3.73, 3.51, 3.53 | 9.7, 6.3, 6.1 | 721, 657, 654 |
+| 7aa2943b | 3.77, 4.03, 3.66 | 8.5, 9.6, 7.7 | 699, 675, 686 |
+
+The medians rose by 0.24 ms, 2.2 ms and 4%. The first is just outside the release's range, and the others are inside it. No fix was timed alone.
+
 ## A mass cancel
 
 The gateway sends one again after a reject, a new link or a takeover, which is harmless only if no later order has been sequenced without it. Holding each later order until the stream shows the
