@@ -165,10 +165,10 @@ def _may_have_expired(evidence: Evidence, reduce: Attempt) -> bool:
     """Its second starts when the gateway last found the socket empty: before a pause, or what still waits there."""
     assert reduce.answer
     connection, sent = evidence.connections[reduce.sent.connection], reduce.sent.time
-    starts = [
-        other.sent.time for other in evidence.every_attempt()
-        if other.sent.connection == reduce.sent.connection and (other.answer is None or other.answer.time >= sent)
-    ]
+    others = [other for other in evidence.every_attempt() if other.sent.connection == reduce.sent.connection]
+    # An answer shows that all before its attempt has been read, however long their own answers take.
+    read = max((other.sent.time for other in others if other.answer and other.answer.time < sent), default=-1)
+    starts = [other.sent.time for other in others if other.sent.time > read]
     starts += [
         start for subject, start, end in evidence.spans("paused")
         if subject in (connection.site, connection.gateway) and start <= sent <= end

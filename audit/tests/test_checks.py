@@ -202,6 +202,13 @@ class CheckTest(StoryTest):
             self.add(answered_at, Reject(101, 10, Cause.OVERLOAD, 3), connection)
             self.assertEqual(Promise.CANCELS in self.broken(), broken, (connection, answered_at))
 
+    def test_a_reduce_does_not_age_with_an_attempt_that_was_read_and_is_only_answered_late(self) -> None:
+        self.shed_after(0.01, Kind.REDUCE)
+        for request, sent_at, answered_at in ((101, 3.9, 5.2), (102, 4.8, 4.9)):
+            self.add(sent_at, SELL._replace(request=request, client_id=f"ahead{request}"), 1)
+            self.add(answered_at, Reject(request, 10, Cause.NO_PRIMARY, 3), 1)
+        self.assertIn(Promise.CANCELS, self.broken())
+
     def test_a_reduce_ages_with_a_pause_of_its_own_gateway(self) -> None:
         for site, broken in (("north", False), ("south", True)):
             self.shed_after(0.2, Kind.REDUCE)

@@ -6,6 +6,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Fill;
 import halyard.orders.Result;
+import halyard.orders.Trail;
 import java.util.SplittableRandom;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
@@ -19,16 +20,18 @@ class SkimTest {
     private int skimmed;
 
     @Test
-    void aSkimPassesExactlyTheActionsWithoutFills() {
+    void aSkimPassesExactlyTheActionsWithoutFillsOrATrail() {
         var writer = new EventWriter(this::compare);
         writer.begin(1, 1, 0);
         for (int i = 0; i < ACTIONS; i++) {
             Result result = anyResult();
+            setAnyTrail(result.trail);
             writer.action(anyAction(), result, anyNumber());
             for (int left = result.fillCount; left > 0; left--) {
                 var fill = new Fill();
                 fill.price = 1;
                 fill.makerId.setText("maker");
+                setAnyTrail(fill.makerTrail);
                 writer.fill(fill, 1, 1);
             }
         }
@@ -42,7 +45,7 @@ class SkimTest {
         reader.wrapBlock(block, 0);
         skimmer.wrapBlock(block, 0);
         while (reader.next()) {
-            boolean passes = reader.kind == EventKind.ACTION && reader.endsGroup;
+            boolean passes = reader.kind == EventKind.ACTION && reader.endsGroup && !reader.result.trail.exists;
             assertThat(skimmer.skim()).isEqualTo(passes);
             assertThat(passes || skimmer.next()).isTrue();
             skimmed += passes ? 1 : 0;
@@ -74,6 +77,14 @@ class SkimTest {
         result.filledQuantity = anyNumber();
         result.fillCount = random.nextInt(4) == 0 ? 2 : 0;
         return result;
+    }
+
+    private void setAnyTrail(Trail trail) {
+        trail.exists = random.nextInt(4) == 0;
+        trail.value.add(anyNumber(), random.nextInt(1000));
+        if (random.nextBoolean()) {
+            trail.latestId.setText("y".repeat(random.nextInt(1, 37)));
+        }
     }
 
     private long anyNumber() {

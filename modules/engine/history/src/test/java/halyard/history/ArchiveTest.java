@@ -233,6 +233,7 @@ final class ArchiveTest {
         if (!peersRepair) { // With their blocks, the counters need not wait for the archive.
             assertThat(replica.files(MarksFile.NAME)).isEmpty();
         }
+        assertThat(unarchivedBytes(replica)).isLessThan(CAP);
         assertThat(recentBytes(replica)).isLessThan(CAP + (peersRepair ? CAPPED.maxPatchedBytes() : 0));
 
         replica.loop.setWorkerLatency(50_000, 500_000);
@@ -356,6 +357,19 @@ final class ArchiveTest {
         for (String name : replica.files("events-")) {
             try (DiskFile file = replica.disk.open(name)) {
                 bytes += file.size() - FileHeader.LENGTH;
+            }
+        }
+        return bytes;
+    }
+
+    /** Unlike {@link #recentBytes}, it leaves out the blocks that peers sent. */
+    private static long unarchivedBytes(Replica replica) {
+        long bytes = replica.market.length;
+        for (String name : replica.files("events-")) {
+            try (DiskFile file = replica.disk.open(name)) {
+                long[] header = Objects.requireNonNull(FileHeader.read(file, name));
+                Stub stub = Stubs.describedBy(header, header[0]);
+                bytes -= stub == null ? 0 : stub.end() - stub.start();
             }
         }
         return bytes;
