@@ -201,7 +201,7 @@
     <field name="last" id="2" type="Bool"/>
     <data name="orders" id="3" type="Bytes" description="OpenOrder.write, repeated"/>
   </sbe:message>
-  <sbe:message name="QueryFailed" id="29" description="The replica is busy or not serving, or a view was read too slowly. Also ends a ReadHistory.">
+  <sbe:message name="QueryFailed" id="29" description="The replica is busy or not serving, or a view was read too slowly. Also ends a ReadHistory, and says that a CopyHistory is held up.">
     <field name="request" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="CommandResult" id="30">

@@ -77,6 +77,11 @@ class JournalCommandTest {
         assertThat(journal("trades", backup, "--from", "yesterday").status()).isEqualTo(2);
 
         Path west = cluster.resolve("data/west-engine");
+        DivergenceMark.putDisputeIn(west.resolve("shard-0"));
+        assertThat(journal("trades", west).status()).isEqualTo(3);
+        assertThat(journal("trades", west, "--as-is").err()).contains("differed from its only peer's");
+        assertThat(journal("trades", west, "--unconfirmed").err()).contains("differed from its only peer's");
+        assertThat(journal("verify", west, "--as-is").err()).contains("differed from its only peer's");
         DivergenceMark.putIn(west.resolve("shard-0"));
         assertThat(journal("trades", west).status()).isEqualTo(3);
         assertThat(journal("book", west, "--instrument", "I0001").status()).isEqualTo(3);

@@ -44,6 +44,17 @@ final class BackfillTest {
     }
 
     @Test
+    void aHungArchiveDoesNotHoldItUp() {
+        Replica replica = begunLater(2, 6000, 0);
+        replica.loop.setWorkerLatency("archive", 3600 * SECOND, 3600 * SECOND);
+        feed(replica);
+
+        replica.world.runFor(15 * SECOND);
+
+        assertThat(replica.history.missingBytes()).isZero();
+    }
+
+    @Test
     void aPowerCutAtAnyStepLosesNothingAndHidesNothing() {
         for (int changes = 0; changes < 80; changes++) {
             Replica replica = begunLater(changes, 500, 0);

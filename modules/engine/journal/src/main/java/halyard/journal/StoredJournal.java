@@ -68,6 +68,11 @@ public final class StoredJournal implements SegmentFiles {
         return state.hasDiverged();
     }
 
+    /** See {@link StateFile#disputedPosition}. */
+    public boolean isDisputed() {
+        return state.disputedPosition() > 0;
+    }
+
     /** See {@link StateFile#incarnation}. */
     public int incarnation() {
         return state.incarnation();

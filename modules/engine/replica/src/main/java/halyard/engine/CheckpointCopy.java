@@ -93,6 +93,10 @@ final class CheckpointCopy extends HistoryCopy {
         }
     }
 
+    /** The peer tries again, and another would have to begin with a new checkpoint. */
+    @Override
+    void onReadFailed() {}
+
     @Override
     boolean isServedBy(ReplicaStatusDecoder status) {
         peerIsRecovering = status.phase() == Phase.RECOVERING;

@@ -56,6 +56,9 @@ final class EventStream {
         if (failed) {
             failed = false;
             retryNs = nowNs + DAMAGE_RETRY_NS;
+            if (isCopy()) {
+                replies.queryFailed(0); // The stream goes on, but the peer may have a better source.
+            }
         }
         if (reading || nowNs < retryNs || !hasMore()) {
             return Long.MAX_VALUE;

@@ -66,6 +66,10 @@ final class GapCopy extends HistoryCopy {
         }
     }
 
+    /** The peer tries again, and without it the other's word alone would be taken. */
+    @Override
+    void onReadFailed() {}
+
     @Override
     boolean isServedBy(ReplicaStatusDecoder status) {
         return fetched >= goal() ? status.phase() != Phase.DIVERGED : super.isServedBy(status);

@@ -84,6 +84,11 @@ abstract class PeerCall implements LinkHandler {
         end();
     }
 
+    /** The peer can't read what was asked for, or not yet. */
+    void onReadFailed() {
+        end();
+    }
+
     /** Says that the wait is not the peer's fault. */
     final void excuseWait(long nowNs) {
         usefulNs = nowNs;
@@ -134,7 +139,7 @@ abstract class PeerCall implements LinkHandler {
         }
         int templateId = headerIn.templateId();
         if (templateId == QueryFailedDecoder.TEMPLATE_ID) {
-            end();
+            onReadFailed();
         } else if (templateId != ReplicaStatusDecoder.TEMPLATE_ID) {
             usefulNs = heardNs;
             onMessage(templateId, frame);

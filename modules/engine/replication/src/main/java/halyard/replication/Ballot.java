@@ -69,7 +69,7 @@ final class Ballot {
         lastProposal = peer.said.campaign();
         if (promise(peer, nowNs)
                 && self.isSound()
-                && !self.journal.tip().beats(afterEpoch, peer.said.startRecordEnd() - Batch.HEADER_LENGTH)) {
+                && !self.journal.tip().beats(afterEpoch, peer.said.startRecordEnd() - Batch.MAX_START_RECORD_LENGTH)) {
             candidate = null;
             self.epoch = epoch;
             peer.electedCampaign = campaign;

@@ -253,9 +253,6 @@ final class Desk extends QuietClient {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        if (cause == EndCause.OUTDATED) {
-            seat.server().memory.forgetRecent();
-        }
         seat.connection()
                 .logOut(
                         switch (cause) {

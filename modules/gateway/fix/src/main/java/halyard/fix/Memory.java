@@ -19,11 +19,14 @@ final class Memory {
     /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */
     final FairPlaces heldReports = new FairPlaces((int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
 
+    /** A resume may have given up what was remembered in an earlier era of the order's shard. */
+    private record Recent(Order order, int era) {}
+
     private final long seed;
     /** The IDs of amendments and of finished orders. It only spares lookups: the history has them all. */
-    private final Map<Name, Order> recent = new LinkedHashMap<>() {
+    private final Map<Name, Recent> recent = new LinkedHashMap<>() {
         @Override
-        protected boolean removeEldestEntry(Map.Entry<Name, Order> eldest) {
+        protected boolean removeEldestEntry(Map.Entry<Name, Recent> eldest) {
             return size() > MAX_RECENT_NAMES;
         }
     };
@@ -45,17 +48,14 @@ final class Memory {
         return new Name(seed, account, instrument, id);
     }
 
-    void remember(Name name, Order order) {
-        recent.put(name, order);
+    void remember(Name name, Order order, int era) {
+        recent.put(name, new Recent(order, era));
     }
 
     @Nullable
-    Order recall(Name name) {
-        return recent.get(name);
-    }
-
-    void forgetRecent() {
-        recent.clear();
+    Order recall(Name name, int era) {
+        Recent found = recent.get(name);
+        return found == null || found.era != era ? null : found.order;
     }
 
     void addOpenOrders(int change) {

@@ -39,7 +39,7 @@ final class Orders {
     @Nullable
     Order anyNamed(Name name) {
         Order order = open(name);
-        return order != null ? order : memory.recall(name);
+        return order != null ? order : memory.recall(name, eraOf(name));
     }
 
     /** The session whose order takes the gateway over its limit forgets its own oldest. */
@@ -55,7 +55,8 @@ final class Orders {
 
     /** For an open order whose latest ID has changed. */
     void rename(Order order) {
-        memory.remember(memory.name(order.name.account, order.name.instrument, order.latestId), order);
+        memory.remember(
+                memory.name(order.name.account, order.name.instrument, order.latestId), order, eraOf(order.name));
         if (order.byLaterIds == null) {
             order.byLaterIds = new ArrayDeque<>(MIN_LATER_IDS);
         } else if (order.byLaterIds.size() >= MIN_LATER_IDS && memory.hasTooManyLaterIds()) {
@@ -68,7 +69,7 @@ final class Orders {
 
     void finish(Order order) {
         unlist(shardOf(order.name).remove(order.name));
-        memory.remember(order.name, order);
+        memory.remember(order.name, order, eraOf(order.name));
     }
 
     /** An open order of the session that has this ID, though not under the account and instrument of the request. */
@@ -104,6 +105,10 @@ final class Orders {
             order.byFirstId = null;
             order.byLaterIds = null;
         }
+    }
+
+    private int eraOf(Name name) {
+        return seat.core().era(seat.shardOf(name.instrument));
     }
 
     private Map<Name, Order> shardOf(Name name) {

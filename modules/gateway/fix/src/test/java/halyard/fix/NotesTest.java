@@ -175,6 +175,24 @@ class NotesTest {
     }
 
     @Test
+    void aNameThatAResumeGaveUpIsForgottenThoughNoSessionSawTheResume(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            RawClient before = venue.trader(SOUTH);
+            before.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");
+            venue.stopEngine(WEST);
+            before.ask("35=G|11=r|41=a|1=1|55=S1|54=1|38=2|40=2|44=5").has("150=5");
+            before.logOut();
+            venue.resumeFromWest();
+
+            try (var after = venue.trader(SOUTH);
+                    var other = venue.trader(SOUTH)) {
+                after.ask(order("r", 1, "S1", "buy", "3", "4")).has("150=0");
+                other.ask("35=F|11=c|41=r|1=1|55=S1").has("150=4|20010=r");
+            }
+        }
+    }
+
+    @Test
     void aClaimThatIsThereIsReadWithoutAPrimary(@TempDir Path folder) {
         try (var venue = new TestVenue(folder)) {
             venue.rival(NORTH).close();

@@ -47,6 +47,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.IoUtil;
 import picocli.CommandLine;
 
 /** Three sites and two shards in this process, on real sockets, with FIX served in each site. */
@@ -146,9 +148,28 @@ final class TestVenue implements AutoCloseable {
         lose(Site.NORTH);
         stopEngine(Site.SOUTH);
         startEngine(Site.SOUTH);
+        resumeShards();
+    }
+
+    /** Loses North and South's folders, and so whatever West lacks. West must have been stopped. */
+    void resumeFromWest() {
+        lose(Site.NORTH);
+        stopEngine(Site.SOUTH);
+        IntStream.range(0, SHARDS)
+                .forEach(shard ->
+                        IoUtil.delete(folder.resolve(Site.SOUTH + "-" + shard).toFile(), false));
+        startEngine(Site.SOUTH);
+        startEngine(Site.WEST);
+        resumeShards("--era", "1");
+    }
+
+    private void resumeShards(String... options) {
         String file = folder.resolve("venue.toml").toString();
         for (int shard = 0; shard < SHARDS; shard++) {
-            String[] arguments = {"--venue", file, "--shard", "" + shard, "--without", "NORTH", "--accept-loss"};
+            String[] arguments = Stream.concat(
+                            Stream.of("--venue", file, "--shard", "" + shard, "--without", "NORTH", "--accept-loss"),
+                            Stream.of(options))
+                    .toArray(String[]::new);
             for (int tries = 0; new CommandLine(new ResumeCommand()).execute(arguments) != 0; tries++) {
                 assertThat(tries).isLessThan(30);
                 RawClient.pause(500);

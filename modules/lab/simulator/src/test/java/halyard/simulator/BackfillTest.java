@@ -116,6 +116,20 @@ final class BackfillTest extends Scenario {
         assertThat(timesLogged(FILLED)).as("North is still fetching").isZero();
     }
 
+    @Test
+    void itLeavesAPeerWhoseArchiveHangs() {
+        trade(north, 1500);
+        world.runFor(2 * SECOND);
+        north.loop().setWorkerLatency("archive", 20 * SECOND, 20 * SECOND);
+
+        restartWith(south, FakeDisk::wipe);
+        runUntilLogged(south, FILLED, 10 * SECOND);
+
+        assertThat(timesLogged("repairs its history"))
+                .as("pages that North fetched to pass them on")
+                .isZero();
+    }
+
     private void emptyAndSlowItsBackfill(SimulatedReplica replica) {
         trade(north, 1500);
         world.runFor(SECOND);

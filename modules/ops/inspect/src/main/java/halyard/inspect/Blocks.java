@@ -88,6 +88,11 @@ final class Blocks implements AutoCloseable {
         return advanceIf(findInLastBatch(tail));
     }
 
+    /** Once {@link #next} has ended: the journal's end, if the folder doesn't show its last actions to be final. */
+    Reach.@Nullable Tail unconfirmedTail() {
+        return endsInDoubt && replay != null ? new Reach.Tail(replay.lastEpoch(), replay.lastActionPosition()) : null;
+    }
+
     private boolean advanceIf(boolean found) {
         if (found) {
             nextOffset += length();

@@ -54,9 +54,13 @@ public final class Freshness {
             return CURRENT;
         }
         Set<Site> heard = EnumSet.of(replica.site());
-        words.forEach(word -> heard.add(word.site));
+        Set<Site> whole = replica.isIncomplete() ? EnumSet.noneOf(Site.class) : EnumSet.of(replica.site());
+        for (Word word : words) {
+            heard.add(word.site);
+            whole.add(word.site);
+        }
         Reach own = Reach.of(replica, Long.MAX_VALUE);
-        boolean inDoubt = own.endsInDoubt();
+        boolean inDoubt = own.tail() != null;
         for (Replica other : otherFolders) {
             try {
                 Reach theirs = Reach.of(other, Long.MAX_VALUE);
@@ -65,13 +69,19 @@ public final class Freshness {
                 if (isAhead && !reaches(theirs.era(), theirs.position())) {
                     return behind(other.folder().toString(), theirs.era(), theirs.position());
                 }
-                inDoubt |= theirs.era() == own.era() && theirs.position() >= own.position() && theirs.endsInDoubt();
+                inDoubt |= theirs.mayHaveAcksAfter(own);
+                if (!other.isIncomplete()) {
+                    whole.add(other.site());
+                }
                 heard.add(other.site());
             } catch (DamageException unreadable) {
                 // It is then not heard.
             }
         }
         boolean allHeard = heard.size() == Site.values().length;
+        if (allHeard && whole.size() < 2) {
+            return unknown("two of the shard's folders were emptied, restored or damaged, and may have held more");
+        }
         if (allHeard && !inDoubt) {
             return CURRENT;
         }

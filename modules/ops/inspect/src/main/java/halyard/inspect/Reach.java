@@ -3,24 +3,38 @@ package halyard.inspect;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Era;
-import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a folder's final events go.
  *
- * @param endsInDoubt whether its journal has further actions, which it doesn't show to be final
+ * @param tail further actions in its journal, which it doesn't show to be final
  */
-record Reach(int era, long position, boolean endsInDoubt) {
+record Reach(int epoch, long position, @Nullable Tail tail) {
+    record Tail(int epoch, long lastActionPosition) {}
+
     /** Reads no further than a position, so that it ends beside a busy replica too. */
     static Reach of(Replica replica, long enough) {
-        var inDoubt = new AtomicBoolean();
-        var reach = new Reach(0, 0, false);
-        try (var blocks = Blocks.near(replica, enough, note -> inDoubt.set(true))) {
-            while (reach.position < enough && blocks.next()) {
-                reach = new Reach(Era.of(blocks.epoch()), blocks.lastCompletePosition(), false);
+        int epoch = 0;
+        long position = 0;
+        try (var blocks = Blocks.near(replica, enough, unused -> {})) {
+            while (position < enough && blocks.next()) {
+                epoch = blocks.epoch();
+                position = blocks.lastCompletePosition();
             }
+            return new Reach(epoch, position, blocks.unconfirmedTail());
         }
-        return new Reach(reach.era, reach.position, inDoubt.get());
+    }
+
+    int era() {
+        return Era.of(epoch);
+    }
+
+    /** Whether its tail may hold acked actions that lie past a folder's final events. A deposed primary's can't. */
+    boolean mayHaveAcksAfter(Reach other) {
+        return tail != null
+                && (Era.of(tail.epoch) > other.era()
+                        || (tail.epoch >= other.epoch && tail.lastActionPosition > other.position));
     }
 
     /** Whether a replica has more than start records after a position. Engines that stop in turn leave some of those. */

@@ -33,6 +33,7 @@ final class Replay implements AutoCloseable {
     private long knownFinal;
     private long lastActionPosition;
     private long lastPosition;
+    private int lastEpoch;
     private long end;
 
     /** Throws {@link DamageException} for a damaged checkpoint, or a journal that ends before what was synced. */
@@ -84,6 +85,11 @@ final class Replay implements AutoCloseable {
         return lastPosition;
     }
 
+    /** The epoch of the journal's last batch, or 0 if it has none after the checkpoint. */
+    int lastEpoch() {
+        return lastEpoch;
+    }
+
     /** Matches the next batch, if there is one. Its blocks are then the first {@link #length} bytes of {@link #blocks}. */
     boolean next() {
         length = 0;
@@ -118,6 +124,7 @@ final class Replay implements AutoCloseable {
             lastPosition += state.positionsIn(journal.buffer(), journal.batch());
             knownFinal = Math.max(knownFinal, Batch.finalWhenStamped(journal.buffer(), journal.batch(), end));
             end = journal.end().offset();
+            lastEpoch = journal.end().epoch();
             lastActionPosition =
                     Batch.isStartRecord(journal.buffer(), journal.batch()) ? lastActionPosition : lastPosition;
         }

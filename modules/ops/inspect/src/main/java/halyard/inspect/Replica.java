@@ -46,13 +46,16 @@ public record Replica(Path folder, ReplicaIdentity owner) {
 
     /** Throws {@link DamageException} if its replica has raised a divergence alarm, since its events may be wrong. */
     public void requireNoAlarm() {
-        if (hasDiverged()) {
+        if (askJournal(StoredJournal::hasDiverged)) {
             throw damage("its replica raised a divergence alarm, so its events may be wrong");
+        }
+        if (askJournal(StoredJournal::isDisputed)) {
+            throw damage("its replica's state differed from its only peer's, so its events may be wrong");
         }
     }
 
-    boolean hasDiverged() {
-        return askJournal(StoredJournal::hasDiverged);
+    boolean hasAlarm() {
+        return askJournal(journal -> journal.hasDiverged() || journal.isDisputed());
     }
 
     boolean isIncomplete() {

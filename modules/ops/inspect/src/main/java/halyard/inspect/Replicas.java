@@ -108,7 +108,7 @@ public final class Replicas {
     public Replica best(int shard) {
         return found.stream()
                 .filter(replica -> replica.shard() == shard)
-                .max(Comparator.comparing(Replica::hasDiverged, Comparator.reverseOrder())
+                .max(Comparator.comparing(Replica::hasAlarm, Comparator.reverseOrder())
                         .thenComparing(
                                 Replicas::reach,
                                 Comparator.comparingInt(Reach::era).thenComparingLong(Reach::historyEnd)))

@@ -140,6 +140,24 @@ final class TradingShard implements LinkHandler {
         return this;
     }
 
+    /** South's slow disk has both stamped before either is final, and West is cut off between them. */
+    void tradeTwoOfWhichWestGetsOne(List<Action> two) {
+        ShardReplica primary = replicas.get(0);
+        long before = primary.position();
+        Link open = link();
+        slowSyncs(Site.SOUTH, 50 * MS);
+        world.network().block(Site.WEST.ordinal(), Site.NORTH.ordinal());
+        world.network().block(Site.WEST.ordinal(), Site.SOUTH.ordinal());
+        submit(open, two.get(0), primary.epoch());
+        await(() -> replicas.get(2).position() > before);
+        world.network().isolate(Site.WEST.ordinal());
+        submit(open, two.get(1), primary.epoch());
+        await(() -> primary.position() == before + 2);
+        loops.get(Site.NORTH.ordinal()).kill();
+        loops.get(Site.SOUTH.ordinal()).kill();
+        rest();
+    }
+
     /** As an operator would. */
     TradingShard change(Setting setting) {
         trade(List.of());

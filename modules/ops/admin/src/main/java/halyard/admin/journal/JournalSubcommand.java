@@ -72,13 +72,18 @@ abstract class JournalSubcommand implements Callable<Integer> {
 
     /** With {@code --as-is} there is only a remark. */
     void refuseIfDiverged(List<Replica> chosen) {
+        if (source.asIs) {
+            remarkOnAlarms(chosen);
+        } else {
+            chosen.forEach(Replica::requireNoAlarm);
+        }
+    }
+
+    void remarkOnAlarms(List<Replica> chosen) {
         for (Replica replica : chosen) {
             try {
                 replica.requireNoAlarm();
             } catch (DamageException e) {
-                if (!source.asIs) {
-                    throw e;
-                }
                 note(e.getMessage() + ".");
             }
         }

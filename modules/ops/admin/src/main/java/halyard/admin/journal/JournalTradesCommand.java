@@ -47,7 +47,9 @@ final class JournalTradesCommand extends JournalSubcommand {
         // Every shard is found before the first row, so that a missing one can't pass for a quiet one.
         List<Replica> chosen = (only == null ? replicas.wantedShards() : List.of(names.shardOf(only)))
                 .stream().map(replicas::best).toList();
-        if (!unconfirmed) {
+        if (unconfirmed) {
+            remarkOnAlarms(chosen);
+        } else {
             requireCurrent(chosen);
         }
         chosen.forEach(replica -> TradeExport.requireReached(replica, startOf(replica)));

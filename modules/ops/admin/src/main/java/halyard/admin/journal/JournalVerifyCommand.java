@@ -35,6 +35,11 @@ final class JournalVerifyCommand extends JournalSubcommand {
             }
             unsound += report.findings().isEmpty() ? 0 : 1;
         }
+        // A dispute is no finding, since the findings are what may tell the two sides apart.
+        remarkOnAlarms(reports.stream()
+                .filter(report -> report.findings().isEmpty())
+                .map(Verifier.Report::replica)
+                .toList());
         if (unsound == 0 && !unfetched.isEmpty()) {
             throw unfetched.element();
         }
