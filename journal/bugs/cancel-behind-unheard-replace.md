@@ -7,8 +7,8 @@
 **Cause.** A rejected action's ID is noted by account and instrument, and the instrument's ID was not known.
 
 **Fix.** Such actions are kept by symbol, 4,096 for each firm, and noted with the firm's next request for that symbol once it is known (`UnplacedActions`).
-FIX was not tried: its logon waits for the shards, so there it takes one shard that has never answered.
+FIX had the same bug where one shard had never answered. It keeps these IDs by symbol for the firm, as it keeps [unreadable ones](cancel-behind-unreadable-replace.md) for a connection.
 
-**Cost.** None on the usual path.
+**Cost.** None on the usual path. While a FIX port keeps such an ID, it reads each of that firm's ClOrdIDs twice.
 
-**Test.** `ListingTest.aReplaceThatItRejectedForWantOfItsSymbolStillNamesItsOrder`.
+**Test.** `ListingTest.aReplaceThatItRejectedForWantOfItsSymbolStillNamesItsOrder`, and FIX's `ChainsTest.aReplaceThatWasRejectedForWantOfItsSymbolStillNamesItsOrder`.

@@ -8,9 +8,16 @@
 
 **Fix.** Such a request gets a gap fill up to the connection's first report, however late it comes. The client has been sent the rest, and an engine that queues what lies behind a gap, as QuickFIX/J does, goes on with it.
 
-An engine that drops those messages asks again and is logged out, so it loses nothing, but it needs the replay to wait for its request. That wait is now 5 s. One that drops them and is slower at every logon must give NextExpectedMsgSeqNum or reset its numbers. Waiting for a TestRequest's answer would not do, since a client may answer one that lies behind a gap.
+An engine that drops those messages asks again and is logged out, so it loses nothing, but it needs the replay to wait for its request. A wait of 5 s still failed one that was slower, or that sent anything else first.
+So the wait has no limit. After 5 s of silence the gateway sends a TestRequest, which a client that ignores the gap answers.
 
-**Cost.** A client that ignores the gap and sends nothing gets its replay after 5 s, not 1.
+Any message ends the wait, since cancels are served only once the replay has started. But a gateway remembers each session that it has logged out for asking too late, and at its later logons only a ResendRequest
+or a TestRequest's answer ends the wait. So such an engine is logged out at most once by each run of a gateway.
 
-**Test.** `ResumeTest.aResendRequestThatComesAfterALongReplayGetsItsGapFilled` and `aSlowClientThatDropsWhatLiesBehindTheGapGetsTheWholeReplay`.
-`soDoesOneThatAsksAfterTheReplayHasBegun` is expected to fail.
+That leaves an engine that answers a TestRequest behind a gap, drops the messages before it, and asks later still. Its answer is a false [receipt](../../docs/fix.md#resuming), and looks the same as that of a client that ignores the gap.
+
+Not taken: keeping all that is sent until the client asks, which one firm could fill a heap with, and a SequenceReset without GapFill, which an engine may drop like the rest.
+
+**Cost.** A client that ignores the gap and sends nothing gets its replay after 5 s and a round trip, not after 1 s. A remembered session's requests, cancels too, get retryable rejects until it has asked for the gap.
+
+**Test.** In `ResumeTest`: `aResendRequestThatComesAfterALongReplayGetsItsGapFilled`, `aSlowClientThatDropsWhatLiesBehindTheGapGetsTheWholeReplay`, `soDoesOneThatAsksAfterTheReplayHasBegun` and `oneThatSpeaksBeforeItAsksIsLoggedOutOnlyOnce`.

@@ -72,11 +72,11 @@ final class Desk extends QuietClient {
         heldReports = new HeldReports(seat, orders, marks, queries, this::deliver);
         reportedIds = new ReportedIds(seat);
         openRequests = new OpenRequests(seat.server().memory);
-        firstIds = new FirstIds(seat, session, orders);
+        reader = new RequestReader(seat);
+        firstIds = new FirstIds(seat, session, orders, reader);
         requests =
                 new Requests(seat, session, orders, openRequests, firstIds, marks, refusals, queries, this::addInvalid);
         invalidRequests = new InvalidRequests(seat, session, requests, refusals);
-        reader = new RequestReader(seat);
         writer = new ReportWriter(seat);
         reports = new Reports(seat, orders, writer);
         lists = new SecurityLists(seat, refusals);
@@ -99,10 +99,7 @@ final class Desk extends QuietClient {
         if (number > seat.logon().number()) {
             reportedIds.onResendsOver();
         }
-        Name reused = firstIds.invalidIds.isEmpty() ? null : reader.ownName(message);
-        if (reused != null) {
-            firstIds.invalidIds.forget(reused);
-        }
+        firstIds.forgetEarlierUse(message);
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (seat.server().loop.nanoTime() >= expiresNs && mayBeShed(message)) {
             noteIfReplace(message, number);
@@ -116,7 +113,16 @@ final class Desk extends QuietClient {
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
         } catch (Refusals.Invalid e) {
+            firstIds.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
             refusals.invalid(message, number, e, isInUse(message));
+        }
+    }
+
+    /** For a message that is about to get a Reject in its turn. */
+    void onMalformed(FIXMessage message) {
+        if (!seat.logon().dropCopy()) {
+            firstIds.forgetEarlierUse(message);
+            firstIds.noteUnread(message, false);
         }
     }
 
@@ -136,7 +142,7 @@ final class Desk extends QuietClient {
         session.close();
         orders.clear();
         heldReports.clear();
-        firstIds.invalidIds.clear();
+        firstIds.clear();
     }
 
     @Override
@@ -331,8 +337,10 @@ final class Desk extends QuietClient {
         if (MsgType.of(message) == MsgType.REPLACE) {
             try {
                 firstIds.note(reader.read(message, number));
-            } catch (Refusals.Invalid | Malformed e) {
-                // It names no order, and is told why when it comes again.
+            } catch (Refusals.Invalid e) {
+                firstIds.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
+            } catch (Malformed e) {
+                firstIds.noteUnread(message, false); // It is told why when it comes again.
             }
         }
     }

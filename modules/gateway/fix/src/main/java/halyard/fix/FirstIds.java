@@ -1,36 +1,66 @@
 package halyard.fix;
 
+import com.paritytrading.philadelphia.FIXMessage;
 import halyard.events.EventReader;
+import halyard.fix.InvalidIds.ScopedId;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
 import halyard.gateway.core.ChainResolver;
 import halyard.gateway.core.Lookup;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
+import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
+import org.jspecify.annotations.Nullable;
 
 /** FIX names an order by its latest ClOrdID, and the venue by its first. This finds the first for a session's requests. */
 final class FirstIds {
-    final InvalidIds invalidIds;
-
     private final Seat seat;
     private final Session session;
     private final Orders orders;
     private final ChainResolver chains;
+    private final RequestReader reader;
+    private final InvalidIds invalidIds;
+    private final InvalidIds unplacedIds;
 
-    FirstIds(Seat seat, Session session, Orders orders) {
+    FirstIds(Seat seat, Session session, Orders orders, RequestReader reader) {
+        this.reader = reader;
         this.seat = seat;
         this.session = session;
         this.orders = orders;
         chains = seat.server().memory.chains;
         invalidIds = new InvalidIds(seat.server().memory);
+        unplacedIds = seat.server().memory.unplacedIdsOf(seat.login().firm().id());
     }
 
     /** Whatever becomes of a request, a later one may name its order by its ID. */
     void note(Request request) {
         if (request.flaw != null && request.action.hasRef()) {
-            invalidIds.add(request.action);
+            invalidIds.add(inScopeOf(request.action, request.action.clientId), request.action.refId);
         } else if (request.isAction()) {
             chains.note(seat.core(), session, request.action);
         }
+    }
+
+    /** For every message about an order, before it is read: its ClOrdID no longer names what it did. */
+    void forgetEarlierUse(FIXMessage message) {
+        ScopedId own = invalidIds.isEmpty() && unplacedIds.isEmpty() ? null : reader.ownId(message);
+        if (own != null) {
+            invalidIds.forget(own);
+            unplacedIds.forget(own);
+        }
+    }
+
+    /** Like {@link #note}, for a message that could not be made a request. */
+    void noteUnread(FIXMessage message, boolean awaitsListing) {
+        ScopedId own = reader.ownId(message);
+        if (own != null && Echo.amends(MsgType.of(message))) {
+            (awaitsListing ? unplacedIds : invalidIds).add(own, RequestReader.idOrEmpty(message, Tag.ORIG_CL_ORD_ID));
+        }
+    }
+
+    void clear() {
+        invalidIds.clear();
     }
 
     /** For an amendment that was noted, and has turned out to be invalid. */
@@ -50,11 +80,11 @@ final class FirstIds {
 
     /** Notes an amendment, and starts its search. */
     void follow(Request amendment, Runnable onOver) {
-        amendment.search = chains.follow(seat.core(), session, amendment.action, invalidIds::earlierId, onOver);
+        amendment.search = chains.follow(seat.core(), session, amendment.action, this::earlierId, onOver);
     }
 
     void seek(Request question) {
-        question.search = chains.seek(seat.core(), session, question.action, invalidIds::earlierId, seat.stir());
+        question.search = chains.seek(seat.core(), session, question.action, this::earlierId, seat.stir());
     }
 
     void lookAgainIfFailed(Request cancel) {
@@ -94,5 +124,15 @@ final class FirstIds {
                 seat.stir().run();
             }
         });
+    }
+
+    private @Nullable ClientId earlierId(Action action) {
+        ScopedId named = inScopeOf(action, action.refId);
+        ClientId earlier = invalidIds.earlierId(named);
+        return earlier != null ? earlier : unplacedIds.earlierId(named);
+    }
+
+    private ScopedId inScopeOf(Action action, ClientId id) {
+        return new ScopedId(action.account, seat.instrument(action.instrument).symbol(), id);
     }
 }

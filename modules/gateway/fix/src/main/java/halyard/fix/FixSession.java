@@ -24,7 +24,7 @@ final class FixSession {
 
     static final long LOGON_LIMIT_NS = 4_000_000_000L;
 
-    /** For a client that stays silent. Any message ends the wait. */
+    /** A client that has not asked for the gap by then gets a TestRequest, which it answers only if it ignores the gap. */
     private static final long RESEND_WAIT_NS = 5_000_000_000L;
     /** Many engines count in 32 bits. */
     private static final long MAX_FIRST_NUMBER = 2_000_000_000;
@@ -42,6 +42,7 @@ final class FixSession {
     private final Connection connection;
     private final GatewayCore core;
     private final Logon logon;
+    private final int firm;
     private final Sender sender;
     private final Sequencing sequencing;
     private final Desk desk;
@@ -58,6 +59,7 @@ final class FixSession {
     /** The replay waits for the client's ResendRequest, or it would all lie behind the gap, and be asked for again. */
     private boolean awaitsResendRequest;
 
+    private boolean probedGap;
     private boolean toldOfChange;
     private boolean stirred;
 
@@ -66,8 +68,9 @@ final class FixSession {
         this.connection = connection;
         this.core = core;
         this.logon = logon;
+        firm = login.firm().id();
         sender = connection.sender();
-        sequencing = new Sequencing(connection, server);
+        sequencing = new Sequencing(connection, server, () -> server.memory.onLateResendRequest(firm, logon));
         heartbeatNs = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stateNs = core.awakeNs();
         desk = new Desk(new Seat(server, connection, core, login, logon, this::stir), this::tick, () -> !testing);
@@ -88,6 +91,7 @@ final class FixSession {
             connection.logOut("tag 34 (MsgSeqNum) must be a number from 1 up");
             return;
         }
+        boolean endsWait = awaitsResendRequest && endsWaitForResendRequest(message);
         checkSendersClock(message);
         try {
             requireCompId(message, Tag.SENDER_COMP_ID, logon.senderCompId());
@@ -112,10 +116,18 @@ final class FixSession {
             }
         }
         serveHeld();
-        if (awaitsResendRequest) {
+        if (endsWait) {
             awaitsResendRequest = false;
             stir();
         }
+    }
+
+    /** Requests wait for the replay's start, so any message will do, unless that has cost this session a logon before. */
+    private boolean endsWaitForResendRequest(FIXMessage message) {
+        char type = MsgType.of(message);
+        return !server.memory.hasAskedLate(firm, logon)
+                || type == MsgType.RESEND_REQUEST
+                || (type == MsgType.HEARTBEAT && Fields.has(message, Tag.TEST_REQ_ID));
     }
 
     /** Does what had to wait for an answer from a replica, or until the core could be called. */
@@ -124,7 +136,6 @@ final class FixSession {
         if (state == State.CLOSED) {
             return;
         }
-        awaitsResendRequest &= core.awakeNs() - stateNs < RESEND_WAIT_NS;
         desk.marks.advance(isLoggedOn() && !awaitsResendRequest);
         if (isLoggedOn() && !toldOfChange && desk.marks.hasHistoryChanged()) {
             connection.logOut(Desk.RESUMED); // Only a Logon can say so, and this shard answered too late for it.
@@ -186,6 +197,15 @@ final class FixSession {
     }
 
     private void dispatch(FIXMessage message, long number, long expiresNs) {
+        try {
+            serve(message, number, expiresNs);
+        } catch (Malformed e) {
+            desk.onMalformed(message);
+            throw e;
+        }
+    }
+
+    private void serve(FIXMessage message, long number, long expiresNs) {
         Malformed flaw = server.reader.flaw();
         if (flaw != null) {
             throw flaw;
@@ -277,6 +297,11 @@ final class FixSession {
         if (nowNs - heardNs > 2 * patienceNs) {
             connection.logOut("nothing came in answer to a TestRequest");
             return;
+        }
+        if (awaitsResendRequest && !probedGap && nowNs - stateNs > RESEND_WAIT_NS) {
+            probedGap = true;
+            sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, "gap");
+            sender.send();
         }
         desk.marks.askForReceipt(desk.requests.firstUnanswered(sequencing.expected()), false);
         if (nowNs - heardNs > patienceNs && !testing) {

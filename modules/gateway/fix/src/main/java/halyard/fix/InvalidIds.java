@@ -1,23 +1,43 @@
 package halyard.fix;
 
-import halyard.gateway.core.Name;
-import halyard.orders.Action;
 import halyard.orders.ClientId;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one connection's invalid amendments named. The client may already have sent a request that names such a one. But
+ * What amendments named that could not be sent on. The client may already have sent a request that names such a one. But
  * its ID is free, and may mean another order to another connection, or once it is used again.
  */
 final class InvalidIds {
     /** However short of memory the gateway is. */
     private static final int MIN_KEPT = 64;
 
+    /** A ClOrdID in its scope. An account or a symbol that its message didn't give rightly stands for any. */
+    record ScopedId(int account, String symbol, ClientId id) {
+        static final int ANY_ACCOUNT = -1;
+        static final String ANY_SYMBOL = "";
+
+        /** Narrowest first. */
+        private List<ScopedId> withWiderScopes() {
+            return List.of(
+                    this,
+                    new ScopedId(account, ANY_SYMBOL, id),
+                    new ScopedId(ANY_ACCOUNT, symbol, id),
+                    new ScopedId(ANY_ACCOUNT, ANY_SYMBOL, id));
+        }
+
+        /** A map keeps strings in order where their hashes collide, so a client's choice of IDs can't slow it. */
+        private String key() {
+            return account + "\0" + symbol.toUpperCase(Locale.ROOT) + "\0" + id;
+        }
+    }
+
     private final Memory memory;
     /** Oldest first. */
-    private final Map<Name, ClientId> namedIds = new LinkedHashMap<>();
+    private final Map<String, ClientId> namedIds = new LinkedHashMap<>();
 
     InvalidIds(Memory memory) {
         this.memory = memory;
@@ -27,33 +47,47 @@ final class InvalidIds {
         return namedIds.isEmpty();
     }
 
-    void add(Action amendment) {
-        if (amendment.clientId.isEmpty() || amendment.refId.isEmpty()) {
+    void add(ScopedId own, ClientId named) {
+        if (own.id.isEmpty() || named.isEmpty()) {
             return;
         }
-        Name name = memory.name(amendment.account, amendment.instrument, amendment.clientId.copy());
-        forget(name);
+        forget(own);
         if (namedIds.size() >= MIN_KEPT && memory.hasTooManyInvalidIds()) {
-            forget(namedIds.keySet().iterator().next());
+            remove(namedIds.keySet().iterator().next());
         }
-        namedIds.put(name, amendment.refId.copy());
+        namedIds.put(own.key(), named.copy());
         memory.addInvalidIds(1);
     }
 
-    /** If an action names an invalid amendment, the ID which that one named. */
+    /** If this is such an amendment's ID, the one that it named. */
     @Nullable
-    ClientId earlierId(Action action) {
-        return namedIds.get(memory.name(action.account, action.instrument, action.refId));
+    ClientId earlierId(ScopedId id) {
+        if (isEmpty()) {
+            return null;
+        }
+        for (ScopedId kept : id.withWiderScopes()) {
+            ClientId named = namedIds.get(kept.key());
+            if (named != null) {
+                return named;
+            }
+        }
+        return null;
     }
 
-    void forget(Name name) {
-        if (namedIds.remove(name) != null) {
-            memory.addInvalidIds(-1);
+    void forget(ScopedId id) {
+        if (!isEmpty()) {
+            id.withWiderScopes().forEach(kept -> remove(kept.key()));
         }
     }
 
     void clear() {
         memory.addInvalidIds(-namedIds.size());
         namedIds.clear();
+    }
+
+    private void remove(String key) {
+        if (namedIds.remove(key) != null) {
+            memory.addInvalidIds(-1);
+        }
     }
 }

@@ -4,8 +4,11 @@ import halyard.gateway.core.ChainResolver;
 import halyard.gateway.core.FairPlaces;
 import halyard.gateway.core.Name;
 import halyard.orders.ClientId;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds what all of a gateway's FIX sessions remember of orders, and keeps the names that were used lately. */
@@ -14,6 +17,8 @@ final class Memory {
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
     private static final int MAX_INVALID_IDS = 131_072;
+
+    private record SessionId(int firm, int number, boolean dropCopy) {}
 
     final ChainResolver chains;
     /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */
@@ -30,6 +35,10 @@ final class Memory {
             return size() > MAX_RECENT_NAMES;
         }
     };
+
+    private final Map<Integer, InvalidIds> unplacedByFirm = new HashMap<>();
+    /** Those that have been logged out for asking for messages that were no longer kept. */
+    private final Set<SessionId> lateAskers = new HashSet<>();
 
     private int openOrders;
     private int laterIds;
@@ -58,6 +67,14 @@ final class Memory {
         return found == null || found.era != era ? null : found.order;
     }
 
+    void onLateResendRequest(int firm, Logon logon) {
+        lateAskers.add(new SessionId(firm, logon.session(), logon.dropCopy()));
+    }
+
+    boolean hasAskedLate(int firm, Logon logon) {
+        return lateAskers.contains(new SessionId(firm, logon.session(), logon.dropCopy()));
+    }
+
     void addOpenOrders(int change) {
         openOrders += change;
     }
@@ -69,6 +86,11 @@ final class Memory {
     /** Of open orders. Each takes about a fifth of an order's memory. */
     boolean hasTooManyLaterIds() {
         return laterIds > MAX_OPEN_ORDERS;
+    }
+
+    /** Of amendments whose symbol this gateway had yet to hear of. They got a retryable reject, so they are the firm's. */
+    InvalidIds unplacedIdsOf(int firm) {
+        return unplacedByFirm.computeIfAbsent(firm, absent -> new InvalidIds(this));
     }
 
     void addInvalidIds(int change) {

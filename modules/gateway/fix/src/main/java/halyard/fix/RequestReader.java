@@ -1,12 +1,12 @@
 package halyard.fix;
 
 import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.InvalidIds.ScopedId;
 import halyard.fix.Refusals.Invalid;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
-import halyard.gateway.core.Name;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -36,6 +36,9 @@ final class RequestReader {
     // What FIX doesn't allow gets a Reject. What only the venue doesn't allow is refused as an order.
     private static final String ORD_TYPES_OF_FIX = "123456789ABCDEFGHIJKLMP";
     private static final Pattern DECIMAL_OF_FIX = Pattern.compile("-?(\\d+(\\.\\d*)?|\\.\\d+)");
+
+    /** No listed one is longer. */
+    private static final int MAX_SYMBOL_LENGTH = 32;
 
     private static final String ID_RULE = " must be 1 to 36 printable ASCII characters";
 
@@ -95,17 +98,41 @@ final class RequestReader {
 
     /** The ClOrdID that an order or amendment gives itself, whatever else is wrong with it. Null if there is none. */
     @Nullable
-    Name ownName(FIXMessage message) {
+    ScopedId ownId(FIXMessage message) {
         char type = MsgType.of(message);
+        ClientId id = idOrEmpty(message, Tag.CL_ORD_ID);
+        return (type == MsgType.NEW_ORDER || Echo.amends(type)) && !id.isEmpty()
+                ? new ScopedId(accountOrAny(message), symbolOrAny(message), id)
+                : null;
+    }
+
+    static ClientId idOrEmpty(FIXMessage message, int tag) {
         var id = new ClientId();
         try {
-            return (type == MsgType.NEW_ORDER || Echo.amends(type)) && Fields.readId(message, Tag.CL_ORD_ID, id)
-                    ? seat.server()
-                            .memory
-                            .name(readAccount(message), readInstrument(message).id(), id)
-                    : null;
+            return Fields.readId(message, tag, id) ? id : new ClientId();
+        } catch (Malformed e) {
+            return id;
+        }
+    }
+
+    private int accountOrAny(FIXMessage message) {
+        try {
+            return readAccount(message);
         } catch (Invalid | Malformed e) {
-            return null;
+            return ScopedId.ANY_ACCOUNT;
+        }
+    }
+
+    private String symbolOrAny(FIXMessage message) {
+        try {
+            return readInstrument(message).symbol();
+        } catch (Invalid e) {
+            String symbol = Fields.required(message, Tag.SYMBOL).toString();
+            return e.reason == Refusals.MAYBE_LISTED && symbol.length() <= MAX_SYMBOL_LENGTH
+                    ? symbol
+                    : ScopedId.ANY_SYMBOL;
+        } catch (Malformed e) {
+            return ScopedId.ANY_SYMBOL;
         }
     }
 

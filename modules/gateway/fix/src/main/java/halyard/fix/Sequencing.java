@@ -24,6 +24,7 @@ final class Sequencing {
     private final MessageReader reader;
     private final HeldMessages held = new HeldMessages();
     private final MessageReader sentReader;
+    private final Runnable onLateResendRequest;
     private @Nullable SentLog sent;
     private long expected = 1;
     private long logonNumber;
@@ -35,7 +36,8 @@ final class Sequencing {
     private long progressNs;
     private long resendsPaidNs;
 
-    Sequencing(Connection connection, FixServer server) {
+    Sequencing(Connection connection, FixServer server, Runnable onLateResendRequest) {
+        this.onLateResendRequest = onLateResendRequest;
         this.connection = connection;
         sender = connection.sender();
         reader = server.reader;
@@ -171,6 +173,7 @@ final class Sequencing {
         if (resendsPaidNs - nowNs > RESEND_BURST_NS) {
             connection.logOut("over 10 ResendRequests a second; log on again, and the reports are replayed");
         } else if (!Objects.requireNonNull(sent).resend(first, last)) {
+            onLateResendRequest.run();
             connection.logOut("message " + first + " is no longer kept; log on again, and the reports are replayed");
         }
     }

@@ -7,10 +7,14 @@ import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Setting;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that name an order by an ID which has had no ack. */
 class ChainsTest extends SharedVenue {
@@ -54,6 +58,63 @@ class ChainsTest extends SharedVenue {
             client.ask(replace("r", "a", symbol, "5.01")).has("35=9|39=0");
 
             client.ask(cancel("c", "r", symbol)).has("150=4|20010=a");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1=1|55=%s|40=2|38=2|44=6|99=4",
+                "1=1|55=%s|40=2|38=2|44=1e2",
+                "1=1|55=%s|40=2|38=2",
+                "1=1|55=%s|40=2|38=2|44=6|354=9|355=short",
+                "1=1|40=2|38=2|44=6",
+                "1=1|55=TYPO|40=2|38=2|44=6",
+                "1=200|55=%s|40=2|38=2|44=6"
+            })
+    void soDoesThatOfOneWhichCouldNotBeRead(String rest) {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            assertThat(client.ask("35=G|11=r|41=a|" + rest.formatted(symbol)).get(35))
+                    .isIn("3", "j");
+
+            client.ask(cancel("c", "r", symbol)).has("150=4|20010=a");
+        }
+    }
+
+    @Test
+    void aReplaceThatCouldNotBeReadNamesNothingUnderAnotherSymbolOrOnceItsIdIsUsedAgain() {
+        String symbol = venue().newSymbol();
+        String other = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(replace("r1", "a", other, "1e2")).has("35=3");
+            client.ask(replace("r2", "a", "TYPO", "6")).has("35=j");
+            client.ask(order("r2", 1, symbol, "buy", "1", "5") + "|354=9|355=short")
+                    .has("35=3");
+
+            client.ask(cancel("c1", "r1", symbol)).has("35=9|20007=RESERVED");
+            client.ask(cancel("c2", "r2", symbol)).has("35=9|20007=RESERVED");
+        }
+    }
+
+    @Test
+    void aReplaceThatWasRejectedForWantOfItsSymbolStillNamesItsOrder(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            try (var owner = venue.trader(NORTH)) {
+                owner.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
+            }
+            venue.restartEnginesWith(List.of(0));
+            try (var client = venue.trader(SOUTH)) {
+                client.send(replace("r", "a", "s2", "6"));
+                client.next().has("35=j|20020=UNREACHABLE").says("whether the symbol is listed");
+            }
+            venue.restartEnginesWith(List.of(0, 1));
+
+            try (var again = venue.trader(SOUTH)) {
+                again.ask(cancel("c", "r", "S2")).has("150=4|20010=a");
+            }
         }
     }
 

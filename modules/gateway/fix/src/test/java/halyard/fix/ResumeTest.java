@@ -8,7 +8,6 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -126,9 +125,52 @@ class ResumeTest extends SharedVenue {
     }
 
     @Test
-    @KnownBug(value = "fix-replay-logs-out-for-ever", race = true)
     void soDoesOneThatAsksAfterTheReplayHasBegun() {
         assertThatCode(() -> requireWholeReplayWhenAskedAfter(6500)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void oneThatSpeaksBeforeItAsksIsLoggedOutOnlyOnce() {
+        var away = venue().trader(NORTH);
+        missFills(away, 1000);
+        var first = new RawClient(venue().address(SOUTH), away.session);
+        try (first) {
+            first.number = away.number;
+            first.confirms = false;
+            first.logOn(ACME_KEY, "553=any").has("35=A");
+            first.send("35=0");
+            first.countFills(1000);
+            first.ask("35=2|16=0|7=" + first.ask("35=2|7=5|16=0").get(36)).says("no longer kept");
+        }
+
+        try (var again = new RawClient(venue().address(SOUTH), away.session)) {
+            again.number = first.number;
+            again.logOn(ACME_KEY, "553=any").has("35=A");
+            again.send("35=0");
+            RawClient.pause(1000);
+            again.send("35=2|7=5|16=0");
+
+            for (Received dropped = again.nextUnchecked();
+                    !dropped.get(35).equals("4");
+                    dropped = again.nextUnchecked()) {
+                assertThat(dropped.get(35)).isNotEqualTo("8");
+            }
+            assertThat(again.countFills(1000)).isEqualTo(1000);
+        }
+    }
+
+    @Test
+    void aSilentClientThatIgnoresTheGapGetsItsReplayOnceItAnswersATestRequest() {
+        var away = venue().trader(NORTH);
+        missFills(away, 1);
+
+        try (var again = new RawClient(venue().address(SOUTH), away.session)) {
+            again.number = away.number;
+            again.logOn(ACME_KEY, "553=any").has("35=A");
+            while (!again.next().get(150).equals("F")) {
+                // The gateway may ask for a resend first.
+            }
+        }
     }
 
     private void requireWholeReplayWhenAskedAfter(int ms) {

@@ -222,14 +222,23 @@ final class TestVenue implements AutoCloseable {
         return RawClient.loggedOn(address(site), RIVAL_KEY, newSession());
     }
 
+    void restartEnginesWith(List<Integer> shards) {
+        List.of(Site.values()).forEach(this::stopEngine);
+        List.of(Site.values()).forEach(site -> startEngine(site, shards));
+    }
+
     void startEngine(Site site) {
+        startEngine(site, IntStream.range(0, SHARDS).boxed().toList());
+    }
+
+    private void startEngine(Site site, List<Integer> shards) {
         var loop = new NettyLoop(site + "-engine", 0, failures::add);
         loop.mute();
         loop.secureWith(security);
         loop.start(started -> {
             var crew = new Crew(venue, site, started);
-            return crew.start(IntStream.range(0, SHARDS)
-                    .mapToObj(shard -> crew.open(
+            return crew.start(shards.stream()
+                    .map(shard -> crew.open(
                             shard, FileDisk.scratch(folder.resolve(site + "-" + shard)), ReplicaSettings.of(TUNING)))
                     .toList());
         });
