@@ -1,4 +1,4 @@
-# Open: with a lowered memory budget, an engine replays books that it can't hold
+# With a lowered memory budget, an engine could not start on its own folder
 
 ## Found by
 
@@ -6,23 +6,31 @@ Reading. It was among what [the budgets don't cover](../room.md#not-covered).
 
 ## How it showed
 
-On three simulated replicas, 200 orders rested and were cancelled. West was restarted with room for 100, and replayed them all without a refusal.
-
-Simulated replicas have no limit on memory, so this shows the missing check, and not the crash that a real engine would risk. Whether the budgets for the heap, buffers and sockets suffice was not tested.
+On real processes, 2.8 million orders rested under a budget of 4 GB. Restarted with 370 MB, all three engines ended with `OutOfMemoryError: Cannot reserve 131136 bytes of direct buffer memory`.
 
 ## Cause
 
-`Capacities` holds a replica against its peers' present books, not against the peak in the journal that it has yet to replay.
+Only the primary's admission kept the books within the budget. A checkpoint or a journal brings whatever an earlier budget admitted.
 
 ## Fix
 
-None was attempted, for lack of time. We would keep the capacity under which the journal was written in the state. A replica that starts with less would copy a peer's checkpoint, or refuse with a clear message.
-Until then, start such an engine on an empty folder, as [the manual says](../../docs/sizing.md).
+The books count their pages (`book/Pages`). Those past their part of the budget come from mapped files in the shard's folder, which have no name and end with the process.
+The same folders then started, an emptied South copied the books, and all 2.8 million orders were cancelled, with the same history in each site.
+
+| not chosen | why |
+| --- | --- |
+| Refuse to replay past the capacity. | With all three lowered, nobody could open the books to drain them. And most books that pass the count do fit. |
+| Copy a peer's checkpoint. | It helps only while a peer has more memory and the books have shrunk. |
+| Allocate past the budget. | On a smaller machine the kernel would end the process instead. |
 
 ## Cost
 
-None, since nothing was changed.
+Nothing within the budget. Past it, those files took about 170 bytes an order, the matcher writes 4 MB each time that they grow, and their writeback shares the journal's disk. That slowdown was not measured.
+Pages aren't given back before a restart. With no room on the disk either, the engine exits and says so.
+
+The heap does not overflow, and nor do the events of one action. So a single order that fills many times the new capacity can still end the engine, until it is given more memory.
 
 ## Test
 
-`RoomTest.aReplicaDoesNotReplayBooksThatItsLoweredBudgetCannotHold`, which is expected to fail.
+`RoomTest.aReplicaReplaysBooksThatItsLoweredBudgetCannotHoldOnItsDisk` and `aCheckpointOverflowsTooWhetherItsOwnOrAPeers`, and `MemoryBudgetTest.booksBeyondTheBudgetTakeNoMoreOfItAndLeaveNoFile`, which measures real memory.
+They replace a test that was expected to fail, and that demanded a refusal.

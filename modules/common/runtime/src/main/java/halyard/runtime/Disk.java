@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Predicate;
+import org.agrona.BufferUtil;
 
 /**
  * One folder of files. Every call may block, so it belongs in a {@link Worker} task or in start-up. Failures are
@@ -71,6 +72,14 @@ public interface Disk {
 
     /** Deletes the {@link #machineMemory} of every other folder on this machine for which the test holds. */
     default void deleteOtherMemories(Predicate<ByteBuffer> isUnwanted) {}
+
+    /**
+     * Zeroed memory that takes up room here instead of counting as direct memory, until it is collected or the process
+     * ends. It leaves no file.
+     */
+    default ByteBuffer mapScratch(int bytes) {
+        return BufferUtil.allocateDirectAligned(bytes, BLOCK_SIZE);
+    }
 
     /** Zeroed memory that suits {@link #openWriteThrough}. */
     ByteBuffer allocateAligned(int capacity);

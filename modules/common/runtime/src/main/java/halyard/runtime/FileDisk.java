@@ -1,6 +1,7 @@
 package halyard.runtime;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -191,6 +192,20 @@ public final class FileDisk implements Disk {
             }
         } catch (IOException e) {
             throw failure("delete the memory of folders other than", folder, e);
+        }
+    }
+
+    @Override
+    public ByteBuffer mapScratch(int bytes) {
+        try (var channel =
+                FileChannel.open(Files.createTempFile(folder, "scratch", ""), READ, WRITE, DELETE_ON_CLOSE)) {
+            // With holes, a full disk would show only later, as a fault in whatever code touched the page.
+            for (var zeros = ByteBuffer.allocate(16 * BLOCK_SIZE); channel.position() < bytes; ) {
+                channel.write(zeros.clear());
+            }
+            return channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes);
+        } catch (IOException e) {
+            throw failure("make room for what exceeds the memory budget in", folder, e);
         }
     }
 

@@ -25,7 +25,11 @@ public final class Books {
 
     /** The seed keeps clients from choosing IDs that collide. It affects neither results nor the state hash. */
     public Books(long hashSeed) {
-        this(new RestingOrders(hashSeed));
+        this(hashSeed, BookMemory.UNBOUNDED);
+    }
+
+    public Books(long hashSeed, BookMemory memory) {
+        this(new RestingOrders(hashSeed, memory));
     }
 
     Books(RestingOrders resting) {

@@ -16,7 +16,11 @@ public final class BooksLoader {
     private boolean finished;
 
     public BooksLoader(long hashSeed) {
-        resting = new RestingOrders(hashSeed);
+        this(hashSeed, BookMemory.UNBOUNDED);
+    }
+
+    public BooksLoader(long hashSeed, BookMemory memory) {
+        resting = new RestingOrders(hashSeed, memory);
     }
 
     public void sequence(int instrument, long sequence) {

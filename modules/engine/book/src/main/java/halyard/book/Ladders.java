@@ -16,7 +16,11 @@ import org.agrona.BitUtil;
 final class Ladders {
     private static final int MANY_LEVELS = 512;
 
-    private final Slab nodes = new Slab();
+    private final Slab nodes;
+
+    Ladders(Pages pages) {
+        nodes = new Slab(pages);
+    }
 
     /** See {@link Slab#at}. */
     long at(int node) {

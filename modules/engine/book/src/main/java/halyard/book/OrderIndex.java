@@ -14,17 +14,19 @@ final class OrderIndex {
     private final OrderTable orders;
     private final long seed;
     // Two buckets to a word. One-word records have consecutive numbers.
-    private final Slab buckets = new Slab();
-    private final int firstWord = buckets.allocate(1);
+    private final Slab buckets;
+    private final int firstWord;
     private int bucketCount = 2;
     /** The bucket count when this round of splits began. Buckets from here up are the split-off halves. */
     private int roundSize = 2;
 
     private int size;
 
-    OrderIndex(OrderTable orders, long seed) {
+    OrderIndex(OrderTable orders, long seed, Pages pages) {
         this.orders = orders;
         this.seed = seed;
+        buckets = new Slab(pages);
+        firstWord = buckets.allocate(1);
     }
 
     int size() {

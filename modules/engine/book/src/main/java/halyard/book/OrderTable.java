@@ -15,8 +15,13 @@ final class OrderTable {
     private static final int LAST_INLINE = INLINE_ID_WORDS - 1;
     private static final int TAIL_WORDS = ClientId.WORDS - LAST_INLINE;
 
-    private final Slab records = new Slab();
-    private final Slab idTails = new Slab();
+    private final Slab records;
+    private final Slab idTails;
+
+    OrderTable(Pages pages) {
+        records = new Slab(pages);
+        idTails = new Slab(pages);
+    }
 
     /** See {@link Slab#at}. */
     long at(int order) {

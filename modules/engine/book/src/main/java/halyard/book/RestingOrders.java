@@ -11,21 +11,29 @@ import org.agrona.BitUtil;
  * open views, the surveys and the state hash in step. Where a method takes an order and {@code at}, that is the order's place.
  */
 final class RestingOrders {
-    private final OrderTable orders = new OrderTable();
-    private final Ladders ladders = new Ladders();
-    private final OpenViews views = new OpenViews(orders);
+    private final OrderTable orders;
+    private final Ladders ladders;
+    private final OpenViews views;
     private final Surveys surveys = new Surveys();
-    private final Slab bookRecords = new Slab();
+    /** The budget counts only what grows with the orders. */
+    private final Slab bookRecords = new Slab(new Pages(BookMemory.UNBOUNDED));
+
     private final OwnerCounts owners = new OwnerCounts();
-    private final SessionLists sessions = new SessionLists(orders);
-    private final Trails trails = new Trails();
+    private final SessionLists sessions;
+    private final Trails trails;
     private final OrderIndex index;
     private int[] books = new int[4];
     private long stateHash;
     private long walked;
 
-    RestingOrders(long hashSeed) {
-        index = new OrderIndex(orders, hashSeed);
+    RestingOrders(long hashSeed, BookMemory memory) {
+        var pages = new Pages(memory);
+        orders = new OrderTable(pages);
+        ladders = new Ladders(pages);
+        views = new OpenViews(orders);
+        sessions = new SessionLists(orders);
+        trails = new Trails(pages);
+        index = new OrderIndex(orders, hashSeed, pages);
     }
 
     OrderTable table() {

@@ -35,6 +35,7 @@ final class Slab {
         Memory.set(BufferUtil.address(NO_ORIGINS), 0, BufferUtil.address(ZEROS));
     }
 
+    private final Pages source;
     private final int[] freeBySize = new int[MAX_RECORD_WORDS + 1];
     private ByteBuffer[] pages = {};
     /** For each page, where record 0 would lie if the page reached back that far. An array would cost three checks a read. */
@@ -44,6 +45,10 @@ final class Slab {
 
     private int end = FIRST_RECORD;
     private int capacity;
+
+    Slab(Pages source) {
+        this.source = source;
+    }
 
     /** A record that was never used is all zero. A reused one holds what it held, but for its first word. */
     int allocate(int words) {
@@ -102,7 +107,7 @@ final class Slab {
             originsAt = BufferUtil.address(origins.clear());
         }
         int words = page > 0 ? PAGE_WORDS : Math.max(FIRST_PAGE_WORDS, capacity * FIRST_PAGE_GROWTH);
-        ByteBuffer memory = PageReserve.take(words * Long.BYTES);
+        ByteBuffer memory = page > 0 ? source.take() : PageReserve.take(words * Long.BYTES);
         if (pages[page] != null) {
             memory.put(pages[page].clear());
         }

@@ -11,8 +11,12 @@ final class Trails {
     private static final int ID = 2;
     private static final int WORDS = ID + ClientId.WORDS;
 
-    private final Slab records = new Slab();
+    private final Slab records;
     private boolean kept;
+
+    Trails(Pages pages) {
+        records = new Slab(pages);
+    }
 
     /** Every replica must begin at the same place in the journal, or their events would differ. */
     void keep() {

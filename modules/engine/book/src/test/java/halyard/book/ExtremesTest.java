@@ -62,7 +62,7 @@ class ExtremesTest {
 
     @Test
     void totalsPastTheRangeOfALongAreNotTrusted() {
-        var resting = new RestingOrders(1);
+        var resting = new RestingOrders(1, BookMemory.UNBOUNDED);
         var crowded = new TestMarket(new Books(resting));
         crowded.sell(1, "a", 10, MAX_QUANTITY);
         // Stands in for ten million more such orders behind it, which would need a gigabyte.

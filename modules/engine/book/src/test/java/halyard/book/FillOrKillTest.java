@@ -30,7 +30,7 @@ class FillOrKillTest {
     private static final int MAKER = TAKERS + 1;
     private static final int STEPS_AN_ORDER = 4 * FillOrKill.SHORT_WALK;
 
-    private final RestingOrders resting = new RestingOrders(1);
+    private final RestingOrders resting = new RestingOrders(1, BookMemory.UNBOUNDED);
     private final TestMarket market = new TestMarket(new Books(resting));
 
     /** Every taker is another account, and before each the book changes at its front and in its middle. */
@@ -133,7 +133,7 @@ class FillOrKillTest {
     @Property(tries = 20)
     void aSurveyKnowsExactlyWhatIsAheadOfEachAccount(@ForAll long seed) {
         var random = new SplittableRandom(seed);
-        var resting = new RestingOrders(seed);
+        var resting = new RestingOrders(seed, BookMemory.UNBOUNDED);
         var market = new TestMarket(new Books(resting));
         int prices = 1 << random.nextInt(11);
         int[] owners = random.ints(2000, 1, 4 << random.nextInt(9)).toArray();

@@ -18,7 +18,7 @@ class LadderTest {
     void bestLevelAndTotalsAreThoseOfASortedMap(@ForAll long seed, @ForAll Side side) {
         var random = new SplittableRandom(seed);
         long highest = Math.min(1L << random.nextInt(11, 51), Action.MAX_PRICE);
-        var resting = new RestingOrders(1);
+        var resting = new RestingOrders(1, BookMemory.UNBOUNDED);
         Ladders ladders = resting.ladders();
         long ladder = Book.ladder(resting.book(1), side);
         var quantities = new TreeMap<Long, Long>();

@@ -261,7 +261,7 @@ final class CheckpointCopy extends HistoryCopy {
 
     private void load() {
         try {
-            loaded = CheckpointFile.read(Objects.requireNonNull(file), hashSeed);
+            loaded = CheckpointFile.read(Objects.requireNonNull(file), hashSeed, parts.bookMemory());
         } catch (MalformedDataException e) {
             loaded = null; // The next try has the peer write a fresh one.
         }

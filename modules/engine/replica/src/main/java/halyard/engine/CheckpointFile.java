@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.book.BookMemory;
 import halyard.book.BooksLoader;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
@@ -48,8 +49,8 @@ final class CheckpointFile {
     private long shardMark;
     private boolean keepsTrails;
 
-    private CheckpointFile(long hashSeed) {
-        books = new BooksLoader(hashSeed);
+    private CheckpointFile(long hashSeed, BookMemory memory) {
+        books = new BooksLoader(hashSeed, memory);
     }
 
     /** Writes all but the orders and the end. */
@@ -102,20 +103,20 @@ final class CheckpointFile {
     }
 
     /** The state in a folder's checkpoint, or the empty state if there is none that can be read. Blocks. */
-    static MatchedState readLatest(Disk disk, long hashSeed, Loop loop) {
+    static MatchedState readLatest(Disk disk, long hashSeed, BookMemory memory, Loop loop) {
         if (disk.list().contains(NAME)) {
             try (DiskFile file = disk.open(NAME)) {
-                return read(file, hashSeed);
+                return read(file, hashSeed, memory);
             } catch (MalformedDataException e) {
                 loop.log("ignores its checkpoint: " + e.getMessage());
             }
         }
-        return MatchedState.empty(hashSeed);
+        return MatchedState.empty(hashSeed, memory);
     }
 
     /** Blocks. Throws {@link MalformedDataException} if the file is damaged. */
-    static MatchedState read(DiskFile file, long hashSeed) {
-        var reading = new CheckpointFile(hashSeed);
+    static MatchedState read(DiskFile file, long hashSeed, BookMemory memory) {
+        var reading = new CheckpointFile(hashSeed, memory);
         var lengthField = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         var in = new ByteReader();
         byte[] chunk = new byte[0];

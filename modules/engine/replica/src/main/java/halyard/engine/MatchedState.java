@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.book.BookMemory;
 import halyard.book.Books;
 import halyard.journal.Anchor;
 import halyard.journal.ReplicaIdentity;
@@ -29,8 +30,8 @@ final class MatchedState {
         this.reportNumbers = reportNumbers;
     }
 
-    static MatchedState empty(long hashSeed) {
-        return new MatchedState(new Books(hashSeed), new Long2LongHashMap(0));
+    static MatchedState empty(long hashSeed, BookMemory memory) {
+        return new MatchedState(new Books(hashSeed, memory), new Long2LongHashMap(0));
     }
 
     Anchor anchor() {

@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.book.BookMemory;
 import halyard.history.History;
 import halyard.orders.Site;
 import halyard.replication.Timeouts;
@@ -15,6 +16,7 @@ record MatcherParts(
         Loop loop,
         Disk disk,
         ReplicaSettings settings,
+        BookMemory bookMemory,
         History history,
         ShardMatcher matcher,
         SequencerView sequencer) {

@@ -12,7 +12,7 @@ import java.lang.management.ManagementFactory;
  * @param idBytes each replica's cap for client IDs
  * @param orders how many resting orders each replica has room for, whatever their IDs and prices
  */
-record MemoryBudget(long totalBytes, long idBytes, long orders) {
+public record MemoryBudget(long totalBytes, long idBytes, long orders) {
     private static final long MB = 1 << 20;
     /** The commit log, sockets, spare pages and the warm-up's venue. */
     private static final long BUFFERS_OF_THE_NODE = 256 * MB;
@@ -39,14 +39,21 @@ record MemoryBudget(long totalBytes, long idBytes, long orders) {
         return divide(directBytes == 0 ? heapBytes : directBytes, heapBytes, shards, tuning);
     }
 
+    /** The least direct memory that an engine runs with. */
+    public static long leastMb(int shards) {
+        return (buffersOf(shards) + shards * HistorySettings.MIN_MEMORY_BYTES * PARTS_FOR_ONE_OF_IDS) / MB;
+    }
+
+    private static long buffersOf(int shards) {
+        return BUFFERS_OF_THE_NODE + shards * BUFFERS_OF_A_SHARD;
+    }
+
     /** Throws if the memory is too little to run with. */
     static MemoryBudget divide(long directBytes, long heapBytes, int shards, Tuning tuning) {
-        long buffers = BUFFERS_OF_THE_NODE + shards * BUFFERS_OF_A_SHARD;
-        long least = buffers + shards * HistorySettings.MIN_MEMORY_BYTES * PARTS_FOR_ONE_OF_IDS;
-        if (directBytes < least) {
+        if (directBytes < leastMb(shards) * MB) {
             throw new IllegalArgumentException(
                     "an engine with " + shards + " shards needs a memory budget of at least "
-                            + least / MB + " MB, and this one has " + directBytes / MB
+                            + leastMb(shards) + " MB, and this one has " + directBytes / MB
                             + "; give it fewer shards or a larger machine, or set -XX:MaxDirectMemorySize in HALYARD_JAVA_OPTS");
         }
         if (heapBytes < 2L * shards * HEAP_OF_A_SHARD) {
@@ -54,7 +61,7 @@ record MemoryBudget(long totalBytes, long idBytes, long orders) {
                     + 2L * shards * HEAP_OF_A_SHARD / MB + " MB, and this one has " + heapBytes / MB
                     + "; set -Xmx in HALYARD_JAVA_OPTS");
         }
-        long ofAShard = (directBytes - buffers) / shards;
+        long ofAShard = (directBytes - buffersOf(shards)) / shards;
         long idBytes = Math.min(tuning.idMemoryMb() * MB, ofAShard / PARTS_FOR_ONE_OF_IDS);
         long byDirect = (ofAShard - idBytes) / COPIES_OF_THE_BOOKS / Books.MOST_BYTES_AN_ORDER;
         long byHeap = (heapBytes - shards * HEAP_OF_A_SHARD) / (HEAP_TO_SWEEP_AN_ORDER + shards * HEAP_OF_AN_ORDER);

@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.book.BookMemory;
 import halyard.events.EventBlock;
 import halyard.history.StoredHistory;
 import halyard.journal.AnchorSearch;
@@ -18,14 +19,15 @@ final class OwnCheckpoint {
     private OwnCheckpoint() {}
 
     /** The state to start from. Blocks. */
-    static MatchedState load(Disk disk, ReplicaIdentity identity, JournalSettings settings, Loop loop) {
+    static MatchedState load(
+            Disk disk, ReplicaIdentity identity, JournalSettings settings, BookMemory memory, Loop loop) {
         long hashSeed = loop.random().nextLong();
-        MatchedState state = CheckpointFile.readLatest(disk, hashSeed, loop);
+        MatchedState state = CheckpointFile.readLatest(disk, hashSeed, memory, loop);
         String objection = objectionTo(state, disk, identity, settings);
         if (objection != null) {
             loop.log("ignores its checkpoint, and sets it aside: " + objection);
             disk.setAside(CheckpointFile.NAME);
-            state = MatchedState.empty(hashSeed);
+            state = MatchedState.empty(hashSeed, memory);
         }
         state.shardMark = identity.shardMark();
         return state;

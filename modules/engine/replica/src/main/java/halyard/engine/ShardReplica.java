@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.book.BookMemory;
 import halyard.history.History;
 import halyard.journal.CommitLog;
 import halyard.journal.Journal;
@@ -49,6 +50,7 @@ public final class ShardReplica implements Duty {
 
     private SequencerView.Standing standing = SequencerView.Standing.AT_START;
     private long lastTurnNs;
+    private volatile boolean hasOverflowed;
 
     /** A replica outside any crew, with the commit log in its own folder. It listens, for plain links only. */
     public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
@@ -74,7 +76,11 @@ public final class ShardReplica implements Duty {
         this.shard = shard;
         this.settings = settings;
         var identity = new ReplicaIdentity(venue.id(), venue.shardCount(), shard, site.ordinal());
-        MatchedState state = OwnCheckpoint.load(disk, identity, settings.journal(), loop);
+        var bookMemory = new BookMemory(settings.maxOpenOrders(), bytes -> {
+            hasOverflowed = true;
+            return disk.mapScratch(bytes);
+        });
+        MatchedState state = OwnCheckpoint.load(disk, identity, settings.journal(), bookMemory, loop);
         journal = new Journal(loop, disk.folder("journal"), log, settings.journal(), identity, state.anchor());
         replication = new Replication(venue, site, shard, loop, journal);
         replication.capacities().setOrders(settings.maxOpenOrders());
@@ -95,7 +101,8 @@ public final class ShardReplica implements Duty {
                     state.historyOffset);
             var books = new ShardMatcher(state, crossing, history, sequencerView, settings);
             started.complete(new MatchingStage(
-                    new MatcherParts(venue, site, shard, second, disk, settings, history, books, sequencerView),
+                    new MatcherParts(
+                            venue, site, shard, second, disk, settings, bookMemory, history, books, sequencerView),
                     crossing));
             return started.join();
         }));
@@ -284,8 +291,9 @@ public final class ShardReplica implements Duty {
         if (replication.furthestEnd() - matcher.offset() > settings.riskyLagBytes()) {
             return "so far behind that a takeover might need over 2 seconds";
         }
-        return sequencer.backlog(nowNs) > (long) OVERLOAD_STEPS * settings.creditStep()
-                ? "overloaded, so its gateways hold new orders back or reject them"
-                : "";
+        if (sequencer.backlog(nowNs) > (long) OVERLOAD_STEPS * settings.creditStep()) {
+            return "overloaded, so its gateways hold new orders back or reject them";
+        }
+        return hasOverflowed ? "its books have outgrown its memory budget, so part of them is on its disk" : "";
     }
 }

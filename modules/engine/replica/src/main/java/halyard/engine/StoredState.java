@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.book.BookMemory;
 import halyard.book.OrderFilter;
 import halyard.events.EventWriter;
 import halyard.history.EventDigest;
@@ -30,10 +31,10 @@ public final class StoredState {
     public static StoredState read(Disk disk, EventWriter.BlockSink sink) {
         long hashSeed = new SplittableRandom().nextLong();
         if (!disk.list().contains(CHECKPOINT)) {
-            return new StoredState(MatchedState.empty(hashSeed), sink);
+            return new StoredState(MatchedState.empty(hashSeed, BookMemory.UNBOUNDED), sink);
         }
         try (DiskFile file = disk.open(CHECKPOINT)) {
-            return new StoredState(CheckpointFile.read(file, hashSeed), sink);
+            return new StoredState(CheckpointFile.read(file, hashSeed, BookMemory.UNBOUNDED), sink);
         }
     }
 

@@ -3,6 +3,7 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.book.BookMemory;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
@@ -21,12 +22,12 @@ class CheckpointTest {
 
     private final FakeWorld world = new FakeWorld(1);
     private final FakeDisk disk = world.newDisk();
-    private final MatchedState state = MatchedState.empty(HASH_SEED);
+    private final MatchedState state = MatchedState.empty(HASH_SEED, BookMemory.UNBOUNDED);
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 5000})
     void holdsTheStateOfItsFirstMomentThoughMatchingGoesOn(int actionsBefore) {
-        var same = MatchedState.empty(HASH_SEED);
+        var same = MatchedState.empty(HASH_SEED, BookMemory.UNBOUNDED);
         trade(state, actionsBefore);
         trade(same, actionsBefore);
 
@@ -61,7 +62,9 @@ class CheckpointTest {
 
         for (long length = write(0) - 1; length >= 0; length--) {
             disk.open(CheckpointFile.NAME).truncate(length);
-            assertSame(CheckpointFile.readLatest(disk, HASH_SEED, loop), MatchedState.empty(HASH_SEED));
+            assertSame(
+                    CheckpointFile.readLatest(disk, HASH_SEED, BookMemory.UNBOUNDED, loop),
+                    MatchedState.empty(HASH_SEED, BookMemory.UNBOUNDED));
         }
         assertThat(world.logs()).isNotEmpty().allMatch(line -> line.text().startsWith("ignores its checkpoint"));
     }
@@ -95,7 +98,7 @@ class CheckpointTest {
 
     private MatchedState read() {
         try (DiskFile file = disk.open(CheckpointFile.NAME)) {
-            return CheckpointFile.read(file, HASH_SEED);
+            return CheckpointFile.read(file, HASH_SEED, BookMemory.UNBOUNDED);
         }
     }
 

@@ -2,6 +2,7 @@ package halyard.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.BookMemory;
 import halyard.events.EventBlock;
 import halyard.fakeruntime.FakeWorld;
 import halyard.history.History;
@@ -35,7 +36,7 @@ class DealerTest implements BatchMatcher.Sink {
     private final Dealer noting = new Dealer();
     private final Dealer reading = new Dealer();
     private final List<Long> seats = new ArrayList<>();
-    private final MatchedState state = MatchedState.empty(1);
+    private final MatchedState state = MatchedState.empty(1, BookMemory.UNBOUNDED);
     private final BatchMatcher matcher = new BatchMatcher(this);
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
     private final ByteWriter entries = new ByteWriter().wrap(batch, Batch.HEADER_LENGTH);

@@ -3,18 +3,23 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.book.BookMemory;
 import halyard.book.Books;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Result;
 import halyard.orders.Side;
+import halyard.runtime.FileDisk;
 import halyard.venue.Tuning;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MemoryBudgetTest {
     private static final long MB = 1 << 20;
+    private static final long PARTLY_USED_PAGES = 2 * MB;
 
     @Test
     void theDefaultsAreCutToFitAMachineOfFourGigabytes() {
@@ -43,13 +48,34 @@ class MemoryBudgetTest {
                 .hasMessageContaining("a heap of at least 128 MB");
     }
 
-    /** Each order has the longest ID, a trail and an account of its own, and its price needs a fork as well as a level. */
     @Test
     void theCostliestOrdersTakeNoMoreThanIsBudgeted() {
+        long before = directBytes();
+
+        Books books = costliestBooks(BookMemory.UNBOUNDED);
+
+        assertThat(directBytes() - before)
+                .isLessThan(books.openOrderCount() * Books.MOST_BYTES_AN_ORDER + PARTLY_USED_PAGES);
+    }
+
+    @Test
+    void booksBeyondTheBudgetTakeNoMoreOfItAndLeaveNoFile(@TempDir Path folder) {
+        int budgeted = 10_000;
+        long before = directBytes();
+
+        Books books = costliestBooks(new BookMemory(budgeted, new FileDisk(folder)::mapScratch));
+
+        assertThat(directBytes() - before).isLessThan(budgeted * Books.MOST_BYTES_AN_ORDER + PARTLY_USED_PAGES);
+        assertThat(books.stateHash())
+                .isEqualTo(costliestBooks(BookMemory.UNBOUNDED).stateHash());
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    /** Each order has the longest ID, a trail and an account of its own, and its price needs a fork as well as a level. */
+    private static Books costliestBooks(BookMemory memory) {
         int orders = 1 << 12;
         int instruments = 64;
-        long before = directBytes();
-        var books = new Books(1);
+        var books = new Books(1, memory);
         books.keepTrails();
         var result = new Result();
         for (int i = 0; i < instruments * orders; i++) {
@@ -62,11 +88,8 @@ class MemoryBudgetTest {
             order.quantity = 1;
             books.apply(order, result, fill -> {});
         }
-
-        long partlyUsedPages = 2 * MB;
-        assertThat(directBytes() - before)
-                .isLessThan(books.openOrderCount() * Books.MOST_BYTES_AN_ORDER + partlyUsedPages);
         assertThat(books.openOrderCount()).isEqualTo((long) instruments * orders);
+        return books;
     }
 
     private static long directBytes() {

@@ -2,6 +2,7 @@ package halyard.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.BookMemory;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.history.History;
@@ -68,7 +69,7 @@ final class MisplacedFilesTest {
     }
 
     private MatchedState load(Disk disk, ReplicaIdentity identity) {
-        return OwnCheckpoint.load(disk, identity, SETTINGS.journal(), world.newLoop("start", 0));
+        return OwnCheckpoint.load(disk, identity, SETTINGS.journal(), BookMemory.UNBOUNDED, world.newLoop("start", 0));
     }
 
     private List<FakeDisk> disksAfter(int actions) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.Test;
 class RoomTest {
     private static final ReplicaSettings TINY = ReplicaSettings.tiny();
     private static final long RESERVE = TINY.reservedDiskBytes();
+    private static final String OVERFLOWED = "part of them is on its disk";
     private static final int HOG = 1;
     private static final int OTHER = 2;
 
@@ -136,24 +136,37 @@ class RoomTest {
     }
 
     @Test
-    @KnownBug("known-16-lowered-budget")
-    void aReplicaDoesNotReplayBooksThatItsLoweredBudgetCannotHold() {
-        ReplicaSettings usual = ReplicaSettings.of(Tuning.DEFAULT, 8 << 20, 1000);
+    void aReplicaReplaysBooksThatItsLoweredBudgetCannotHoldOnItsDisk() {
+        ReplicaSettings usual = ReplicaSettings.of(Tuning.DEFAULT, 8 << 20, 10_000);
         var shard = new TestShard(world, disks, usual);
         ShardLink link = shard.connect(shard.primary());
-        taken(link, 200, i -> order(HOG, "h" + i));
-        taken(link, 200, i -> cancel(HOG, "c" + i, "h" + i));
-        long drained = shard.replicas.get(Site.WEST.ordinal()).position();
+        taken(link, 3000, i -> order(HOG, "h" + i));
+        taken(link, 3000, i -> cancel(HOG, "c" + i, "h" + i));
+        assertThat(world.logs().toString()).doesNotContain(OVERFLOWED);
 
         shard.restart(Site.WEST, disks.get(2), usual.withMaxOpenOrders(100));
-        shard.loops.get(Site.WEST.ordinal()).onFailure(refusal -> {});
-        ShardReplica west = shard.replicas.get(Site.WEST.ordinal());
-        long startedAt = west.position();
+        shard.awaitAllServing();
         world.runFor(2_000 * MS);
 
-        assertThat(west.position() - startedAt)
-                .as("entries replayed, of %d that rest 200 orders and then cancel them", drained)
-                .isLessThan(200);
+        assertThat(world.logs().toString()).contains(OVERFLOWED);
+        shard.assertSameState();
+    }
+
+    @Test
+    void aCheckpointOverflowsTooWhetherItsOwnOrAPeers() {
+        var before = new TestShard(world, disks, TINY);
+        taken(before.connect(before.primary()), 3000, i -> order(HOG, "h" + i));
+        before.kill();
+        List<FakeDisk> oneEmptied = List.of(disks.get(0), disks.get(1), world.newDisk());
+
+        var shard = new TestShard(world, oneEmptied, TINY.withMaxOpenOrders(100));
+        world.runFor(2_000 * MS);
+
+        assertThat(world.logs())
+                .as("the backups' notes; the primary's is that it rejects orders")
+                .filteredOn(line -> line.text().contains(OVERFLOWED))
+                .hasSize(2);
+        shard.assertSameState();
     }
 
     @Test

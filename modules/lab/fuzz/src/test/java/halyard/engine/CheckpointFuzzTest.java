@@ -3,6 +3,7 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import halyard.book.BookMemory;
 import halyard.book.Books;
 import halyard.book.OrderFilter;
 import halyard.fakeruntime.FakeDisk;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Records behind a right checksum, which random damage to a file would never reach. */
 class CheckpointFuzzTest {
     static Stream<byte[]> seeds() {
-        MatchedState state = MatchedState.empty(1);
+        MatchedState state = MatchedState.empty(1, BookMemory.UNBOUNDED);
         var action = new Action();
         action.account = 1;
         action.instrument = 1;
@@ -57,7 +58,7 @@ class CheckpointFuzzTest {
         FakeDisk disk = world.newDisk();
         disk.open(CheckpointFile.NAME).write(0, CheckpointFile.sealChunk(chunk, chunk.length, 0));
 
-        Books books = CheckpointFile.readLatest(disk, 1, world.newLoop("reader", 0)).books;
+        Books books = CheckpointFile.readLatest(disk, 1, BookMemory.UNBOUNDED, world.newLoop("reader", 0)).books;
 
         List<Long> orderIds = new ArrayList<>();
         books.view(OrderFilter.ALL, order -> orderIds.add(order.orderId)).advance(Integer.MAX_VALUE);

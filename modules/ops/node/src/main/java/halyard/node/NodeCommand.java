@@ -17,6 +17,7 @@ import halyard.venue.VenueFolder;
 import halyard.venue.VenueWatch;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +60,7 @@ public class NodeCommand implements Runnable {
             throw new IllegalArgumentException(name + " is a " + runner.kind + " and keeps no data; leave --data out");
         }
         if (printJvmFlags) {
-            spec.commandLine()
-                    .getOut()
-                    .println(String.join(
-                            " ", NodeJvm.flags(runner.kind, Machine.here(), enginesOnHost(watch.current()))));
+            spec.commandLine().getOut().println(String.join(" ", jvmFlags(runner.kind, watch.current())));
             return;
         }
         QueuedOutput.install();
@@ -100,17 +98,19 @@ public class NodeCommand implements Runnable {
         return runners;
     }
 
-    /** With this one. It is 1 for a node that is no engine, and so has no budget. */
-    private int enginesOnHost(Venue venue) {
-        return venue.engines().stream()
-                .filter(own -> own.name().equals(name))
-                .mapToInt(own -> (int) venue.engines().stream()
+    private List<String> jvmFlags(NodeKind kind, Venue venue) {
+        for (EngineNode own : venue.engines()) {
+            if (own.name().equals(name)) {
+                long onHost = venue.engines().stream()
                         .filter(other -> other.address()
                                 .host()
                                 .equalsIgnoreCase(own.address().host()))
-                        .count())
-                .findAny()
-                .orElse(1);
+                        .count();
+                return NodeJvm.flags(
+                        kind, Machine.here(), (int) onHost, own.shards().size());
+            }
+        }
+        return NodeJvm.flags(kind, Machine.here(), 1, 0);
     }
 
     private static Map<String, Path> foldersOf(EngineNode engine, Path data) {

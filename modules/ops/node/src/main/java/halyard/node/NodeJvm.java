@@ -1,5 +1,6 @@
 package halyard.node;
 
+import halyard.engine.MemoryBudget;
 import halyard.orders.Site;
 import halyard.runtime.Cores;
 import java.lang.management.ManagementFactory;
@@ -15,11 +16,12 @@ public final class NodeJvm {
     private NodeJvm() {}
 
     /**
-     * For a deployed node. The engines on its host share half of the memory. It touches its heap at the start: doing so
+     * For a deployed node. The engines on its host share half of the memory, though one may have of that half what its shards need to start. It touches its heap at the start: doing so
      * later stalled shards for 300 ms.
      */
-    public static List<String> flags(NodeKind kind, Machine machine, int enginesOnHost) {
-        return flags(kind, machine, 1, machine.memoryMb() / 2 / enginesOnHost);
+    public static List<String> flags(NodeKind kind, Machine machine, int enginesOnHost, int shards) {
+        long halfMb = machine.memoryMb() / 2;
+        return flags(kind, machine, 1, share(MemoryBudget.leastMb(shards), halfMb / enginesOnHost, halfMb));
     }
 
     private static List<String> flags(NodeKind kind, Machine machine, int firstHeapDivisor, long engineBudgetMb) {

@@ -21,11 +21,20 @@ class NodeJvmTest {
     }
 
     @Test
+    void enginesThatShareASmallHostGetWhatTheirShardsNeedIfOneAloneWould() {
+        var small = new Machine(2, 4096);
+
+        assertThat(NodeJvm.flags(NodeKind.ENGINE, small, 2, 4)).contains("-XX:MaxDirectMemorySize=1024m");
+        assertThat(NodeJvm.flags(NodeKind.ENGINE, small, 2, 8)).contains("-XX:MaxDirectMemorySize=1120m");
+        assertThat(NodeJvm.flags(NodeKind.ENGINE, small, 2, 32)).contains("-XX:MaxDirectMemorySize=2048m");
+    }
+
+    @Test
     @Timeout(120)
     void aNodeThatRunsOutOfMemorySaysSo() throws IOException {
         var command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-        command.addAll(NodeJvm.flags(NodeKind.GATEWAY, Machine.here(), 1));
+        command.addAll(NodeJvm.flags(NodeKind.GATEWAY, Machine.here(), 1, 0));
         command.addAll(List.of("-Xms32m", "-cp", System.getProperty("java.class.path"), Glutton.class.getName()));
 
         Process node = new ProcessBuilder(command).redirectErrorStream(true).start();
