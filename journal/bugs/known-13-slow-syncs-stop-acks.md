@@ -21,6 +21,21 @@ We did not give up a handover that meets slow disks. The old primary has stood d
 
 **No design keeps 2 s on every disk.** An ack needs a sync in a second site, so with syncs over 2 s no new primary can show in time that it is confirmed. Ours needs a promise and then a start record, each perhaps behind a write under way. So with syncs of 1 s, acks still stop for about 3 s. Every caller has its reject or "unknown" within 2 s meanwhile.
 
+### A second attempt, not kept
+
+The 2,954 ms of the test are 950 for a segment's write that is under way, 1,000 for the promises and 1,000 for the start record. A prototype took the first away:
+
+| in the simulator | ms without an ack |
+| --- | ---: |
+| as released | 2,954 |
+| the state is written on a thread of its own, beside a segment's write | 2,150 |
+| and every candidate asks before its own promise is synced | 2,005 |
+
+So two syncs in a row can't keep 2 s, however they are scheduled. The prototype also lets the state pass a segment's write, against the order that a start relies on, and its last step gives up every proposal. It gains nothing on a disk that takes one sync at a time.
+
+One sync would need a voter to store the new epoch's entries before the promises are durable. But a candidate may choose its journal only from votes that a power cut can't undo: a voter that forgot its promise could confirm more of the old primary's entries, which the new journal lacks.
+A proposal avoids that for one voter, and there too the promise reaches the disk first. Storing both in one write needs the promise inside the journal, which changes the format and every start. We did not risk the acks for it.
+
 ## Cost
 
 A candidate that asks early makes no proposal, which costs a round trip to West. During an election, the note that tells damage from a torn write is later. Real processes were not measured again.

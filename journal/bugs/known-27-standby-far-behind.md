@@ -34,6 +34,15 @@ So the link is the limit. More connections or compression, as the journal's back
 | Ack from West alone meanwhile | It breaks promise 1. |
 | South counts with only the journal's end, and fills the hole later | It is the only real fix, and was not built. A journal with a hole can't be ranked in a vote, or lead, so the vote, recovery and the stored format would all change. We would not risk the acks for it. |
 
+An emptied replica already counts as soon as it has a checkpoint, and fetches its history later. We measured what the same would gain here, by timing the checkpoint's arrival:
+
+| South was away for | 15 s | 30 s | 60 s | 120 s |
+| --- | ---: | ---: | ---: | ---: |
+| the checkpoint had arrived after, s | 1.60 | 2.81 | 5.62 | 11.2 |
+| acks stopped for, s | 2.24 | 3.91 | 7.62 | 14.9 |
+
+That would pass the test, and fix nothing: the books grow with the absence too, and in this model they take three quarters of the time. It was not built, also because the missing stretch would then lie in the middle of a history, with West's as its only copy.
+
 Every caller has its reject or "unknown" within 2 s meanwhile.
 
 ## Cost

@@ -14,12 +14,16 @@ import halyard.venue.Tuning;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MemoryBudgetTest {
     private static final long MB = 1 << 20;
     private static final long PARTLY_USED_PAGES = 2 * MB;
+    /** Books that were collected during a measurement would hide what it adds. */
+    private static final List<Books> KEPT = new ArrayList<>();
 
     @Test
     void theDefaultsAreCutToFitAMachineOfFourGigabytes() {
@@ -60,7 +64,7 @@ class MemoryBudgetTest {
 
     @Test
     void booksBeyondTheBudgetTakeNoMoreOfItAndLeaveNoFile(@TempDir Path folder) {
-        int budgeted = 10_000;
+        long budgeted = 10_000;
         long before = directBytes();
 
         Books books = costliestBooks(new BookMemory(budgeted, new FileDisk(folder)::mapScratch));
@@ -89,6 +93,7 @@ class MemoryBudgetTest {
             books.apply(order, result, fill -> {});
         }
         assertThat(books.openOrderCount()).isEqualTo((long) instruments * orders);
+        KEPT.add(books);
         return books;
     }
 
