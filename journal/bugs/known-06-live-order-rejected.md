@@ -17,9 +17,20 @@ The history is indexed by account, symbol and ID together, so only orders that t
 A session's open orders keep all their IDs, within a limit for the gateway.
 
 **Open** for another session's order, and for one that the session no longer follows. Taking any of the firm's orders was [tried before](../fix.md#an-id-under-the-wrong-symbol): a ClOrdID is unique only within a session, so it made lost orders look live.
-No gateway can do better. In one run, session 2 cancels its own "7" under symbol B, which was lost on the way, while session 1 has a live "7" under A. In another, it means session 1's order and mistakes the symbol.
-The venue gets the same bytes in the same state, and FIX 4.4 prescribes OrdStatus 8 for the first.
-An OrderCancelReject must have an OrdStatus, and no other value is true of an unknown order. A message without one would change the final answer to every cancel of an unknown order, which clients rely on.
+
+No answer keeps both this rule and the released manual. Session 1 has a live "7" under symbol A. In one run, session 2 cancels its own "7" under B, which was lost on the way. In another, it means session 1's order and mistakes the symbol.
+The venue gets the same bytes in the same state, so it gives both one answer. The manual promises the first run a final OrderCancelReject with OrderID `NONE` and OrdStatus 8, and the rule forbids that in the second.
+
+| other answer | why not |
+| --- | --- |
+| The live order's status | It is false in the first run. |
+| Another OrdStatus | 0.1.0's dictionary has only 0, 1, 2, 4 and 8. The first two are false in the first run, and the next two in the second. |
+| No OrdStatus | FIX 4.4 requires it, so an engine that validates rejects the message, and its application gets no answer. |
+| A BusinessMessageReject, with the cancel not sequenced | The ID is not reserved under B, so the lost order can still arrive and trade. |
+| The same, with the cancel sequenced | Reason 0 says that the ClOrdID is free, which is false. Reason 4 has the client resend for ever. |
+| One with a new reason | It says nothing false, but the released manual gives it no meaning, so a program that follows that has no final answer. |
+
+The last could be offered to sessions that ask for it at logon. That is a new feature, and leaves the others as they are.
 
 ## Cost
 

@@ -22,7 +22,19 @@ while the session's later fills wait, and the owner isn't told of a replace that
 So a resting order that has been amended or has traded keeps a *trail*: its latest ID and the value of its fills (`book/Trails`). Its events and its status carry that.
 Replicas load their checkpoints at different positions, so they must all begin at one place in the journal: the first start record of format 5. Earlier entries replay to the same bytes as before.
 
-**Open** for what an order did before the upgrade, which no checkpoint holds. The session's own reports supply it as before, up to 2 million positions back.
+**Open** for what an order did before the upgrade, which no checkpoint holds. The session's own reports supply it as before, up to 2 million positions back. It ends when the last such order does.
+
+The values are in the history, so a fix is not impossible. These were weighed, and none was built:
+
+| answer | why not |
+| --- | --- |
+| Leave AvgPx out | FIX 4.4 requires it. An engine that validates would reject the report, and lose a fill. |
+| Another message type | Only an ExecutionReport tells of a fill, a replace or a status. |
+| Leave ClOrdID out | FIX allows it, but a program finds its order by it. With no trail, the gateway can't tell whether an order was ever replaced, so right IDs would go too. The one that is given is always the order's own. |
+| Read the order's events when a report needs them | It takes the shard's history since the order, which may be hours long, or in an archive that is away. The session's later reports on that shard must wait, so its answers would take over 2 s. |
+| Rebuild the trails at the upgrade | Replicas must have equal trails at one position, so each would have to read the whole history before it matches on, and one that lacks a part could not. |
+
+So AvgPx 0 with a CumQty above 0 means that it is not known: no price is 0. Each fill's LastPx and LastQty are right.
 
 ## Cost
 

@@ -25,6 +25,12 @@
     </dependency>
     <dependency>
       <groupId>halyard</groupId>
+      <artifactId>halyard-adapter</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
       <artifactId>halyard-client</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

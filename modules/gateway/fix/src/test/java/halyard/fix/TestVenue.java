@@ -45,6 +45,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -131,6 +132,22 @@ final class TestVenue implements AutoCloseable {
     Address address(Site site) {
         return Objects.requireNonNull(
                 venue.gateways().get(site.ordinal()).services().get(Service.FIX));
+    }
+
+    /** Serves FIX on one more port, until the site's engine is stopped. {@code watcher} runs before each of its turns. */
+    Address serveWatched(Site site, Consumer<FixServer> watcher) {
+        Address address = freePorts(1);
+        var host = new Host(site + "-gateway", site, new VenueWatch(folder.resolve("venue.toml")), failures::add);
+        var loop = new NettyLoop(site + "-watched", 0, failures::add);
+        loop.start(started -> {
+            var server = new FixServer(host, loop, address);
+            return nowNs -> {
+                watcher.accept(server);
+                return server.work(nowNs);
+            };
+        });
+        Objects.requireNonNull(engines.get(site)).add(loop);
+        return address;
     }
 
     VenueOperator operator() {

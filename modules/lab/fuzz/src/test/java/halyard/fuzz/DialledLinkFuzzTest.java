@@ -4,6 +4,7 @@ import static halyard.fuzz.FuzzedVenue.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import halyard.adapter.QuietClient;
 import halyard.client.ClientCore;
 import halyard.client.Cursors;
 import halyard.clientprotocol.sbe.AckDecoder;
@@ -22,12 +23,16 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.EndCause;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Login;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
+import halyard.shardprotocol.sbe.NoReportsDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
@@ -35,6 +40,7 @@ import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
 import halyard.venue.GatewayNode;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +90,10 @@ class DialledLinkFuzzTest {
         return GarblingLoop.seedsFor(TO_A_GATEWAY);
     }
 
+    static Stream<byte[]> reportSearchSeeds() {
+        return GarblingLoop.seedsFor(NoReportsDecoder.TEMPLATE_ID);
+    }
+
     static Stream<byte[]> peerSeeds() {
         return GarblingLoop.seedsFor(TO_A_PEER);
     }
@@ -96,6 +106,12 @@ class DialledLinkFuzzTest {
     @FuzzTest(maxDuration = "1m")
     void noReplicasAnswerStopsAGateway(byte[] input) {
         runGateway(input);
+    }
+
+    @MethodSource("reportSearchSeeds")
+    @FuzzTest(maxDuration = "1m")
+    void noAnswerToASearchForReportsStopsAGateway(byte[] input) {
+        runReportSearch(input);
     }
 
     @MethodSource("peerSeeds")
@@ -113,6 +129,8 @@ class DialledLinkFuzzTest {
     @Test
     void eachTargetHearsAllThatItsSeedsChange() {
         assertThat(IntStream.of(TO_A_GATEWAY)).allMatch(runGateway(new byte[0])::hasHeard);
+        assertThat(runReportSearch(new byte[0]).hasHeard(NoReportsDecoder.TEMPLATE_ID))
+                .isTrue();
         assertThat(IntStream.of(TO_A_PEER)).allMatch(runPeer(new byte[0])::hasHeard);
         assertThat(IntStream.of(TO_A_CLIENT)).allMatch(runClient(new byte[0])::hasHeard);
     }
@@ -130,6 +148,31 @@ class DialledLinkFuzzTest {
         assertThat(gateway.isAlive()).isTrue();
         gateway.kill();
         client.kill();
+        giveBack(venue);
+        return garbling;
+    }
+
+    /** Only FIX asks where a session's reports start, so this calls the core as that adapter does. */
+    private static GarblingLoop runReportSearch(byte[] input) {
+        FuzzedVenue venue = take();
+        FakeLoop gateway = venue.world.newLoop("second", 0);
+        var garbling = new GarblingLoop(gateway, EventsDecoder.SCHEMA_ID, input);
+        var core = new GatewayCore(FuzzedVenue.VENUE, Site.NORTH, garbling, GatewaySettings.TINY);
+        gateway.start(unused -> core);
+        venue.world.runFor(5 * MS);
+        Login login = Objects.requireNonNull(core.authenticate(FuzzedVenue.KEY));
+        var client = new QuietClient() {
+            @Override
+            public void onTick() {}
+
+            @Override
+            public void onEnded(EndCause cause, String reason) {}
+        };
+        core.openClaimed(login, 9, client).findStartOfReports(0, position -> {});
+        venue.world.runFor(150 * MS);
+
+        assertThat(gateway.isAlive()).isTrue();
+        gateway.kill();
         giveBack(venue);
         return garbling;
     }

@@ -25,9 +25,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class GarblingLoop implements ForwardingLoop {
     private static final int EDIT_LENGTH = 5;
     private static final int MAX_EDITS = 16;
-    // Both protocols number their answers from 20, and have at most 16.
+    // Both protocols number their answers from 20, and none is above 83.
     private static final int FIRST_ANSWER = 20;
-    private static final int ANSWERS = 16;
+    private static final int ANSWERS = 64;
     private static final int FRAMES_OF_EACH = 8;
 
     private enum Change {

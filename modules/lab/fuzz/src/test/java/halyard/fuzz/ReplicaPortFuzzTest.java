@@ -23,6 +23,7 @@ import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
+import halyard.shardprotocol.sbe.QueryReportsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
@@ -90,6 +91,10 @@ class ReplicaPortFuzzTest {
                 }),
                 Frames.encode(frame -> new QueryFreshEncoder()
                         .wrapAndApplyHeader(frame, 0, header)
+                        .limit()),
+                Frames.encode(frame -> new QueryReportsEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .session(SessionKey.of(1, 9))
                         .limit()),
                 Frames.encode(frame -> new HandoverEncoder()
                         .wrapAndApplyHeader(frame, 0, header)
