@@ -37,6 +37,7 @@ These are the last runs, after the fixes below, each on one core of a busy machi
 | `DataFolderFuzzTest#history` | the same | the same | 60 | 2,906 |
 | `DataFolderFuzzTest#anyFile` | the same, in many files at once | the same | 40 | 2,946 |
 | `DialledLinkFuzzTest`, gateway | a replica's frames | | 40 | 12,262 |
+| `DialledLinkFuzzTest`, search for reports | a replica's frames, with NoReports | | 60 | 5,107 |
 | `DialledLinkFuzzTest`, replica | a peer's checkpoint, history and repairs | | 40 | 3,930 |
 | `DialledLinkFuzzTest`, client | a gateway's frames | its cursors can be saved | 40 | 15,888 |
 | `CheckpointFuzzTest` | records behind a right checksum | loaded, or ignored | 45 | 445,509 |
