@@ -22,12 +22,16 @@ A wait of 200 ms in the simulator only hid the bug, and is gone. Taking the sess
 
 That left a binary connection that arrives after its successor's and never ends. Waiting for proof of life failed there: it may take a second, and the older client leaves a silent gateway after 300 ms.
 So a logon now [says when its client started](older-client-wins-by-moving.md), and a dead program's yields to its successor's.
-For clients that don't say so the bug is still open, and `LateLogonTest.norIsOneThatDoesNotSayWhenItStarted` is expected to fail.
+
+For clients that don't say so, the gateway now does wait for that proof, and keeps the older connection from leaving by going on with its heartbeats (`Connection.closeAsSuperseded`).
+It is told SUPERSEDED once the newer has sent something over 100 ms after its logon, and UNAVAILABLE if the newer ends or is silent for 1.5 s.
+If a third logon comes meanwhile, it is told SUPERSEDED at once, so that a session has only one such connection. So two late logons of dead programs could still stop it.
 
 ## Cost
 
-A binary SUPERSEDED comes 3 ms later. A client that opens two connections and logs on at the older one last must dial again. Speed was not measured.
+A binary SUPERSEDED comes 3 ms later, or up to 1.1 s if either client doesn't say when it started. Such a client's requests go unanswered meanwhile, and for 1.5 s after a dead program's logon.
+Two living ones that both ping less often than the protocol asks would take turns. A client that opens two connections and logs on at the older one last must dial again. Speed was not measured.
 
 ## Test
 
-`LateLogonTest`, `SocketTest.aLogonOnAnOlderConnectionLeavesTheNewerAlone` and `SeedsTest`.
+`LateLogonTest`, `SocketTest.aLogonOnAnOlderConnectionLeavesTheNewerAlone` and `SeedsTest`. Two tests that expected SUPERSEDED within 10 ms now let the newer client ping first.

@@ -21,6 +21,8 @@ and both libraries call such an answer a repeat, unless an attempt of their own 
 Marking every ack that no attempt awaits would cover more. But an ack whose copy is still queued is awaited by none, and would be called a repeat for a new ID.
 So an earlier program's attempt that is still on its way to the primary, when its successor sends the same ID, counts as the same use of it.
 
+The mark has [since been widened](just-acked-id-is-no-repeat.md), and the libraries now wait for the gateway's own answer.
+
 ## Cost
 
 12 bytes for each replayed ack, only to clients whose logon says when they started.

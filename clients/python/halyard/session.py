@@ -10,7 +10,7 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from .errors import Invalid, Refused
 from .finder import Finder, Moving, log
@@ -351,8 +351,9 @@ class Session:
 
     def _on_ack(self, ack: Ack, is_earlier: bool) -> None:
         for attempt in self._by_name.get((ack.account, ack.instrument.upper(), ack.client_id or ""), []):
-            attempt.ack = attempt.ack or (replace(ack, repeat=True) if is_earlier and not attempt.in_doubt else ack)
-            attempt.settle(attempt.ack)
+            if attempt.in_doubt or not is_earlier:  # Otherwise the gateway's own answer says whether it is a repeat.
+                attempt.ack = attempt.ack or ack
+                attempt.settle(attempt.ack)
 
     def _on_feed_answer(self, feed: Feed, message: Json) -> None:
         if message["type"] == "subscribed":

@@ -48,10 +48,16 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.break_and_ack("a2"), ["a2"])
         self.assertEqual([type(end) for end in await ends], [Ack, Unanswered, Ack])
 
-    async def test_a_report_from_before_the_connection_is_a_repeat_unless_the_call_was_in_doubt(self) -> None:
+    async def test_a_report_from_an_earlier_use_answers_only_a_call_that_was_in_doubt(self) -> None:
         reused = await self.send(self.new("a"))
         self.gateway.report("ack", client_id="a", fill_count=0, earlier=True)
+        self.gateway.report("ack", client_id="a", fill_count=0, repeat=True)
         self.assertTrue((await reused)[0].repeat)
+
+        fresh = await self.send(self.new("c"))
+        self.gateway.report("ack", client_id="c", fill_count=0, earlier=True)
+        self.gateway.report("ack", client_id="c", fill_count=0, repeat=True, original=True)
+        self.assertFalse((await fresh)[0].repeat)
 
         def replay(peer: Peer) -> None:
             self.gateway.accept(peer)

@@ -382,6 +382,6 @@
   </sbe:message>
   <sbe:message name="Original" id="40" sinceVersion="3" description="The Ack that comes next is a repeat only because the session's reports are behind. Its ID was new.">
   </sbe:message>
-  <sbe:message name="Earlier" id="41" sinceVersion="3" description="The Ack that comes next is the report of an action from before this connection's first on its shard. Only after a Logon with startedMicros.">
+  <sbe:message name="Earlier" id="41" sinceVersion="3" description="The Ack that comes next is a report that may be of an earlier use of its ID. Any attempt gets another answer. Only after a Logon with startedMicros.">
   </sbe:message>
 </sbe:messageSchema>

@@ -37,7 +37,7 @@ public final class Ack {
     /** Whether this answers an ID that had been sequenced before. */
     public boolean repeat;
 
-    /** It was sequenced before its connection sent anything to the shard. */
+    /** It may be of an earlier use of the ID, so the gateway answers any attempt in another way. */
     boolean isEarlier;
 
     private final List<FillReport> fills = new ArrayList<>();

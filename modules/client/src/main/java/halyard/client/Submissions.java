@@ -132,7 +132,6 @@ final class Submissions {
             long tag = answered.tag;
             boolean mayHaveTwin = answered.reused;
             if (!dropIfOverdue(answered)) {
-                ack.repeat |= ack.isEarlier && !answered.inDoubt;
                 if (close(answered)) {
                     table.recycle(answered);
                 }

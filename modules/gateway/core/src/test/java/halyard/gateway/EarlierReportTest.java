@@ -5,29 +5,65 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Another connection of the session has used an ID, whose report reaches this one only after it has sent that ID too. */
 class EarlierReportTest {
     private final TestVenue venue = new TestVenue(Site.SOUTH);
+    private final RawClient client = venue.connect();
 
-    @Test
-    @KnownBug("just-acked-id-is-no-repeat")
-    void anIdThatWasJustAckedElsewhereIsShownToHaveBeenUsed() {
-        RawClient client = venue.connect();
+    @BeforeEach
+    void trade() {
         client.startedMicros = 1;
         client.logOn(TestVenue.KEY, 1);
         venue.run(5);
         client.submit(sell("first", 1, 100));
         venue.run(5);
         client.answers.clear();
+    }
 
+    @Test
+    void aResubmissionGetsThePrimarysRepeat() {
         client.resubmit(sell("used1", 1, 100));
         venue.restElsewhere(1, "used", 1);
         venue.run(20);
 
-        assertThat(client.answers.get(0).startsWith("repeat") || client.earlierReports == 1)
-                .as("%s says that the ID was used", client.answers)
-                .isTrue();
+        assertShownToHaveBeenUsed();
+    }
+
+    @Test
+    void aReportThatCrossesTheAttemptOnItsWayIsMarked() {
+        venue.restElsewhere(1, "used", 1);
+        venue.run(20);
+        client.submit(sell("used1", 1, 100));
+        venue.run(20);
+
+        assertShownToHaveBeenUsed();
+    }
+
+    @Test
+    void aResubmissionOfAnUnusedIdIsOriginal() {
+        client.resubmit(sell("unused", 1, 100));
+        venue.run(20);
+
+        assertThat(client.earlierReports).isOne();
+        assertThat(client.originals).isOne();
+    }
+
+    @Test
+    @KnownBug("just-acked-id-is-no-repeat")
+    void anAttemptThatIsNotMarkedAsAResubmissionGetsTheRepeatToo() {
+        client.submit(sell("used1", 1, 100));
+        venue.restElsewhere(1, "used", 1);
+        venue.run(20);
+
+        assertShownToHaveBeenUsed();
+    }
+
+    private void assertShownToHaveBeenUsed() {
+        assertThat(client.earlierReports).isOne();
+        assertThat(client.answers).filteredOn(line -> line.startsWith("repeat")).hasSize(1);
+        assertThat(client.originals).isZero();
     }
 }

@@ -97,7 +97,8 @@ final class GatewayBenchmark implements Loop {
                 .toList();
         var firm = new Firm(1, "firm", 1, 100, List.of(Firm.digestOf(TestVenue.KEY)));
         var venue = new Venue(1, 1, engines, List.of(node), instruments, List.of(firm), Map.of(), Tuning.DEFAULT);
-        gateway = new Gateway(venue, node, this, GatewaySettings.DEFAULT);
+        // No credit comes back, and the event of an attempt that was never sent would be an earlier use's.
+        gateway = new Gateway(venue, node, this, GatewaySettings.DEFAULT.withCredit(1 << 27));
         gateway.work(0);
         Sink primary = replicas.get(0);
         primary.handler.onOpen(primary);

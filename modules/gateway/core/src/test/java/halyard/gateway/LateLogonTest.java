@@ -3,7 +3,6 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +41,7 @@ class LateLogonTest {
         RawClient second = venue.logOn(1);
         venue.run(5);
         late.logOn(KEY, 1);
-        venue.run(5);
+        venue.run(600); // The newest pings.
 
         assertThat(first.answers).containsExactly("close SUPERSEDED");
         assertThat(second.closed).isFalse();
@@ -74,7 +73,6 @@ class LateLogonTest {
     }
 
     @Test
-    @KnownBug("dead-logon-stops-successor")
     void norIsOneThatDoesNotSayWhenItStarted() {
         RawClient successor = venue.logOn(1);
         RawClient dead = venue.connect();
@@ -83,7 +81,25 @@ class LateLogonTest {
         dead.logOn(KEY, 1);
         venue.run(2000);
 
-        assertThat(successor.answers).doesNotContain("close SUPERSEDED");
+        assertThat(successor.answers).containsExactly("close UNAVAILABLE");
+    }
+
+    @Test
+    void aClientHasHeartbeatsUntilItsRivalHasShownThatItLives() {
+        RawClient older = venue.logOn(1);
+        RawClient newer = venue.logOn(1);
+        newer.pinging = false;
+
+        for (int ms = 0; ms < 900; ms += 150) {
+            older.reachable = false;
+            venue.run(150);
+            assertThat(older.reachable).isTrue();
+        }
+        assertThat(older.closed).isFalse();
+        newer.pinging = true;
+        venue.run(500);
+
+        assertThat(older.answers).containsExactly("close SUPERSEDED");
     }
 
     @Test

@@ -51,8 +51,9 @@ class ReportsTest {
         RawClient second = venue.logOn(1, new Cursor(0, 4, 2));
         venue.run(5);
 
-        assertThat(first.answers).endsWith("close SUPERSEDED");
         assertThat(second.answers).containsExactly("b took BUY 1@100 left 1 fill 1", "b took BUY 1@100 left 0 fill 2");
+        venue.run(600); // The second pings.
+        assertThat(first.answers).endsWith("close SUPERSEDED");
     }
 
     @Test

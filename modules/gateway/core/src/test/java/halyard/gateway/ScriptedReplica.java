@@ -307,7 +307,9 @@ final class ScriptedReplica implements Duty {
             ScriptedShard.Group group = shard.find(action);
             RejectCause cause = phase != Phase.PRIMARY || sentTo == 0
                     ? RejectCause.NO_PRIMARY
-                    : sentTo != epoch ? RejectCause.EPOCH_ENDED : rejecting;
+                    : sentTo != epoch
+                            ? RejectCause.EPOCH_ENDED
+                            : shard.guessesWrongly(action) ? RejectCause.OVERLOAD : rejecting;
             if (group != null && !(stalled && group.position() > matchedPosition)) {
                 for (byte[] part : group.parts()) {
                     send(frame -> new RepeatEncoder()

@@ -15,8 +15,10 @@ import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -38,6 +40,7 @@ final class ScriptedShard {
 
     private final EventWriter writer = new EventWriter(this::append);
     private final Map<Key, Group> groups = new HashMap<>();
+    private final Set<Key> amendments = new HashSet<>();
     private final Map<Integer, Long> reportNumbers = new HashMap<>();
 
     ScriptedReplica in(Site site) {
@@ -64,7 +67,16 @@ final class ScriptedShard {
         return groups.get(new Key(action.account, action.instrument, action.clientId));
     }
 
+    /** A primary rejects such an attempt. */
+    boolean guessesWrongly(Action action) {
+        return action.guessesRef && amendments.contains(new Key(action.account, action.instrument, action.refId));
+    }
+
     void sequence(Action action) {
+        action.guessesRef = false;
+        if (action.hasRef()) {
+            amendments.add(new Key(action.account, action.instrument, action.clientId.copy()));
+        }
         var result = new Result();
         var fills = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(fills, 0);

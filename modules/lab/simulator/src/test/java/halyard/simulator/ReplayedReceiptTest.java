@@ -25,6 +25,27 @@ final class ReplayedReceiptTest extends Scenario {
         }
     }
 
+    @Test
+    void soIsThatOfAProgramInAnotherSiteRightAfterTheAck() {
+        SimulatedClient other =
+                venue.newClient(Site.WEST, 1, clientAt(north).core().reportCursors());
+        world.runFor(500 * MS);
+        assertThat(ack(other, order()).repeat()).isFalse();
+
+        for (long pauseNs = 0; pauseNs < 80 * MS; pauseNs += 4 * MS) {
+            Action order = order();
+            ack(north, order);
+            world.runFor(pauseNs);
+            assertThat(ack(other, order).repeat())
+                    .as("resubmitted %d ns after the ack", pauseNs)
+                    .isTrue();
+        }
+        long unused = other.submit(order(), true);
+        world.runFor(500 * MS);
+        assertThat(other.answerTo(unused)).extracting(Answer::repeat).isEqualTo(false);
+        other.leave();
+    }
+
     private Answer resubmitAfterARestart(long pauseNs) {
         Cursors saved = clientAt(north).core().reportCursors();
         Action order = order();

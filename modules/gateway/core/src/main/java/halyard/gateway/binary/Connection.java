@@ -7,6 +7,7 @@ import halyard.gateway.core.Cursor;
 import halyard.gateway.core.EndCause;
 import halyard.gateway.core.Expiry;
 import halyard.gateway.core.FeedUpdate;
+import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Login;
 import halyard.gateway.core.LogonOrder;
 import halyard.gateway.core.OwnFill;
@@ -25,8 +26,10 @@ import halyard.orders.StatusChange;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.venue.Instrument;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,9 @@ final class Connection implements LinkHandler, Client {
 
     private boolean closed;
     private boolean superseded;
+    /** Once it is superseded, the core no longer times its heartbeats. */
+    private long nextBeatNs;
+
     private int readBytes;
     /** A client of version 2 gets the nearest cause that it knows, and no trading status. */
     private boolean isOfVersion2;
@@ -129,7 +135,11 @@ final class Connection implements LinkHandler, Client {
     }
 
     private void read(Link from, DirectBuffer frame, int length) {
-        if (closed || superseded || (session == null && server.earlyLogons.holds(this, from, frame, length))) {
+        if (superseded) {
+            heardNs = server.core.awakeNs();
+            return;
+        }
+        if (closed || (session == null && server.earlyLogons.holds(this, from, frame, length))) {
             return;
         }
         if (session == null && moved != null && !logOn(moved.logon)) {
@@ -203,10 +213,15 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onEarlierAck(EventReader event) {
-        if (Objects.requireNonNull(logon).startedMicros() != 0) {
+        if (heedsEarlier()) {
             server.reports.earlier(link);
         }
         onAck(event, false);
+    }
+
+    @Override
+    public boolean heedsEarlier() {
+        return Objects.requireNonNull(logon).startedMicros() != 0;
     }
 
     @Override
@@ -293,7 +308,8 @@ final class Connection implements LinkHandler, Client {
     public void onEnded(EndCause cause, String reason) {
         if (cause == EndCause.SUPERSEDED) {
             superseded = true;
-            server.superseded.add(() -> closeAsSuperseded(reason));
+            int[] eras = eras();
+            server.superseded.add(() -> closeAsSuperseded(reason, eras));
         } else {
             close(codeOf(cause), reason);
         }
@@ -317,12 +333,24 @@ final class Connection implements LinkHandler, Client {
         return refusal == null;
     }
 
-    private void closeAsSuperseded(String reason) {
-        if (ticket.hasRival()) {
+    /** Returns whether it is closed. Until then heartbeats keep its client from leaving, and so from never being told. */
+    private boolean closeAsSuperseded(String reason, int[] eras) {
+        long nowNs = server.core.awakeNs();
+        LogonOrder.Rival rival = ticket.rival(nowNs);
+        if (rival == LogonOrder.Rival.ALIVE) {
             close(CloseCode.SUPERSEDED, reason);
-        } else {
+        } else if (rival == LogonOrder.Rival.GONE || !Arrays.equals(eras, eras())) {
             close(CloseCode.UNAVAILABLE, "a connection took the session and ended; log on again with the cursors");
+        } else if (!closed && nowNs >= nextBeatNs) {
+            nextBeatNs = nowNs + GatewayCore.SESSION_TICK_NS;
+            sendHeartbeat();
         }
+        return closed;
+    }
+
+    /** A closed session's positions mean nothing in a later era. */
+    private int[] eras() {
+        return IntStream.range(0, server.shardCount).map(server.core::era).toArray();
     }
 
     /** Returns whether a session has opened. */

@@ -1,28 +1,32 @@
 package halyard.gateway.binary;
 
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 
 /**
  * Connections that have lost their session, and wait a moment to be told why. If the logon that took it was a dead
- * program's, that connection's end is right behind it.
+ * program's, that connection's end is right behind it, or it stays silent.
  */
 final class Superseded {
-    /** A client that hears nothing for long takes its gateway for lost, and would never learn of its rival. */
     private static final long WAIT_NS = 3_000_000;
 
-    private record Waiting(Runnable verdict, long dueNs) {}
+    private record Waiting(BooleanSupplier verdict, long dueNs) {}
 
-    private final ArrayDeque<Runnable> added = new ArrayDeque<>();
+    private final ArrayDeque<BooleanSupplier> added = new ArrayDeque<>();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
 
-    void add(Runnable verdict) {
+    /** It is asked again until it returns true. */
+    void add(BooleanSupplier verdict) {
         added.add(verdict);
     }
 
     /** A wait starts here, so the sockets are read again before it ends, however slow the turn. */
     long work(long nowNs) {
         while (!waiting.isEmpty() && waiting.getFirst().dueNs <= nowNs) {
-            waiting.remove().verdict.run();
+            BooleanSupplier verdict = waiting.remove().verdict;
+            if (!verdict.getAsBoolean()) {
+                added.add(verdict);
+            }
         }
         while (!added.isEmpty()) {
             waiting.add(new Waiting(added.remove(), nowNs + WAIT_NS));

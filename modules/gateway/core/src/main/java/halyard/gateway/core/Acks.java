@@ -15,6 +15,8 @@ final class Acks {
 
     /** In place of an epoch: sequenced, so no takeover ends it, but its session has yet to be sent the ack. */
     private static final int AWAITING_REPORT = Integer.MAX_VALUE;
+    /** The same, but the primary has yet to show whether it was this attempt that it sequenced. */
+    private static final int AWAITING_WORD = Integer.MAX_VALUE - 1;
 
     private final Context context;
     private final Shard parts;
@@ -62,13 +64,31 @@ final class Acks {
         if (!awaitingCopy.isEmpty() && copy.append(buffer, start, event.offset() - start)) {
             for (int i = 0; i < awaitingCopy.size(); i++) {
                 Attempt attempt = table.find(awaitingCopy.getLong(i));
-                if (attempt != null) {
+                if (attempt != null && attempt.epoch == AWAITING_WORD) {
+                    awaitWord(attempt, copy.copy());
+                } else if (attempt != null) {
                     copy.isOriginal = attempt.number == original;
                     answer(attempt, copy);
                 }
             }
             awaitingCopy.clear();
         }
+    }
+
+    /** Whether the report that is about to be sent is all the answer that one of its connection's attempts will get. */
+    boolean isAnswer(Session session, EventReader event) {
+        boolean isLive = event.position > parts.streams.position();
+        for (Attempt attempt = table.candidatesFor(event.action);
+                attempt != null;
+                attempt = table.candidateAfter(attempt)) {
+            if (attempt.isFor(event.action)
+                    && session.equals(attempt.session)
+                    && (attempt.epoch == AWAITING_REPORT
+                            || (isLive && mayHaveCaused(attempt, event) && !needsWord(attempt)))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A session that was behind has been sent this action's ack. */
@@ -86,6 +106,29 @@ final class Acks {
     private void answer(Attempt attempt, RepeatedGroup group) {
         attempt.owner().repeat(attempt, group);
         forgetAcked(attempt);
+    }
+
+    /** The stream doesn't say whose attempt it shows. Of a primary that is gone, or a cancel sent twice, nor would a repeat. */
+    private boolean needsWord(Attempt attempt) {
+        ReplicaLink primary = parts.replicas.primary();
+        return attempt.resubmission
+                && attempt.owner().client.heedsEarlier()
+                && attempt.doubtfulEpoch == 0
+                && primary != null
+                && primary.epoch == attempt.epoch;
+    }
+
+    /** The primary is silent about what it sequences. If it had a repeat for the attempt, that precedes a later lookup's. */
+    private void awaitWord(Attempt attempt, RepeatedGroup group) {
+        long number = attempt.number;
+        Action probe = Lookup.probe(attempt.action, attempt.action.clientId);
+        probe.session = attempt.action.session;
+        parts.lookups.afterPrimaryHasAnswered(probe, () -> {
+            if (table.find(number) != null) {
+                group.isOriginal = true;
+                answer(attempt, group);
+            }
+        });
     }
 
     /** A cancel's second sending may be answered before the stream shows its first. Returns whether that is the case. */
@@ -116,7 +159,7 @@ final class Acks {
         }
     }
 
-    /** The session's own report answers one attempt, if it is coming soon. Any others get a copy. Returns whether there were any. */
+    /** The session's own report answers one attempt that may have caused it, if it is coming soon. Any others get a copy. Returns whether there were any. */
     private boolean settle(Session session, EventReader event, Streams streams) {
         boolean awaited = false;
         original = NO_ATTEMPT;
@@ -133,18 +176,25 @@ final class Acks {
             }
             if (!attempt.owner().isOpen()) {
                 dispatch.forget(attempt);
-            } else if (reportIsAnswer) {
+            } else if (mayHaveCaused(attempt, event) && needsWord(attempt)) {
+                attempt.epoch = AWAITING_WORD;
+                awaitCopy(attempt, event);
+            } else if (reportIsAnswer && mayHaveCaused(attempt, event)) {
                 reportIsAnswer = false;
                 leaveToReport(attempt, streams.sentLiveAck());
             } else {
                 if (copyIsOriginal && mayHaveCaused(attempt, event)) {
                     original = attempt.number; // The oldest comes last.
                 }
-                awaitingCopy.addLong(attempt.number);
-                copy.begin(event.position, event.epoch, event.timeMicros);
+                awaitCopy(attempt, event);
             }
         }
         return awaited;
+    }
+
+    private void awaitCopy(Attempt attempt, EventReader event) {
+        awaitingCopy.addLong(attempt.number);
+        copy.begin(event.position, event.epoch, event.timeMicros);
     }
 
     /** A report that is not yet sent may slip out of the gateway's memory, so the attempt keeps its time limit. */

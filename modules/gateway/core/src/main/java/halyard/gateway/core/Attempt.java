@@ -41,6 +41,9 @@ final class Attempt {
     /** It can only have been sequenced past this position. {@link #NOT_SEQUENCED} if it can't have been. */
     long sentAfter;
 
+    /** How often the ID that it names has been looked up. */
+    int linksFollowed;
+
     boolean resubmission;
     /** Its session's grace period for cancel-on-disconnect, or 0. */
     int graceMs;

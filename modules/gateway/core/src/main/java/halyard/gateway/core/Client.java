@@ -34,9 +34,14 @@ public interface Client {
         onAck(event, true);
     }
 
-    /** In place of a report's {@link #onAck}, if the action was sequenced before this session sent any to its shard. */
+    /** In place of a report's {@link #onAck}, if it may be of an earlier use of the ID. Any attempt gets another answer. */
     default void onEarlierAck(EventReader event) {
         onAck(event, false);
+    }
+
+    /** Whether it waits for that other answer. Only then is it worth a trip to the primary for each resubmission. */
+    default boolean heedsEarlier() {
+        return false;
     }
 
     /** One party's side of {@code event.fill}. */

@@ -35,8 +35,6 @@ final class Dispatch {
         if (epoch != Attempt.LOOKUP) {
             attempt.sentAfter = Math.min(attempt.sentAfter, to.position);
         }
-        Reader reports = attempt.owner().reports(shard);
-        reports.attemptsAfter = Math.min(reports.attemptsAfter, to.position);
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
         attempt.connection = isOrdered ? rivals.announcementOf(attempt.owner(), to) : 0;
         attempt.followsMassCancel = isOrdered && holds.hasMassCancelBefore(attempt);

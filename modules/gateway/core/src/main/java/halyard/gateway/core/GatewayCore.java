@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
 public final class GatewayCore implements Duty {
-    private static final long SESSION_TICK_NS = 100_000_000;
+    public static final long SESSION_TICK_NS = 100_000_000;
     // Each heartbeat is a system call, and acks must not wait behind thousands. Only overdue ones go past this.
     private static final int SESSION_TICKS_PER_TURN = 16;
 

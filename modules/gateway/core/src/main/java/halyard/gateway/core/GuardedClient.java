@@ -52,6 +52,11 @@ final class GuardedClient implements Client {
     }
 
     @Override
+    public boolean heedsEarlier() {
+        return client.heedsEarlier();
+    }
+
+    @Override
     public void onTick() {
         try {
             if (!failed) {

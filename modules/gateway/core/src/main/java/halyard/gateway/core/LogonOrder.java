@@ -20,6 +20,13 @@ public final class LogonOrder {
     /** Why a logon doesn't get its session. */
     public record Refusal(EndCause cause, String reason) {}
 
+    /** What a connection that has lost its session knows of the client that took it. */
+    public enum Rival {
+        ALIVE,
+        GONE,
+        UNPROVEN
+    }
+
     private static final Refusal OUTRUN =
             new Refusal(EndCause.UNAVAILABLE, "a newer connection has this session; to take it, connect again");
     private static final Refusal DISPUTED =
@@ -44,6 +51,9 @@ public final class LogonOrder {
         // The latest client to be refused for this one's sake, and since when.
         private long refusedStartMicros;
         private long refusedNs;
+        // The connection that took its session, and when.
+        private @Nullable Ticket taker;
+        private long takenNs;
 
         private Ticket(LongSupplier silenceNs) {
             this.silenceNs = silenceNs;
@@ -61,6 +71,10 @@ public final class LogonOrder {
             if (refusal == null) {
                 holders.put(key, this);
             }
+            if (refusal == null && holder != null) {
+                holder.taker = this;
+                holder.takenNs = nowNs;
+            }
             return refusal;
         }
 
@@ -68,9 +82,22 @@ public final class LogonOrder {
             holders.remove(key, this);
         }
 
-        /** For one that was superseded: whether some connection still has its session. */
-        public boolean hasRival() {
-            return holders.containsKey(key);
+        /** For one that was superseded. Unless both said when they started, the later logon may be a dead program's. */
+        public Rival rival(long nowNs) {
+            Ticket holder = holders.get(key);
+            if (holder == null) {
+                return Rival.GONE;
+            }
+            if (!holder.equals(taker)
+                    || (startedMicros != 0 && holder.startedMicros != 0)
+                    || holder.hasLivedSince(takenNs, nowNs)) {
+                return Rival.ALIVE;
+            }
+            return holder.silenceNs.getAsLong() > RESPONSIVE_NS ? Rival.GONE : Rival.UNPROVEN;
+        }
+
+        private boolean hasLivedSince(long sinceNs, long nowNs) {
+            return nowNs - sinceNs - silenceNs.getAsLong() > IN_FLIGHT_NS;
         }
 
         /** Clients' clocks may be wrong, so a holder stops another for good only by a sign of life since it came. */
@@ -85,7 +112,7 @@ public final class LogonOrder {
                 refusedStartMicros = other.startedMicros;
                 refusedNs = nowNs;
             }
-            return nowNs - refusedNs - silenceNs.getAsLong() > IN_FLIGHT_NS ? REPLACED : DISPUTED;
+            return hasLivedSince(refusedNs, nowNs) ? REPLACED : DISPUTED;
         }
     }
 }

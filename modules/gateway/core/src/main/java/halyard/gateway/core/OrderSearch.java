@@ -100,13 +100,16 @@ public final class OrderSearch implements Lookup {
         if (over) {
             return;
         }
-        if (!event.action.hasRef()) {
-            onFirstId(action.refId);
-        } else if (event.result.orderId != 0) {
-            onFirstId(event.action.refId);
+        if (givesFirstId(event)) {
+            onFirstId(event.action.hasRef() ? event.action.refId : action.refId);
         } else {
-            stepTo(event.action.refId); // It found no open order, so what it named need not be a new's ID.
+            stepTo(event.action.refId);
         }
+    }
+
+    /** What an amendment named need not be a new's ID, if it found no open order. */
+    static boolean givesFirstId(EventReader event) {
+        return !event.action.hasRef() || event.result.orderId != 0;
     }
 
     @Override

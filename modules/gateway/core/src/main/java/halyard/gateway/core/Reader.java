@@ -35,9 +35,6 @@ final class Reader {
     /** How far its cursor claims to have seen. Until the live stream is there too, the cursor may yet be refused. */
     long seen;
 
-    /** Its session's attempts can only be sequenced after this position. */
-    long attemptsAfter = Long.MAX_VALUE;
-
     /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
     boolean isCopy;
 
@@ -132,7 +129,7 @@ final class Reader {
     }
 
     void tellAck(EventReader event) {
-        if (event.position <= attemptsAfter && !event.action.clientId.isEmpty()) {
+        if (!event.action.isByVenue() && !session.isAnsweredBy(shard, event)) {
             session.client.onEarlierAck(event);
         } else {
             session.client.onAck(event, false);

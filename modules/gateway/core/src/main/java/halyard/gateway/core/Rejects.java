@@ -7,6 +7,9 @@ import halyard.orders.RejectCause;
 
 /** Ends a shard's attempts that were not sequenced, with the right cause. A cancel or a resubmission gets another chance first. */
 final class Rejects {
+    /** A client's IDs may form a ring. Its retry starts with an {@link OrderSearch}, which has no such limit. */
+    private static final int MAX_LINKS = 8;
+
     private final Context context;
     private final Replicas replicas;
     private final Dispatch dispatch;
@@ -30,8 +33,12 @@ final class Rejects {
         }
     }
 
-    /** The primary may know the ID that this cancel guessed at. If so it goes again, by the first ID of that order. */
+    /** The primary may know the ID that this cancel guessed at. If so it goes again, by the ID that that action named. */
     void lookUpRef(Attempt cancel) {
+        if (++cancel.linksFollowed > MAX_LINKS) {
+            reject(cancel, RejectCause.OVERLOAD);
+            return;
+        }
         table.renumber(cancel);
         cancel.epoch = Attempt.LOOKUP;
         cancel.lookupCause = RejectCause.OVERLOAD;
@@ -42,7 +49,7 @@ final class Rejects {
             public void onFound(EventReader event) {
                 if (table.find(number) != null) {
                     cancel.action.refId.set(event.action.hasRef() ? event.action.refId : event.action.clientId);
-                    cancel.action.guessesRef = false;
+                    cancel.action.guessesRef = !OrderSearch.givesFirstId(event);
                     dispatch.enqueue(cancel, false);
                 }
             }

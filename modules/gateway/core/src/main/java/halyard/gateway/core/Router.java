@@ -73,6 +73,7 @@ final class Router {
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
         attempt.doubtfulEpoch = 0;
+        attempt.linksFollowed = 0;
         attempt.arrivedNs = context.clock().busyNs();
         attempt.receivedNs = nowNs;
         attempt.expiresNs = urgent && expiresNs == Expiry.SHED ? Expiry.ofInputSince(nowNs) : expiresNs;

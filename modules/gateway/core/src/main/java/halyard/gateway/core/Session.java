@@ -1,5 +1,6 @@
 package halyard.gateway.core;
 
+import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
@@ -355,6 +356,10 @@ public final class Session {
 
     Reader reports(int shard) {
         return reports[shard];
+    }
+
+    boolean isAnsweredBy(int shard, EventReader report) {
+        return core.shards[shard].acks.isAnswer(this, report);
     }
 
     /** Whether an answer that can't be paced may be sent. If not, the session ends at its next tick. */

@@ -25,9 +25,9 @@ final class Shard implements Scan.Observer {
     final Streams streams;
     final LatestSequences sequences;
     final CursorCheck cursors;
+    final Acks acks;
 
     private final Context context;
-    private final Acks acks;
 
     private final EventBlock blocks = new EventBlock();
     private int era;
