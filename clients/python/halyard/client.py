@@ -215,9 +215,11 @@ class Client:
             submission = Submission(self._session, request, place, self._patience_s, self._retry_rejected)
             try:
                 async with asyncio.timeout(self._patience_s):
-                    return await submission.run((await self._look_up(symbol, place.client_id)).shard)
+                    ack = await submission.run((await self._look_up(symbol, place.client_id)).shard)
             except TimeoutError:
                 raise submission.failure() from None
+            self._session.overtaking.on_ack(request, ack)
+            return ack
 
     async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:
         client_id = str(fields["client_id"]) if kind == "mass_cancel" else None

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-from .messages import Json
+from .messages import Ack, Json
 
 # An older ID is merely taken for one that may name any order of its book.
 _REMEMBERED_IDS = 1 << 15
@@ -51,6 +51,7 @@ class Overtaking:
 
     @contextmanager
     def place_for(self, request: Json) -> Iterator[Place]:
+        self._forget_other_use(request)
         place = Place(next(self._serials), request["client_id"], *self._relations(request))
         self._open[place.serial] = place
         try:
@@ -92,10 +93,27 @@ class Overtaking:
             if len(self._unheard) > _REMEMBERED_IDS:
                 self._unheard.popitem(last=False)
 
+    def on_ack(self, request: Json, ack: Ack) -> None:
+        """The venue's word on what the ID means, which a repeat may have given it long ago."""
+        key = _key_of(request, "client_id")
+        self._unheard.pop(key, None)
+        if ack.repeat and key in self._chains:
+            self._chains[key] = (ack.ref_id, False) if ack.ref_id else (request["client_id"], True)
+
     def ref_fields(self, request: Json) -> Json:
         """What must replace the request's ref_id, if only a gateway that the client has left may know that."""
         first_id = self._unheard.get(_key_of(request, "ref_id")) if "ref_id" in request else None
         return {} if first_id is None else {"ref_id": first_id}
+
+    def _forget_other_use(self, request: Json) -> None:
+        """The ID of a rejected amendment is free again, and may be used for another order."""
+        if request["type"] == "mass_cancel" or (key := _key_of(request, "client_id")) not in self._unheard:
+            return
+        ref_id = request.get("ref_id")
+        first_id = ref_id and self._chains.get(_key_of(request, "ref_id"), (ref_id, False))[0]
+        if first_id != self._unheard[key]:
+            del self._unheard[key]
+            self._chains.pop(key, None)
 
     def _relations(self, request: Json) -> tuple[list[_Topic], list[_Topic], _Topic | None]:
         kind = request["type"]

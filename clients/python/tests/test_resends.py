@@ -76,6 +76,18 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([request["ref_id"] for request in self.gateway.requests], ["a", "a"])
         await ends
 
+    async def test_the_id_of_a_rejected_replace_may_name_another_order(self) -> None:
+        rejected = await self.send(self.replace("a", "b"))
+        request = self.gateway.requests[-1]["request"]
+        self.gateway.send({"type": "reject", "request": request, "cause": "overload", "retry_after_ms": 0})
+        self.assertIsInstance((await rejected)[0], Rejected)
+
+        ends = await self.send(self.new("b"), self.client.cancel(1, "X", "b", client_id="c"))
+        self.assertEqual(self.gateway.requests[-1]["ref_id"], "b")
+        for client_id in "bc":
+            self.gateway.ack(client_id)
+        await ends
+
     async def test_other_orders_go_again_in_their_order(self) -> None:
         ids = [f"o{n}" for n in range(20)]
         ends = await self.send(*map(self.new, ids))
