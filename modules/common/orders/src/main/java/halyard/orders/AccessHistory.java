@@ -13,16 +13,28 @@ import org.jspecify.annotations.Nullable;
  * is catching up, and any other change is news.
  */
 public final class AccessHistory {
-    private record Range(int first, int last) {}
+    public record Range(int first, int last) {
+        public boolean contains(int account) {
+            return first <= account && account <= last;
+        }
+
+        Range spanning(Range other) {
+            return new Range(Math.min(first, other.first), Math.max(last, other.last));
+        }
+    }
 
     private record Reader(int firm, String gateway) {}
 
-    /** @param index of the gateway's range among the firm's */
-    private record Place(int index, int changes) {
-        static final Place START = new Place(0, 0);
+    /**
+     * @param index of the gateway's range among the firm's
+     * @param latestThen the index of the firm's latest range when the gateway came here
+     */
+    private record Place(int index, int changes, int latestThen) {
+        static final Place START = new Place(0, 0, 0);
     }
 
     private final Int2ObjectHashMap<List<Range>> rangesByFirm = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Range> presentByFirm = new Int2ObjectHashMap<>();
     private final Map<Reader, Place> places = new HashMap<>();
 
     /** What the gateway must journal if its file has these accounts. Null if that is known, or the firm isn't. */
@@ -37,13 +49,20 @@ public final class AccessHistory {
      * file looks outdated, since the firm can still trade on them there.
      */
     public MassCancel widen(int firm, MassCancel request) {
-        List<Range> ranges = rangesByFirm.get(firm);
-        if (ranges == null) {
-            return request;
-        }
-        Range present = ranges.get(ranges.size() - 1);
-        return request.within(
-                Math.min(present.first, request.firstAccount()), Math.max(present.last, request.lastAccount()));
+        Range taken = withPresent(firm, new Range(request.firstAccount(), request.lastAccount()));
+        return request.within(taken.first, taken.last);
+    }
+
+    /** The same for a gateway's file, whose change may have yet to be journaled. It may span other firms' accounts. */
+    public Range widen(Setting.Accounts inFile, String gateway) {
+        var range = new Range(inFile.first(), inFile.last());
+        boolean isNews = changeTo(inFile, gateway) != null && stepsTo(inFile.firm(), gateway, range) < 0;
+        return isNews ? range : withPresent(inFile.firm(), range);
+    }
+
+    private Range withPresent(int firm, Range range) {
+        Range present = presentByFirm.get(firm);
+        return present == null ? range : present.spanning(range);
     }
 
     boolean admits(Setting.Access change) {
@@ -60,6 +79,7 @@ public final class AccessHistory {
         var range = new Range(given.first(), given.last());
         if (!ranges.contains(range)) {
             ranges.add(range);
+            presentByFirm.put(given.firm(), range);
         }
     }
 
@@ -67,13 +87,29 @@ public final class AccessHistory {
         List<Range> ranges = rangesByFirm.get(change.firm());
         var range = new Range(change.first(), change.last());
         int from = placeOf(change.firm(), change.gateway()).index;
-        int ahead = ranges.subList(from, ranges.size()).indexOf(range);
+        int ahead = stepsTo(change.firm(), change.gateway(), range);
         if (ahead < 0) {
             ranges.add(range);
         }
         int latest = ranges.size() - 1;
         int index = ranges.get(latest).equals(range) ? latest : from + ahead;
-        places.put(new Reader(change.firm(), change.gateway()), new Place(index, change.change()));
+        places.put(new Reader(change.firm(), change.gateway()), new Place(index, change.change(), latest));
+        presentByFirm.put(change.firm(), presentOf(change.firm(), ranges));
+    }
+
+    /** A gateway that seems to have caught up only part of the way may have missed those changes, and be the first with a new one. */
+    private Range presentOf(int firm, List<Range> ranges) {
+        int latest = ranges.size() - 1;
+        return places.entrySet().stream()
+                .filter(each -> each.getKey().firm == firm && each.getValue().latestThen == latest)
+                .map(each -> ranges.get(each.getValue().index))
+                .reduce(ranges.get(latest), Range::spanning);
+    }
+
+    /** How far ahead of the gateway the range lies, or -1. */
+    private int stepsTo(int firm, String gateway, Range range) {
+        List<Range> ranges = rangesByFirm.get(firm);
+        return ranges.subList(placeOf(firm, gateway).index, ranges.size()).indexOf(range);
     }
 
     private Place placeOf(int firm, String gateway) {

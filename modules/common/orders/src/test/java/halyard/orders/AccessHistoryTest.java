@@ -49,6 +49,26 @@ class AccessHistoryTest {
     }
 
     @Test
+    void aGatewayThatMissedAChangeAndItsUndoingMayBeFirstWithTheNext() {
+        read("north", 30);
+        read("north", 20);
+        read("west", 30);
+        assertThat(lastTaken(20)).isEqualTo(30);
+
+        read("west", 20);
+        assertThat(lastTaken(20)).isEqualTo(20);
+    }
+
+    @Test
+    void aFileThatIsYetToBeJournaledCountsAsItWill() {
+        read("north", 25);
+        read("north", 30);
+
+        assertThat(journal.access().widen(upTo(10), "south").last()).isEqualTo(10);
+        assertThat(journal.access().widen(upTo(25), "south").last()).isEqualTo(30);
+    }
+
+    @Test
     void aLateCopyOfAChangeHasNoEffect() {
         Setting.Access first = read("north", 10);
         read("north", 20);

@@ -176,7 +176,7 @@ final class Desk extends QuietClient {
                 requests.leaveToReplay(event.action, event.position);
             }
         }
-        if (!prepare(event, repeat) || !isToldOf(event.action.account)) {
+        if (!prepare(event, repeat) || !isToldOf(event.action.account, event)) {
             return;
         }
         if (heldReports.takes(event, null, writer.delivery)) {
@@ -189,7 +189,7 @@ final class Desk extends QuietClient {
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        if (!prepare(event, repeat) || !isToldOf(own.account)) {
+        if (!prepare(event, repeat) || !isToldOf(own.account, event)) {
             return;
         }
         if (heldReports.takes(event, own, writer.delivery)) {
@@ -269,8 +269,8 @@ final class Desk extends QuietClient {
     }
 
     /** A drop copy leaves out accounts that the firm has lost. A session always hears of the orders that it sent. */
-    private boolean isToldOf(int account) {
-        return !seat.logon().dropCopy() || seat.login().firm().owns(account);
+    private boolean isToldOf(int account, EventReader event) {
+        return !seat.logon().dropCopy() || !seat.core().hasLost(seat.login().firm(), account, event.action.instrument);
     }
 
     private void add(Request request, long expiresNs) {

@@ -10,9 +10,6 @@ import halyard.runtime.Address;
 import halyard.venue.Firm;
 import halyard.web.net.Peers;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,7 +38,7 @@ class KeysTest extends VenueTest {
             assertThat(sockets.get(i).write(get("/v1/venue")).response()).startsWith("HTTP/1.1 200");
         }
 
-        edit(Firm.digestOf("key-1"), Firm.digestOf("new-1"));
+        venue.edit(Firm.digestOf("key-1"), Firm.digestOf("new-1"));
         TestVenue.await(() -> new Caller(west, "new-1").get("/v1/venue").status() != 401);
 
         // A caller's pooled connection may already count for another firm.
@@ -61,7 +58,7 @@ class KeysTest extends VenueTest {
         rival.place(290, "I3", "lost", "buy", "5", "2");
         venue.caller(Site.NORTH, 3).place(301, "I3", "taker", "sell", "1", "2");
         try (Stream stream = rival.session(1)) {
-            edit("last_account = 299", "last_account = 250");
+            venue.edit("last_account = 299", "last_account = 250");
 
             assertHas(stream.next(), "{'type':'close','cause':'unavailable'}");
         }
@@ -77,22 +74,15 @@ class KeysTest extends VenueTest {
     @Test
     void norOnAccountsThatItWasGivenAndThatWereTakenBack() throws IOException {
         Caller third = venue.caller(Site.NORTH, 3);
-        edit("last_account = 399", "last_account = 450");
+        venue.edit("last_account = 399", "last_account = 450");
         TestVenue.await(() -> third.post("/v1/orders", order(420, "I3", "lost", "sell", "5", "900"))
                         .status()
                 == 200);
-        edit("last_account = 450", "last_account = 399");
+        venue.edit("last_account = 450", "last_account = 399");
         TestVenue.await(() -> third.get("/v1/orders?account=420").status() == 400);
 
         third.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'firm'}").ok();
 
         assertThat(third.get("/v1/depth?instrument=I3").ok().get("asks")).hasSize(1);
-    }
-
-    private void edit(String before, String after) throws IOException {
-        Path file = venue.watch.file();
-        Path next = Files.writeString(
-                file.resolveSibling("next"), Files.readString(file).replace(before, after));
-        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -28,7 +28,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -107,9 +109,25 @@ final class TestVenue implements AutoCloseable {
 
     /** Another server in the site, which has had no request. */
     Address newServer(Site site) {
+        return newServer(site, watch);
+    }
+
+    /** One that never gets a later venue file. */
+    Address newServerOnThisFile(Site site) {
+        return newServer(site, new VenueWatch(watch.file()));
+    }
+
+    void edit(String before, String after) throws IOException {
+        Path file = watch.file();
+        Path next = Files.writeString(
+                file.resolveSibling("next"), Files.readString(file).replace(before, after));
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private Address newServer(Site site, VenueWatch file) {
         Address address = freeAddresses(1).get(0);
         NettyLoop loop = newLoop();
-        var host = new Host("fresh", site, watch, failures::add);
+        var host = new Host("fresh", site, file, failures::add);
         loop.start(on -> new WebServer(host, loop, address, Peers.Limits.DEFAULT));
         return address;
     }

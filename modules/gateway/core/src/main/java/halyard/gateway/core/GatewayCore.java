@@ -1,10 +1,12 @@
 package halyard.gateway.core;
 
 import halyard.gateway.GatewaySettings;
+import halyard.orders.AccessHistory;
 import halyard.orders.Action;
 import halyard.orders.Definitions;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
@@ -275,7 +277,31 @@ public final class GatewayCore implements Duty {
 
     /** Whether the journals give the firm all the accounts that the venue file does. */
     boolean confirms(Firm firm) {
-        return seeding.confirms(firm);
+        return seeding.confirms(firm.toAccounts());
+    }
+
+    /**
+     * For an account on which the firm has traded that instrument. One that only this gateway's file lacks is not lost,
+     * nor is one that it has yet to hear of.
+     */
+    public boolean hasLost(Firm firm, int account, int instrument) {
+        if (firm.owns(account)) {
+            return false;
+        }
+        Shard shard = shardOf(instrument);
+        return shard.rules.definitions.firmOf(account) == firm.id()
+                && !seeding.accountsOf(firm, shard).contains(account);
+    }
+
+    /** The firm's accounts on these shards, even if this gateway's file is outdated. Null if they are not one range. */
+    Setting.@Nullable Accounts accountsOf(Firm firm, List<Shard> among) {
+        Setting.Accounts all = firm.toAccounts();
+        for (Shard shard : among) {
+            AccessHistory.Range range = seeding.accountsOf(firm, shard);
+            all = new Setting.Accounts(
+                    all.firm(), all.name(), Math.min(all.first(), range.first()), Math.max(all.last(), range.last()));
+        }
+        return seeding.confirms(all) ? all : null;
     }
 
     /** Whether the venue file is known to give the firm every account that the journals ever have. */

@@ -1,5 +1,6 @@
 package halyard.gateway.core;
 
+import halyard.orders.AccessHistory;
 import halyard.orders.Definitions;
 import halyard.orders.Setting;
 import halyard.venue.Firm;
@@ -88,10 +89,14 @@ final class Seeding {
     }
 
     /** Every shard has every firm, so the word of one is enough unless another objects. */
-    boolean confirms(Firm firm) {
-        Setting.Accounts range = firm.toAccounts();
+    boolean confirms(Setting.Accounts range) {
         return Arrays.stream(shards).anyMatch(shard -> shard.rules.definitions.covers(range))
                 && Arrays.stream(shards).allMatch(shard -> shard.rules.definitions.rivalOf(range) == null);
+    }
+
+    /** The accounts that the file gives the firm, and those that a newer file has given it as far as the shard knows. */
+    AccessHistory.Range accountsOf(Firm firm, Shard shard) {
+        return shard.rules.definitions.access().widen(firm.toAccounts(), gateway);
     }
 
     void work() {

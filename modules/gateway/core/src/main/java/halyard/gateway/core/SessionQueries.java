@@ -2,7 +2,7 @@ package halyard.gateway.core;
 
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
-import halyard.venue.Firm;
+import halyard.orders.Setting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +33,17 @@ final class SessionQueries {
                 || (instrument != 0 && !permissions.admitInstrument(request, instrument))) {
             return;
         }
-        Firm firm = session.login.firm();
         List<Shard> shards = core.shardsOf(instrument);
-        var scope = new View.Scope(
-                account == 0 ? firm.firstAccount() : account,
-                account == 0 ? firm.lastAccount() : account,
-                instrument == 0 ? new int[0] : new int[] {instrument});
+        int[] instruments = instrument == 0 ? new int[0] : new int[] {instrument};
+        var scope = new View.Scope(account, account, instruments);
+        if (account == 0) {
+            Setting.Accounts all = core.accountsOf(session.login.firm(), shards);
+            if (all == null) {
+                session.reject(request, RejectCause.UNREACHABLE, null);
+                return;
+            }
+            scope = new View.Scope(all.first(), all.last(), instruments);
+        }
         if (admit(request, shards.get(0))) {
             new OpenOrdersQuery(session, request, scope, shards).start();
         }
