@@ -10,6 +10,7 @@ import halyard.client.HalyardClient;
 import halyard.client.Request;
 import halyard.orders.Side;
 import halyard.orders.Site;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,6 +19,19 @@ import org.junit.jupiter.api.Test;
 class SocketTest extends VenueTest {
     private static final String NEW = "'type':'new','request':'1'";
     private static final String FROM_START = "'cursors':[{'shard':0,'position':'0'},{'shard':1,'position':'0'}]";
+
+    @Test
+    void aBacklogHasPingsAllThroughIt() throws IOException {
+        try (var socket = new RawSocket(north.address())) {
+            socket.upgrade().frame("{'type':'logon','key':'key-1','session':0}").readThrough("logon_accepted");
+            // Asking keeps it from being pinged for silence.
+            socket.write(RawSocket.framed("{'type':'instruments'}").repeat(200)).frame("{'type':'last'}");
+
+            assertThat(socket.readThrough("no message of type").split("\u0089\0"))
+                    .hasSizeGreaterThan(5)
+                    .allMatch(between -> between.length() < 24 << 10);
+        }
+    }
 
     @Test
     void aCancelMayHaveADeadlineWhichIsIgnored() {

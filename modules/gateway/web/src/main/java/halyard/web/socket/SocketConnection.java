@@ -35,10 +35,14 @@ final class SocketConnection implements Peer.Protocol {
     private static final long LOGON_LIMIT_NS = 5_000_000_000L;
     private static final long PING_AFTER_NS = 400_000_000;
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
+    /** A ping at the end of a backlog comes too late, so a client that is busy reading needs some on the way. */
+    private static final int PING_EVERY_BYTES = 16 << 10;
+
     private static final int CONTROL_BYTES = 128;
     private static final int MAX_CONTROLS_BEFORE_LOGON = 32;
     // A frame's head, from RFC 6455.
     private static final byte FINAL_TEXT = (byte) 0x81;
+    private static final byte[] EMPTY_PING = {(byte) 0x89, 0};
     private static final byte LENGTH_IN_SHORT = 126;
     private static final byte LENGTH_IN_LONG = 127;
 
@@ -58,6 +62,7 @@ final class SocketConnection implements Peer.Protocol {
     private @Nullable ByteBuf fragments;
 
     private int controlsBeforeLogon;
+    private int sentSincePing;
     private long logonSinceNs;
     private @Nullable Logon accepted;
     private @Nullable SocketSession session;
@@ -83,6 +88,11 @@ final class SocketConnection implements Peer.Protocol {
             head.put(LENGTH_IN_LONG).putLong(json.length);
         }
         peer.append(head.array(), head.position(), json);
+        sentSincePing += json.length;
+        if (sentSincePing >= PING_EVERY_BYTES) {
+            sentSincePing = 0;
+            peer.append(EMPTY_PING, EMPTY_PING.length, new byte[0]);
+        }
     }
 
     void close(Closing cause, String reason) {
