@@ -79,10 +79,8 @@ final class Connection extends ByteToMessageDecoder {
 
     /** Until when an order in the message that is being read now may be sequenced. */
     long expiryNs(FIXMessage message) {
-        long sinceNs = inputClock.sinceNs();
-        return queue.sheds(sinceNs, server.loop.awakeNs())
-                ? Expiry.SHED
-                : Math.min(Expiry.ofInputSince(inputSinceNs()), senderClock.expiryNs(message));
+        long expiresNs = Math.max(0, Math.min(Expiry.ofInputSince(inputSinceNs()), senderClock.expiryNs(message)));
+        return queue.sheds(inputClock.sinceNs(), server.loop.awakeNs()) ? Expiry.shed(expiresNs) : expiresNs;
     }
 
     /** For an order that has just been shed. One that was sent a moment ago shows that the queue is short. */

@@ -105,7 +105,7 @@ final class FixSession {
                 int type = MsgType.of(message);
                 if (number < logon.number()) {
                     connection.excuseResend();
-                } else if (expiresNs == Expiry.SHED && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)) {
+                } else if (Expiry.isShed(expiresNs) && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)) {
                     connection.logOutIfOverrun(message);
                 }
             }

@@ -2,6 +2,7 @@ package halyard.web;
 
 import static halyard.web.Caller.assertHas;
 import static halyard.web.Caller.order;
+import static halyard.web.Caller.with;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
@@ -28,6 +29,25 @@ class LateOrdersTest extends VenueTest {
         }
         venue.awaitPrimaries();
         assertThat(south.get("/v1/orders?account=101").ok().get("orders")).isEmpty();
+    }
+
+    @Test
+    void aReduceKeepsItsDeadlineWhileItsConnectionIsShed() throws Exception {
+        north.place(103, "I3", "resting", "buy", "100000", "1");
+        String order = RawSocket.framed(
+                with(order(103, "I3", "o", "buy", "1", "1"), "'type':'new','deadline_ns':'900000000000000000'"));
+        String late = "{'type':'reduce','account':103,'instrument':'I3','client_id':'r','ref_id':'resting',"
+                + "'quantity':'1','deadline_ns':'1'}";
+        String block = RawSocket.framed("{'type':'ping'}").repeat(5000) + order + RawSocket.framed(late);
+        try (var socket = new RawSocket(north.address())) {
+            socket.upgrade().frame("{'type':'logon','key':'key-1','session':3}").readThrough("logon_accepted");
+            for (long endNs = System.nanoTime() + 1_000_000_000; System.nanoTime() < endNs; ) {
+                socket.write(block);
+            }
+            socket.frame("{'type':'last'}").readThrough("no message of type");
+        }
+
+        assertHas(north.get("/v1/orders?account=103").ok().at("/orders/0"), "{'open_quantity':'100000'}");
     }
 
     @Test

@@ -175,8 +175,7 @@ final class RequestReader {
             readId(refId, action.refId);
         }
         long expiresNs = deadlineNs == 0 ? connection.defaultExpiryNs() : Math.max(0, deadlineNs);
-        session.submit(
-                submit.request(), action, resubmission, sheds && !action.kind.isUrgent() ? Expiry.SHED : expiresNs);
+        session.submit(submit.request(), action, resubmission, sheds ? Expiry.shed(expiresNs) : expiresNs);
     }
 
     private void massCancel(Session session, Connection connection) {

@@ -1,14 +1,27 @@
 package halyard.gateway.core;
 
+import halyard.orders.ActionKind;
+
 /** Until when an order may be sequenced, on the loop's clock, if its client gives no deadline. */
 public final class Expiry {
-    /** For an order that is shed before it reaches the core, whatever its own deadline. */
-    public static final long SHED = 0;
-
     /** Half of the promised 2 seconds. The rest is for the way to the gateway and the way back. */
     public static final long LIFE_NS = 1_000_000_000;
 
     private Expiry() {}
+
+    /** Marks the expiry of a request from a connection that is being shed. A marked one lies in the past. */
+    public static long shed(long expiresNs) {
+        return -Math.max(1, Math.abs(expiresNs));
+    }
+
+    public static boolean isShed(long expiresNs) {
+        return expiresNs < 0;
+    }
+
+    /** Without the mark. Shedding expires a new order or replace, and leaves the others their own time. */
+    static long of(ActionKind kind, long expiresNs) {
+        return kind.isUrgent() ? Math.abs(expiresNs) : Math.max(0, expiresNs);
+    }
 
     /** For input that came no earlier than that. */
     public static long ofInputSince(long sinceNs) {

@@ -56,8 +56,9 @@ final class Router {
         handover = new Handover(context.clock());
     }
 
-    void submit(Session session, long request, Action action, boolean resubmission, long expiresNs) {
+    void submit(Session session, long request, Action action, boolean resubmission, long markedExpiryNs) {
         long nowNs = context.loop().recentNanoTime();
+        long expiresNs = Expiry.of(action.kind, markedExpiryNs);
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
         boolean admitted =
@@ -76,7 +77,7 @@ final class Router {
         attempt.linksFollowed = 0;
         attempt.arrivedNs = context.clock().busyNs();
         attempt.receivedNs = nowNs;
-        attempt.expiresNs = urgent && expiresNs == Expiry.SHED ? Expiry.ofInputSince(nowNs) : expiresNs;
+        attempt.expiresNs = expiresNs;
         attempt.isShared = !session.input.hasBegun();
         attempt.turn = holds.nextTurn();
         if (action.kind == ActionKind.CANCEL) {

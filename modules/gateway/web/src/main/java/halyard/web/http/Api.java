@@ -101,7 +101,7 @@ public final class Api {
         } else if (path.length() < exchange.request.uri().length()) {
             exchange.invalid("an action takes its fields in the body, and none in the URL");
         } else {
-            boolean isShed = kind != null && !kind.isUrgent() && exchange.expiresNs == Expiry.SHED;
+            boolean isShed = kind != null && !kind.isUrgent() && Expiry.isShed(exchange.expiresNs);
             exchange.endsConnection |= isShed && exchange.peer().isOverrun();
             if (exchange.connection.actions.add(exchange, kind, () -> start(exchange, kind, body))) {
                 noteIds(exchange, kind, body);

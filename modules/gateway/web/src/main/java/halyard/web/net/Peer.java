@@ -169,7 +169,8 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** Until when an order that is being read now may be sequenced. */
     public long expiryNs() {
         long sinceNs = inputClock.sinceNs();
-        return queue.sheds(sinceNs, peers.awakeNs()) ? Expiry.SHED : Expiry.ofInputSince(sinceNs);
+        long expiresNs = Expiry.ofInputSince(sinceNs);
+        return queue.sheds(sinceNs, peers.awakeNs()) ? Expiry.shed(expiresNs) : expiresNs;
     }
 
     /** For a new order that is being shed: whether what lies behind it may get no answer in time. */

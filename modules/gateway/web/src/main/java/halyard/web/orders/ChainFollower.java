@@ -86,7 +86,7 @@ public final class ChainFollower {
     public void submit(long request, Requests.Attempt attempt, long expiresNs) {
         Action action = attempt.action();
         boolean owned = login.firm().owns(action.account);
-        if (!owned || action.problem() != null || (expiresNs == Expiry.SHED && !action.kind.isUrgent())) {
+        if (!owned || action.problem() != null || (Expiry.isShed(expiresNs) && !action.kind.isUrgent())) {
             // It is never sequenced, so it needs no place in the line.
             if (owned) {
                 chains.resolver.note(core, session, action);

@@ -297,9 +297,10 @@ final class SocketSession implements Client {
         server.chains.take(kind, fields, core, login, attempt -> {
             long deadlineNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
             fields.requireAllRead();
-            actions.submit(request, attempt, expiresNs == Expiry.SHED ? expiresNs : deadlineNs);
+            boolean sheds = Expiry.isShed(expiresNs);
+            actions.submit(request, attempt, sheds ? Expiry.shed(deadlineNs) : deadlineNs);
             // An order that is read before its own deadline shows that the queue is short enough for its client.
-            boolean isLate = expiresNs == Expiry.SHED && !kind.isUrgent() && deadlineNs <= connection.peer.clockNs();
+            boolean isLate = sheds && !kind.isUrgent() && deadlineNs <= connection.peer.clockNs();
             if (isLate && connection.peer.isOverrun()) {
                 connection.close(Closing.UNAVAILABLE, SocketQueue.OVERRUN);
             }
