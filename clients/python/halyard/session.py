@@ -97,7 +97,7 @@ class Session:
         self._feed_request = ""
         self._feed_started = False
         self._resubscribe_at = math.inf
-        self._reached_at = 0.0
+        self._reached_at = self._pinged_at = self._punctual_since = 0.0
         self._clock_offset_ns: int | None = None  # The gateway's clock less this machine's.
         self._clock_read_ns = 0
 
@@ -204,7 +204,7 @@ class Session:
                     del self._by_name[name]
 
     async def _visit(self, gateway: Endpoint, socket: WebSocket) -> None:
-        self._dialled_at = time.monotonic()
+        self._dialled_at = self._pinged_at = self._punctual_since = time.monotonic()
         pinging = asyncio.create_task(self._ping())
         answered = False
         try:
@@ -231,10 +231,17 @@ class Session:
     async def _ping(self) -> None:
         while True:
             await asyncio.sleep(_PING_INTERVAL_S)
+            self._punctual_since = time.monotonic() - self._punctual_for_s()
+            self._pinged_at = time.monotonic()
             if self._socket:
                 self._socket.send('{"type":"ping"}')
             if time.monotonic() >= self._resubscribe_at:
                 self._subscribe()
+
+    def _punctual_for_s(self) -> float:
+        """How long every ping has been on time. A silence from before that may be this program's own."""
+        now = time.monotonic()
+        return 0 if now - self._pinged_at > _PING_INTERVAL_S + self._silence_s / 2 else now - self._punctual_since
 
     def _read_clock(self, clock_ns: int) -> None:
         """A reading that waited behind other messages is too small, so the greatest counts."""
@@ -276,6 +283,8 @@ class Session:
             case "heartbeat":
                 self._take_report(message)
                 self._on_heartbeat(message["shards"], feed)
+                if _PING_INTERVAL_S + self._silence_s < message["silence_ms"] / 1000 < self._punctual_for_s():
+                    raise ConnectionError("it doesn't hear this client")
             case "snapshot" if feed:
                 feed.on_snapshot(message)
             case "snapshot_statuses" if feed:

@@ -43,6 +43,7 @@ class ScriptedGateway:
         self.missing_shards: list[Json] = []
         self.stale_ns = 0
         self.frozen = False
+        self.silence_ms = 0
         self.cursors: list[Json] = []
         self.on_logon: Callable[[Peer], object] = self.accept
         self._peers: list[Peer] = []
@@ -89,7 +90,8 @@ class ScriptedGateway:
     def _heartbeat(self, peer: Peer) -> None:
         place: Json = {"era": 0, "report_position": "0", "feed_position": None}
         shards = [{"shard": shard, "reachable": reachable, **place} for shard, reachable in enumerate(self.reachable)]
-        peer.send({"type": "heartbeat", "shards": shards, "clock_ns": str(time.monotonic_ns() - self.stale_ns)})
+        clock_ns = str(time.monotonic_ns() - self.stale_ns)
+        peer.send({"type": "heartbeat", "shards": shards, "clock_ns": clock_ns, "silence_ms": self.silence_ms})
 
     async def _beat(self) -> None:
         while True:

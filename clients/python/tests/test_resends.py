@@ -88,6 +88,20 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
             self.gateway.ack(client_id)
         await ends
 
+    async def test_a_replace_that_was_given_up_is_not_named(self) -> None:
+        timed_out = await self.send(self.replace("a", "a1"))
+        self.assertIsInstance((await timed_out)[0], Unanswered)
+        given_up = asyncio.create_task(self.replace("b", "b1"))
+        await until(lambda: "b1" in self.gateway.ids())
+        given_up.cancel()
+        await asyncio.wait([given_up])
+
+        ends = await self.send(*(self.client.cancel(1, "X", name + "1", client_id=name + "2") for name in "ab"))
+        self.assertEqual([request["ref_id"] for request in self.gateway.requests[-2:]], ["a", "b"])
+        for client_id in ("a2", "b2"):
+            self.gateway.ack(client_id)
+        await ends
+
     async def test_other_orders_go_again_in_their_order(self) -> None:
         ids = [f"o{n}" for n in range(20)]
         ends = await self.send(*map(self.new, ids))

@@ -27,6 +27,20 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
     async def connect(self, urls: list[str] | None = None, **options: Any) -> Client:
         return await self.enterAsyncContext(Client(urls or self.urls, "key", 1, **options))
 
+    async def test_it_leaves_a_gateway_that_does_not_hear_it(self) -> None:
+        await self.connect([self.north.url, self.south.url])
+        self.north.silence_ms = 800
+
+        await until(lambda: self.south.sessions)
+
+    async def test_but_not_for_a_silence_of_its_own(self) -> None:
+        await self.connect([self.north.url, self.south.url], silence_s=3)
+        self.north.silence_ms = 3300
+        time.sleep(3.4)
+        await asyncio.sleep(0.5)
+
+        self.assertEqual((len(self.north.sessions), len(self.south.sessions)), (1, 0))
+
     async def test_a_missed_fill_is_heard_only_once_the_program_has_its_client(self) -> None:
         def replay(peer: Peer) -> None:
             self.north.accept(peer)

@@ -40,7 +40,8 @@ class ScriptedSocket:
                 message = await self._inbox.get()
         except TimeoutError:
             shards = [{"shard": 0, "era": 0, "report_position": "0", "reachable": True}]
-            message = {"type": "heartbeat", "shards": shards, "clock_ns": str(time.monotonic_ns() + CLOCK_AHEAD_NS)}
+            clock_ns = str(time.monotonic_ns() + CLOCK_AHEAD_NS)
+            message = {"type": "heartbeat", "shards": shards, "clock_ns": clock_ns, "silence_ms": 0}
         return json.dumps(message).encode()
 
     def unsent_bytes(self) -> int:
