@@ -105,6 +105,9 @@ public final class HalyardClient implements AutoCloseable {
 
     /** What has become of the order whose new had this ID. */
     public CompletableFuture<OrderState> orderStatus(int account, String symbol, String clientId) {
+        if (mayYetBeListed(symbol)) {
+            return noGateway();
+        }
         int instrument = listing().instrumentOf(symbol);
         ClientId id = ClientId.of(clientId);
         return call(settings.window(), (Call<OrderState> call) -> core.orderStatus(account, instrument, id, call));
@@ -120,7 +123,7 @@ public final class HalyardClient implements AutoCloseable {
     }
 
     public CompletableFuture<List<RestingOrder>> openOrders(int account, String symbol) {
-        return openOrders(account, listing().instrumentOf(symbol));
+        return mayYetBeListed(symbol) ? noGateway() : openOrders(account, listing().instrumentOf(symbol));
     }
 
     /** Starts the feed with a snapshot, in place of any earlier subscription. No symbols means all. */
@@ -130,6 +133,9 @@ public final class HalyardClient implements AutoCloseable {
 
     /** Resumes the feed of the same symbols where {@link #feedCursors} left off. */
     public void subscribe(List<String> symbols, Cursors from, MarketListener listener) {
+        if (symbols.stream().anyMatch(this::mayYetBeListed)) {
+            throw new HalyardException(Failure.NO_GATEWAY);
+        }
         var subscription = new Subscription(
                 symbols.stream().map(listing()::instrumentOf).distinct().toList(), true, from);
         tell(() -> {
@@ -207,8 +213,8 @@ public final class HalyardClient implements AutoCloseable {
         if (settings.session() == 0) {
             throw new IllegalStateException("only a client with a session can submit; set one in the builder");
         }
-        if (!wasReady && !listing().instrumentsBySymbol().containsKey(request.symbol())) {
-            return CompletableFuture.failedFuture(new HalyardException(Failure.NO_GATEWAY));
+        if (mayYetBeListed(request.symbol())) {
+            return noGateway();
         }
         Action action = request.toAction(listing());
         long submittedNs = loop.nanoTime();
@@ -217,6 +223,15 @@ public final class HalyardClient implements AutoCloseable {
                 call.onFailure(windowFull);
             }
         });
+    }
+
+    /** Its shard may be one that no gateway has yet told this client of. */
+    private boolean mayYetBeListed(String symbol) {
+        return !wasReady && !listing().instrumentsBySymbol().containsKey(symbol);
+    }
+
+    private static <T> CompletableFuture<T> noGateway() {
+        return CompletableFuture.failedFuture(new HalyardException(Failure.NO_GATEWAY));
     }
 
     private CompletableFuture<List<RestingOrder>> openOrders(int account, int instrument) {

@@ -138,6 +138,10 @@ class HalyardClientTest {
             assertThat(failureOf(client.submit(Request.cancel(1, "ZZZ", "c", "a")))
                             .kind())
                     .isEqualTo(Failure.Kind.REJECTED);
+            assertThat(failureOf(client.orderStatus(1, "ZZZ", "a")).kind()).isEqualTo(Failure.Kind.REJECTED);
+            assertThat(failureOf(client.openOrders(1, "ZZZ")).kind()).isEqualTo(Failure.Kind.REJECTED);
+            assertThatThrownBy(() -> client.subscribe(List.of("ZZZ"), update -> {}))
+                    .isInstanceOf(HalyardException.class);
         }
     }
 
