@@ -39,7 +39,7 @@ public record ClientSettings(
 
     private static final long LEAST_QUERY_PATIENCE_NS = 30_000_000_000L;
     static final long DEFAULT_SILENCE_NS = 300_000_000;
-    private static final long HEARTBEAT_NS = 100_000_000;
+    static final long HEARTBEAT_NS = 100_000_000;
     private static final int MAX_KEY_LENGTH = 1024;
 
     public ClientSettings {

@@ -66,6 +66,10 @@ final class Connection implements LinkHandler {
     private static final long LOGON_TIMEOUT_NS = 2_000_000_000L;
     /** The protocol promises each attempt an answer within this. */
     static final long ANSWER_LIMIT_NS = 2_000_000_000L;
+    /** A gateway counts from when it reads an attempt, so after a stall only leaving it keeps that promise. */
+    static final long LIMIT_AFTER_STALL_NS = 1_900_000_000;
+    /** Frames or pings that come this much later than they are due show a stall. */
+    private static final long STALL_NS = 50_000_000;
 
     /** Two clocks drift apart by less than one part in this many. */
     private static final long DRIFT_PARTS = 1000;
@@ -103,6 +107,8 @@ final class Connection implements LinkHandler {
     private long punctualSinceNs;
 
     private long unheardNs;
+    private long heardAtNs;
+    private long stalledAtNs = Long.MIN_VALUE;
     private boolean keepsDeadlines;
     /** The gateway's clock less the loop's. A reading that came late is too small, so the greatest counts. */
     private long clockOffsetNs;
@@ -197,7 +203,8 @@ final class Connection implements LinkHandler {
      * of this process, what has piled up is read first.
      */
     void requireAnswer(long sentNs, long nowNs) {
-        long limitNs = Math.max(sentNs + ANSWER_LIMIT_NS, Math.max(sentNs, punctualSinceNs) + logon.silenceNs());
+        long waitNs = stalledAtNs > sentNs ? LIMIT_AFTER_STALL_NS : ANSWER_LIMIT_NS;
+        long limitNs = Math.max(sentNs + waitNs, Math.max(sentNs, punctualSinceNs) + logon.silenceNs());
         if (nowNs >= limitNs) {
             end(Disconnect.Cause.SILENT, "the gateway left an attempt unanswered for 2 seconds");
         }
@@ -205,6 +212,10 @@ final class Connection implements LinkHandler {
 
     long work(long nowNs) {
         if (heard && listing != null) {
+            if (nowNs - heardAtNs > ClientSettings.HEARTBEAT_NS + STALL_NS || unheardNs > PING_INTERVAL_NS + STALL_NS) {
+                stalledAtNs = nowNs;
+            }
+            heardAtNs = nowNs;
             heard = false;
             suspected = false;
             deadlineNs = nowNs + logon.silenceNs();

@@ -123,7 +123,9 @@ public final class HalyardClient implements AutoCloseable {
     }
 
     public CompletableFuture<List<RestingOrder>> openOrders(int account, String symbol) {
-        return mayYetBeListed(symbol) ? noGateway() : openOrders(account, listing().instrumentOf(symbol));
+        return mayYetBeListed(symbol)
+                ? noGateway()
+                : openOrders(account, listing().instrumentOf(symbol));
     }
 
     /** Starts the feed with a snapshot, in place of any earlier subscription. No symbols means all. */

@@ -254,7 +254,7 @@ final class Submissions {
 
     /** Looks at the old ones alone: ends those whose patience is over, and leaves a gateway that owes an answer. */
     private long sweep(long nowNs) {
-        long oldAfterNs = Math.min(settings.patienceNs(), Connection.ANSWER_LIMIT_NS);
+        long oldAfterNs = Math.min(settings.patienceNs(), Connection.LIMIT_AFTER_STALL_NS);
         Submission oldest = table.oldest();
         if (oldest == null) {
             return NEVER;

@@ -71,6 +71,7 @@ final class ScriptedGateway implements Duty {
     final List<List<String>> subscriptions = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
     final List<Long> massCancels = new ArrayList<>();
+    int silenceMs;
     final boolean[] reachable = {true, true};
     /** -1 leaves the shard out of heartbeats. */
     final long[] positions = {0, 0};
@@ -343,7 +344,7 @@ final class ScriptedGateway implements Duty {
     private void heartbeat(Link link) {
         var out = new HeartbeatEncoder()
                 .wrapAndApplyHeader(link.claim(256), 0, header)
-                .silenceMs(0)
+                .silenceMs(silenceMs)
                 .clockNs(loop.nanoTime() - staleNs);
         var shards = out.shardsCount(
                 (int) Arrays.stream(positions).filter(position -> position >= 0).count());

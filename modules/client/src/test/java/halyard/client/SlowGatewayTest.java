@@ -80,6 +80,21 @@ class SlowGatewayTest {
     }
 
     @Test
+    void itIsLeftWithinThemIfItsInputHasStalledMeanwhile() {
+        scene.start(settings -> settings.withPatienceNs(5000 * MS));
+
+        send(1, 1);
+        scene.north.silenceMs = 500;
+        scene.run(500);
+        scene.north.silenceMs = 0;
+        scene.run(1390);
+        assertThat(scene.disconnects).isEmpty();
+        scene.run(100);
+
+        assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
+    }
+
+    @Test
     void itIsLeftThoughTheCallerHasAlreadyBeenToldUnknown() {
         scene.start();
 
