@@ -165,7 +165,7 @@ final class RequestReader {
 
     private int readAccount(FIXMessage message) {
         long account = Fields.numberOrNegative(Fields.required(message, Tag.ACCOUNT));
-        if (account > Integer.MAX_VALUE || !seat.login().firm().owns((int) account)) {
+        if (account > Integer.MAX_VALUE || !seat.core().belongsTo(seat.login().firm(), (int) account)) {
             throw new Invalid(Refusals.UNKNOWN_ACCOUNT, "the account is not the firm's");
         }
         return (int) account;

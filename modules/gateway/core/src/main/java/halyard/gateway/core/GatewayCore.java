@@ -280,6 +280,14 @@ public final class GatewayCore implements Duty {
         return seeding.confirms(firm.toAccounts());
     }
 
+    /** Whether the account is the firm's by this gateway's file or a newer one. Only the first lets it act here. */
+    public boolean belongsTo(Firm firm, int account) {
+        return firm.owns(account)
+                || Arrays.stream(shards)
+                        .anyMatch(shard -> shard.rules.definitions.firmOf(account) == firm.id()
+                                && seeding.accountsOf(firm, shard).contains(account));
+    }
+
     /**
      * For an account on which the firm has traded that instrument. One that only this gateway's file lacks is not lost,
      * nor is one that it has yet to hear of.

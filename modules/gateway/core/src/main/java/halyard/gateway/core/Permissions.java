@@ -1,6 +1,7 @@
 package halyard.gateway.core;
 
 import halyard.orders.MassCancel;
+import halyard.orders.RejectCause;
 import halyard.venue.Firm;
 
 /** Which accounts and instruments one session may name. A request that isn't admitted has been answered. */
@@ -20,10 +21,15 @@ final class Permissions {
     }
 
     boolean admitAccount(long request, int account) {
-        if (!firm.owns(account)) {
+        if (firm.owns(account)) {
+            return admitFirm(request);
+        }
+        if (core.belongsTo(firm, account)) {
+            session.reject(request, RejectCause.UNREACHABLE, null);
+        } else {
             session.client.onInvalid(request, NOT_OWNED);
         }
-        return firm.owns(account) && admitFirm(request);
+        return false;
     }
 
     /** The venue file's word on a firm's accounts counts only once a journal has it. */

@@ -68,7 +68,7 @@ final class FillPage extends QuietClient {
         limit = (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT);
         cursors = FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount);
         fields.requireAllRead();
-        if (scope.account() != 0 && !login.firm().owns(scope.account())) {
+        if (scope.account() != 0 && !core.belongsTo(firm, scope.account())) {
             throw new BadRequest("the account is not the firm's");
         }
         toSkip = Arrays.stream(cursors).mapToInt(FillCursor::fills).toArray();

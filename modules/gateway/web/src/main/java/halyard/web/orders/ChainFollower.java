@@ -85,7 +85,7 @@ public final class ChainFollower {
 
     public void submit(long request, Requests.Attempt attempt, long expiresNs) {
         Action action = attempt.action();
-        boolean owned = login.firm().owns(action.account);
+        boolean owned = core.belongsTo(login.firm(), action.account);
         if (!owned || action.problem() != null || (Expiry.isShed(expiresNs) && !action.kind.isUrgent())) {
             // It is never sequenced, so it needs no place in the line.
             if (owned) {

@@ -61,9 +61,10 @@ public final class Chains {
                 && !core.knowsAllListings();
         Requests.OrderName name = mayBeListed ? Requests.orderName(fields, UNHEARD) : Requests.orderName(fields, core);
         Action named = Requests.withoutTerms(kind, name, fields);
-        if (login.firm().owns(named.account) && mayBeListed) {
+        boolean owned = core.belongsTo(login.firm(), named.account);
+        if (owned && mayBeListed) {
             unplaced.add(firm, symbol, named);
-        } else if (login.firm().owns(named.account)) {
+        } else if (owned) {
             resolver.note(core, firm, named);
         }
     }
