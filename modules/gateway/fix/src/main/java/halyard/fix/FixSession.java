@@ -145,7 +145,10 @@ final class FixSession {
         if (state == State.LOGGING_ON && desk.marks.areFound(late)) {
             acceptLogon();
         } else if (state == State.LOGGING_ON && core.awakeNs() - stateNs > LOGON_LIMIT_NS) {
-            connection.logOut("no shard has answered; log on again");
+            connection.logOut(
+                    desk.marks.haveMetFullDisk()
+                            ? "a logon must be journaled, and the disks are full; log on again"
+                            : "no shard has answered; log on again");
         } else if (state == State.LOGGING_OUT && (late || isSettled())) {
             connection.logOut("logged out");
         }

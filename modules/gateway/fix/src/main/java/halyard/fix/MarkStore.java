@@ -34,6 +34,7 @@ final class MarkStore {
     private long writtenAt = Session.NO_POSITION;
     private int asked;
     private long retryNs;
+    private boolean metFullDisk;
 
     MarkStore(Seat seat, Session session, int account, int instrument) {
         this.seat = seat;
@@ -72,6 +73,10 @@ final class MarkStore {
     /** The position of the last mark that this object has written, or {@link Session#NO_POSITION}. */
     long writtenAt() {
         return writtenAt;
+    }
+
+    boolean hasMetFullDisk() {
+        return metFullDisk;
     }
 
     /** If another connection has written meanwhile, this comes to nothing, and the search goes on from there. */
@@ -121,6 +126,7 @@ final class MarkStore {
 
         @Override
         public void onFailed(RejectCause cause) {
+            metFullDisk |= cause == RejectCause.DISK_FULL;
             retryNs = seat.core().awakeNs() + RETRY_NS;
             done();
         }

@@ -84,6 +84,10 @@ final class Marks {
                 || (late && shards.stream().anyMatch(shard -> shard.atLogon() != null));
     }
 
+    boolean haveMetFullDisk() {
+        return shards.stream().anyMatch(Progress::hasMetFullDisk);
+    }
+
     /** Whether a resume may have lost reports, as far as the shards have answered. */
     boolean hasHistoryChanged() {
         return shards.stream().anyMatch(Progress::hasChanged);

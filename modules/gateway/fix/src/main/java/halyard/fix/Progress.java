@@ -77,6 +77,10 @@ final class Progress {
         return store == null || store.writtenAt() == Session.NO_POSITION ? null : atLogon;
     }
 
+    boolean hasMetFullDisk() {
+        return store != null && store.hasMetFullDisk();
+    }
+
     boolean isSearched() {
         return searched;
     }

@@ -14,6 +14,7 @@ import halyard.gateway.core.Notes;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.Disk;
 import halyard.runtime.FileDisk;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
@@ -30,6 +31,9 @@ import halyard.venue.VenueFile;
 import halyard.venue.VenueWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -70,6 +74,7 @@ final class TestVenue implements AutoCloseable {
     private final Map<Site, NettyLoop> gateways = new EnumMap<>(Site.class);
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final Security security;
+    private volatile long maxFreeBytes = Long.MAX_VALUE;
     private int sessions;
     private int instruments = SHARDS;
 
@@ -255,11 +260,29 @@ final class TestVenue implements AutoCloseable {
         loop.start(started -> {
             var crew = new Crew(venue, site, started);
             return crew.start(shards.stream()
-                    .map(shard -> crew.open(
-                            shard, FileDisk.scratch(folder.resolve(site + "-" + shard)), ReplicaSettings.of(TUNING)))
+                    .map(shard ->
+                            crew.open(shard, diskAt(folder.resolve(site + "-" + shard)), ReplicaSettings.of(TUNING)))
                     .toList());
         });
         engines.computeIfAbsent(site, absent -> new ArrayList<>()).add(loop);
+    }
+
+    void leaveFreeOnEveryDisk(long bytes) {
+        maxFreeBytes = bytes;
+    }
+
+    private Disk diskAt(Path path) {
+        Disk real = FileDisk.scratch(path);
+        InvocationHandler capped = (proxy, method, arguments) -> {
+            try {
+                return method.getName().equals("freeBytes")
+                        ? Math.min(maxFreeBytes, real.freeBytes())
+                        : method.invoke(real, arguments);
+            } catch (InvocationTargetException e) {
+                throw Objects.requireNonNull(e.getCause());
+            }
+        };
+        return (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, capped);
     }
 
     /** Stops every engine's threads until the result is completed. */
