@@ -20,9 +20,11 @@ class FullDiskTest extends SharedVenue {
         var away = venue().trader(NORTH);
         away.logOut();
         try (var probe = venue().trader(NORTH)) {
+            List<String> symbols = List.of(venue().newSymbol(), venue().newSymbol());
+            symbols.forEach(symbol -> probe.ask(cancel("c", "none", symbol)).has("20007=RESERVED"));
             venue().leaveFreeOnEveryDisk(400 << 20);
             int tries = 0;
-            for (String symbol : List.of(venue().newSymbol(), venue().newSymbol())) {
+            for (String symbol : symbols) {
                 do {
                     assertThat(++tries).isLessThan(600);
                     RawClient.pause(50);
