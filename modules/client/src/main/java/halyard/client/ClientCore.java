@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ public final class ClientCore implements Duty {
     private final ReportStream reports;
     private final Queries queries;
     private final GatewayFinder finder;
+    /** Instruments that only earlier gateways have named. A resume may have lost them, and freed their IDs. */
+    private final IntHashSet unconfirmed = new IntHashSet();
+
     private @Nullable Connection connection;
     private @Nullable Listing listing;
     private @Nullable FeedStream feed;
@@ -63,7 +67,7 @@ public final class ClientCore implements Duty {
         this.loop = loop;
         this.settings = settings;
         this.listener = listener;
-        submissions = new Submissions(loop, settings, listener, observer, this::hasCursorFor);
+        submissions = new Submissions(loop, settings, listener, observer, this::maySendFor);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
         queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking());
         finder = new GatewayFinder(loop, settings, reports::cursorsForLogon, new Session());
@@ -233,6 +237,10 @@ public final class ClientCore implements Duty {
         return listing != null && reportPosition(Sharding.shardOf(instrument, listing.shardCount())) >= 0;
     }
 
+    private boolean maySendFor(int instrument) {
+        return hasCursorFor(instrument) && !unconfirmed.contains(instrument);
+    }
+
     private static void requireNo(@Nullable String problem) {
         if (problem != null) {
             throw new IllegalArgumentException(problem);
@@ -297,7 +305,9 @@ public final class ClientCore implements Duty {
                 accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
                 return;
             }
-            learn(latest);
+            if (!learnFrom(accepted)) {
+                return;
+            }
             connection = accepted;
             requestGuard();
             submissions.onConnected(accepted);
@@ -320,7 +330,11 @@ public final class ClientCore implements Duty {
                 case OrderStatusReplyDecoder.TEMPLATE_ID -> queries.onStatus(frame);
                 case OpenOrdersDecoder.TEMPLATE_ID -> queries.onOrders(frame, Objects.requireNonNull(listing));
                 case MassCancelledDecoder.TEMPLATE_ID -> queries.onMassCancelled(frame);
-                case ListingDecoder.TEMPLATE_ID -> listener.onListing(learn(from.listing()));
+                case ListingDecoder.TEMPLATE_ID -> {
+                    if (learnFrom(from)) {
+                        listener.onListing(Objects.requireNonNull(listing));
+                    }
+                }
                 default -> {
                     if (feed != null) {
                         feed.onMessage(templateId, frame, Objects.requireNonNull(listing));
@@ -341,10 +355,23 @@ public final class ClientCore implements Duty {
             }
         }
 
-        /** A gateway that has just started may not yet know of a listing that an earlier one named. */
-        private Listing learn(Listing latest) {
+        /**
+         * A gateway that has just started may not yet know of a listing that an earlier one named. If it contradicts one,
+         * the client stops and this returns false, since the program and its requests still hold the old ID and terms.
+         */
+        private boolean learnFrom(Connection from) {
+            Listing latest = from.listing();
+            String changed = listing == null ? null : listing.symbolChangedIn(latest);
+            if (changed != null) {
+                from.end(Disconnect.Cause.REFUSED, "the listing of '" + changed + "' has changed");
+                return false;
+            }
             listing = listing == null ? latest : latest.with(listing.instrumentsBySymbol(), listing.termsBySymbol());
-            return listing;
+            unconfirmed.clear();
+            listing.symbolsByInstrument().keySet().stream()
+                    .filter(instrument -> !latest.symbolsByInstrument().containsKey(instrument))
+                    .forEach(unconfirmed::add);
+            return true;
         }
 
         private void onHeartbeat(DirectBuffer frame) {

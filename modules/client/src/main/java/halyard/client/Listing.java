@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What gateways have said: the venue, its instruments and the firm's accounts. */
 public record Listing(
@@ -40,6 +41,22 @@ public record Listing(
     public String symbolOf(int instrument) {
         String symbol = symbolsByInstrument.get(instrument);
         return symbol == null ? "#" + instrument : symbol;
+    }
+
+    /** A symbol of this listing whose ID or terms the other gives differently, or whose ID it gives to another. */
+    @Nullable
+    String symbolChangedIn(Listing other) {
+        return instrumentsBySymbol.keySet().stream()
+                .filter(symbol -> differ(instrumentsBySymbol, other.instrumentsBySymbol, symbol)
+                        || differ(symbolsByInstrument, other.symbolsByInstrument, instrumentOf(symbol))
+                        || differ(termsBySymbol, other.termsBySymbol, symbol))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static <K, V> boolean differ(Map<K, V> one, Map<K, V> other, K key) {
+        V value = one.get(key);
+        return value != null && !value.equals(other.getOrDefault(key, value));
     }
 
     /** With more instruments, by symbol. */

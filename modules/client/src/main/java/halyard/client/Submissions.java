@@ -28,7 +28,7 @@ final class Submissions {
     private final ClientSettings settings;
     private final ClientListener listener;
     private final AttemptObserver observer;
-    private final IntPredicate hasCursorFor;
+    private final IntPredicate maySendFor;
     private final SubmissionTable table;
     private final Rejects rejects = new Rejects();
     /** Rejected in the next turn, so that no callback runs inside {@code submit}. */
@@ -47,18 +47,18 @@ final class Submissions {
     private int overdue;
     private long nextSweepNs;
 
-    /** {@code hasCursorFor} says whether the reports of an instrument's shard can be resumed. */
+    /** {@code maySendFor} says whether an instrument's actions may leave now. */
     Submissions(
             Loop loop,
             ClientSettings settings,
             ClientListener listener,
             AttemptObserver observer,
-            IntPredicate hasCursorFor) {
+            IntPredicate maySendFor) {
         this.loop = loop;
         this.settings = settings;
         this.listener = listener;
         this.observer = observer;
-        this.hasCursorFor = hasCursorFor;
+        this.maySendFor = maySendFor;
         long seed = loop.random().nextLong();
         table = new SubmissionTable(seed);
         overtaking = new Overtaking(seed, settings.session(), table);
@@ -206,7 +206,7 @@ final class Submissions {
     private boolean trySend(Submission submission, long nowNs) {
         Action action = submission.action;
         Connection to = connection;
-        if (to == null || !hasCursorFor.test(action.instrument) || overtaking.wouldOvertakeADelayedSweep(submission)) {
+        if (to == null || !maySendFor.test(action.instrument) || overtaking.wouldOvertakeADelayedSweep(submission)) {
             return false;
         }
         boolean resubmission = submission.inDoubt || submission.reused;

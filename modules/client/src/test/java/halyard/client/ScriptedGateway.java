@@ -42,6 +42,8 @@ import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
@@ -71,6 +73,7 @@ final class ScriptedGateway implements Duty {
     final List<List<String>> subscriptions = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
     final List<Long> massCancels = new ArrayList<>();
+    final Map<Integer, String> symbols = new TreeMap<>(Map.of(1, "AAA", 2, "BBB", 3, "CCC"));
     int silenceMs;
     final boolean[] reachable = {true, true};
     /** -1 leaves the shard out of heartbeats. */
@@ -336,6 +339,20 @@ final class ScriptedGateway implements Duty {
         session.commit(out.limit());
     }
 
+    void list(int instrument, String symbol) {
+        loop.wake();
+        symbols.put(instrument, symbol);
+        sendListing(session, Map.of(instrument, symbol));
+    }
+
+    private void sendListing(Link link, Map<Integer, String> listed) {
+        var out = new ListingEncoder().wrapAndApplyHeader(link.claim(256), 0, header);
+        var entries = out.instrumentsCount(listed.size());
+        listed.forEach(
+                (instrument, symbol) -> entries.next().instrument(instrument).symbol(symbol));
+        link.commit(out.limit());
+    }
+
     private MutableDirectBuffer claim() {
         loop.wake();
         return session.claim(1024);
@@ -443,18 +460,7 @@ final class ScriptedGateway implements Duty {
                 session = link;
                 logons.add(cursors);
             }
-            var listing = new ListingEncoder().wrapAndApplyHeader(link.claim(256), 0, header);
-            listing.instrumentsCount(3)
-                    .next()
-                    .instrument(1)
-                    .symbol("AAA")
-                    .next()
-                    .instrument(2)
-                    .symbol("BBB")
-                    .next()
-                    .instrument(3)
-                    .symbol("CCC");
-            link.commit(listing.limit());
+            sendListing(link, symbols);
             link.commit(new LogonAcceptedEncoder()
                     .wrapAndApplyHeader(link.claim(256), 0, header)
                     .clockNs(loop.nanoTime())
