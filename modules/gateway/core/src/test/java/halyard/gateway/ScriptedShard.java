@@ -31,7 +31,7 @@ final class ScriptedShard {
 
     private record Key(int account, int instrument, ClientId id) {}
 
-    final Books books = new Books(1);
+    Books books = new Books(1);
     final ExpandableArrayBuffer history = new ExpandableArrayBuffer();
     final List<ScriptedReplica> replicas = new ArrayList<>();
     int length;

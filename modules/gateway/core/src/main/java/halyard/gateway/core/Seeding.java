@@ -30,8 +30,10 @@ final class Seeding {
         List<Setting.Definition> missingAccounts = List.of();
         List<Setting.Definition> missingListings = List.of();
         List<Setting.Access> missingChanges = List.of();
-        /** Each file is told once, or two processes under one name would contradict each other for ever. */
+        /** Each file is told once an era, or two processes under one name would contradict each other for ever. */
         boolean hasToldChanges;
+
+        int era;
     }
 
     private final Context context;
@@ -125,7 +127,8 @@ final class Seeding {
         standing.comparedCount = journal.all().size();
         standing.missingAccounts = seed.accountsMissingFrom(journal);
         standing.missingListings = seed.listingsMissingFrom(journal, shard);
-        if (!standing.hasToldChanges) {
+        if (!standing.hasToldChanges || standing.era != shards[shard].era()) {
+            standing.era = shards[shard].era();
             standing.missingChanges = seed.changesMissingFrom(journal, gateway);
             standing.hasToldChanges = standing.missingChanges.isEmpty() && standing.missingAccounts.isEmpty();
         }
