@@ -9,8 +9,10 @@ import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.FileDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -291,17 +293,19 @@ final class ArchiveTest {
         Path link = history.resolve(Archive.PATH);
         Files.writeString(Files.createDirectories(link).resolve("old"), "x");
         Path slow = root.resolve("slow");
-        assertThatThrownBy(() -> Archive.place(history, slow)).hasMessageContaining("move its files to " + slow);
+        assertThatThrownBy(() -> Archive.place(history, slow, Runnable::run))
+                .hasMessageContaining("move its files to " + slow);
 
         Files.move(link, slow);
-        Archive.place(history, slow);
+        Archive.place(history, slow, Runnable::run);
         assertThat(link.resolve("old")).hasContent("x");
 
         Path other = Files.createDirectory(root.resolve("other"));
-        assertThatThrownBy(() -> Archive.place(history, other)).hasMessageContaining("the archive is in " + slow);
+        assertThatThrownBy(() -> Archive.place(history, other, Runnable::run))
+                .hasMessageContaining("the archive is in " + slow);
 
         Files.move(slow, root.resolve("unmounted"));
-        Archive.place(history, slow);
+        Archive.place(history, slow, Runnable::run);
         assertThat(slow).doesNotExist();
     }
 
@@ -309,7 +313,7 @@ final class ArchiveTest {
     void anArchiveIsNotPlacedWhereAnyOfItsFilesIsMissingOrShort(@TempDir Path root) throws IOException {
         Path history = root.resolve("history");
         Path old = root.resolve("old");
-        Archive.place(history, old);
+        Archive.place(history, old, Runnable::run);
         List<Stub> stubs = List.of(new Stub(0, 100, 1), new Stub(100, 200, 2));
         for (Stub stub : stubs) {
             try (DiskFile file = new FileDisk(history).open(Segments.name(stub.start()))) {
@@ -322,18 +326,45 @@ final class ArchiveTest {
         Path fresh = Files.createDirectory(root.resolve("fresh"));
 
         Path unmounted = Files.move(old, root.resolve("unmounted"));
-        assertThatThrownBy(() -> Archive.place(history, fresh)).hasMessageContaining("lacks 2 of the 2");
+        assertThatThrownBy(() -> Archive.place(history, fresh, Runnable::run)).hasMessageContaining("lacks 2 of the 2");
         Files.move(unmounted, old);
 
         Files.move(old.resolve(first), fresh.resolve(first));
-        assertThatThrownBy(() -> Archive.place(history, fresh)).hasMessageContaining(second);
+        assertThatThrownBy(() -> Archive.place(history, fresh, Runnable::run)).hasMessageContaining(second);
         Files.writeString(fresh.resolve(second), "wh");
-        assertThatThrownBy(() -> Archive.place(history, fresh)).hasMessageContaining(second);
+        assertThatThrownBy(() -> Archive.place(history, fresh, Runnable::run)).hasMessageContaining(second);
 
         Files.writeString(fresh.resolve(second), "whole");
         Files.move(old, unmounted);
-        Archive.place(history, fresh);
+        Archive.place(history, fresh, Runnable::run);
         assertThat(Files.readSymbolicLink(history.resolve(Archive.PATH))).isEqualTo(fresh);
+    }
+
+    @Test
+    void anEmptyHistoryDoesNotWaitForStorageThatHangs(@TempDir Path root) throws IOException {
+        Path history = root.resolve("history");
+        Path slow = root.resolve("slow");
+        var hung = new ArrayList<Runnable>();
+
+        Archive.place(history, slow, hung::add);
+        Archive.place(history, slow, hung::add);
+        assertThat(slow).doesNotExist();
+        assertThatThrownBy(() -> Archive.of(new FileDisk(history))).isInstanceOf(UncheckedIOException.class);
+
+        hung.get(1).run();
+        assertThat(history.resolve(Archive.PATH)).isDirectory();
+
+        Files.move(slow, root.resolve("unmounted"));
+        Archive.place(history, slow, Runnable::run);
+        assertThat(slow).doesNotExist();
+    }
+
+    @Test
+    void storageThatRefusesTheFirstFolderStopsTheStart(@TempDir Path root) throws IOException {
+        Path folder = Files.createFile(root.resolve("file")).resolve("slow");
+
+        assertThatThrownBy(() -> Archive.place(root.resolve("history"), folder, Runnable::run))
+                .isInstanceOf(UncheckedIOException.class);
     }
 
     private static Replica archived(long seed) {

@@ -31,7 +31,7 @@ class ArchivedHistoryTest {
         Replica before = new TradingShard(root).trade(FLOW).rest().replica(Site.NORTH);
         String trades = export(before);
         String life = traceFirstOrder(before);
-        Path slow = root.resolve("slow");
+        Path slow = Files.createDirectory(root.resolve("slow"));
         Archive.place(before.folder().resolve("history"), slow);
 
         Replica after = new TradingShard(root, CAPPED).rest().replica(Site.NORTH);
@@ -53,7 +53,9 @@ class ArchivedHistoryTest {
     @Test
     void aBackupMadeWhileFilesMoveHoldsItsOwnArchive() throws IOException {
         Path live = root.resolve("live");
-        Archive.place(TradingShard.folder(live, Site.NORTH).resolve("history"), live.resolve("slow"));
+        Archive.place(
+                TradingShard.folder(live, Site.NORTH).resolve("history"),
+                Files.createDirectories(live.resolve("slow")));
         var shard = new TradingShard(live, CAPPED).trade(FLOW.subList(0, 100));
         Replica replica = shard.replica(Site.NORTH);
         var trading = CompletableFuture.runAsync(
