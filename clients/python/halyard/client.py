@@ -73,6 +73,9 @@ class Client:
         self._retry_rejected = retry_rejected
         self._listing: dict[str, Instrument] = {}
         self._listing_is_whole = False
+        # The latest answer alone, and the logon that gave it. A resume may lose a listing, and ends every logon.
+        self._latest_listing: dict[str, Instrument] = {}
+        self._listed_in_logon = 0
         if resume_from:
             saved = json.loads(resume_from)
             self._session.logon["venue_id"] = saved["venue_id"]
@@ -160,11 +163,15 @@ class Client:
         answer = (await self._ask("instruments"))[0]
         listed = [decode(Instrument, entry) for entry in answer["instruments"]]
         self._listing_is_whole = not answer.get("missing_shards")
-        self._listing.update((entry.instrument.upper(), entry) for entry in listed)
+        self._latest_listing = {entry.instrument.upper(): entry for entry in listed}
+        self._listed_in_logon = self._session.logon_count
+        self._listing.update(self._latest_listing)
         return listed
 
     async def instrument(self, symbol: str) -> Instrument:
-        return await self._look_up(symbol, "")
+        if self._listed_in_logon != self._session.logon_count or symbol.upper() not in self._latest_listing:
+            await self.instruments()
+        return self._find(self._latest_listing, symbol, "")
 
     async def trading_status(self, instrument: str | None = None) -> list[TradingStatus]:
         """The state and limits of one instrument, or of all."""
@@ -179,7 +186,7 @@ class Client:
     ) -> None:
         """Follows the public feed, in place of any earlier subscription. No instruments means all."""
         for symbol in instruments:
-            await self.instrument(symbol)
+            await self._look_up(symbol, "")
         self._session.follow(Feed(instruments, _guarded(listener), _guarded(on_status) if on_status else None))
 
     def cursors(self) -> str:
@@ -201,8 +208,11 @@ class Client:
     async def _look_up(self, symbol: str, client_id: str) -> Instrument:
         if symbol.upper() not in self._listing:
             await self.instruments()  # It may have been listed since.
-        if symbol.upper() in self._listing:
-            return self._listing[symbol.upper()]
+        return self._find(self._listing, symbol, client_id)
+
+    def _find(self, listing: dict[str, Instrument], symbol: str, client_id: str) -> Instrument:
+        if symbol.upper() in listing:
+            return listing[symbol.upper()]
         if self._listing_is_whole:
             raise Invalid(f"there is no instrument {symbol!r}")
         raise Rejected("unreachable", client_id)

@@ -79,6 +79,7 @@ class Session:
     ) -> None:
         self.reports = Reports(self._on_ack, on_report)
         self.logon = logon
+        self.logon_count = 0
         self.overtaking = Overtaking(logon["session"])
         self._finder = Finder(gateways, tls)
         self._scout = Scout(gateways, tls, logon)
@@ -270,6 +271,7 @@ class Session:
         self._scout.on_accepted(gateway, message)
         socket.silence_s = self._silence_s
         self._socket = socket
+        self.logon_count += 1
         self._wake_those_in_doubt()
         self._reached_at = time.monotonic()
         self._subscribe()

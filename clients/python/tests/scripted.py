@@ -40,6 +40,7 @@ class ScriptedGateway:
         self.requests: list[Json] = []
         self.sessions: list[Peer] = []
         self.reachable = [True, True]
+        self.listing = LISTING
         self.missing_shards: list[Json] = []
         self.stale_ns = 0
         self.frozen = False
@@ -120,6 +121,6 @@ class ScriptedGateway:
             self.cursors = request.get("cursors", [])
             self.on_logon(peer)
         elif request["type"] == "instruments":
-            peer.send({**request, "instruments": LISTING, "missing_shards": self.missing_shards})
+            peer.send({**request, "instruments": self.listing, "missing_shards": self.missing_shards})
         elif request["type"] != "ping":
             self.requests.append(request)

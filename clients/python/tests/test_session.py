@@ -10,7 +10,7 @@ from unittest import mock
 from halyard import Ack, Client, Fill, Invalid, Refused, Rejected, Snapshot, Update, messages
 from halyard.streams import Feed
 
-from .scripted import Peer, ScriptedGateway, until
+from .scripted import LISTING, Peer, ScriptedGateway, until
 
 SUPERSEDED = {"type": "close", "cause": "superseded", "reason": "the session has logged on again"}
 BAD_KEY = {"type": "close", "cause": "bad_key", "reason": "no firm has this key"}
@@ -147,6 +147,24 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.north.missing_shards = []
         with self.assertRaises(Invalid):
             await client.new(1, "Y", "buy", 1, 1)
+
+    async def test_a_listing_is_asked_for_again_after_a_logon(self) -> None:
+        client = await self.connect([self.north.url])
+        self.assertEqual((await client.instrument("X")).tick, 1)
+
+        self.north.listing = [LISTING[0] | {"tick": "5"}]
+        await self.log_on_again(client)
+        self.assertEqual((await client.instrument("X")).tick, 5)
+
+        self.north.listing = []
+        await self.log_on_again(client)
+        with self.assertRaises(Invalid):
+            await client.instrument("X")
+
+    async def log_on_again(self, client: Client) -> None:
+        sessions = len(self.north.sessions)
+        self.north.drop()
+        await until(lambda: len(self.north.sessions) > sessions and client._session.away_for_s() == 0)
 
     async def test_heartbeats_that_are_read_late_do_not_shorten_deadlines(self) -> None:
         client = await self.connect()
