@@ -4,15 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.clientprotocol.sbe.StatusCode;
+import halyard.fakeruntime.FreePorts;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -33,11 +31,8 @@ class HalyardClientTest {
     private ClientBuilder builder;
 
     @BeforeEach
-    void startGateway() throws IOException {
-        Address address;
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
-        }
+    void startGateway() {
+        Address address = FreePorts.one();
         loop.start(started -> gateway.listen(started, address));
         builder = HalyardClient.builder()
                 .gateway(Site.SOUTH, address.toString())

@@ -1,5 +1,6 @@
 package halyard.fix;
 
+import halyard.fakeruntime.FreePorts;
 import halyard.runtime.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -9,7 +10,7 @@ import java.util.function.BooleanSupplier;
 
 /** Carries one connection, and can lose what goes either way without a word, as when a site loses its power. */
 final class Cable implements AutoCloseable {
-    final Address address = TestVenue.freePorts(1);
+    final Address address = FreePorts.one();
     volatile boolean losesRequests;
     volatile boolean losesAnswers;
 

@@ -8,6 +8,7 @@ import halyard.admin.ResumeCommand;
 import halyard.admin.VenueOperator;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
+import halyard.fakeruntime.FreePorts;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Notes;
@@ -29,14 +30,9 @@ import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import halyard.venue.VenueFile;
 import halyard.venue.VenueWatch;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -46,9 +42,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -64,10 +58,6 @@ final class TestVenue implements AutoCloseable {
 
     private static final int SHARDS = 2;
     private static final Tuning TUNING = new Tuning(400, 0, 16, 1, 0);
-    /** Below the ports of outgoing connections, which could take a stopped node's. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 16_000));
-
     private final Path folder;
     private final Venue venue;
     private final Map<Site, List<NettyLoop>> engines = new EnumMap<>(Site.class);
@@ -87,8 +77,9 @@ final class TestVenue implements AutoCloseable {
         List<EngineNode> engineNodes = new ArrayList<>();
         List<GatewayNode> gatewayNodes = new ArrayList<>();
         for (Site site : Site.values()) {
-            engineNodes.add(new EngineNode(site + "-engine", site, freePorts(SHARDS), List.of(0, 1)));
-            gatewayNodes.add(new GatewayNode(site + "-gateway", site, freePorts(1), Map.of(Service.FIX, freePorts(1))));
+            engineNodes.add(new EngineNode(site + "-engine", site, FreePorts.inARow(SHARDS), List.of(0, 1)));
+            gatewayNodes.add(
+                    new GatewayNode(site + "-gateway", site, FreePorts.one(), Map.of(Service.FIX, FreePorts.one())));
         }
         List<Instrument> listed = IntStream.rangeClosed(1, 60)
                 .filter(isListed)
@@ -141,7 +132,7 @@ final class TestVenue implements AutoCloseable {
 
     /** Serves FIX on one more port, until the site's engine is stopped. {@code watcher} runs before each of its turns. */
     Address serveWatched(Site site, Consumer<FixServer> watcher) {
-        Address address = freePorts(1);
+        Address address = FreePorts.one();
         var host = new Host(site + "-gateway", site, new VenueWatch(folder.resolve("venue.toml")), failures::add);
         var loop = new NettyLoop(site + "-watched", 0, failures::add);
         loop.start(started -> {
@@ -331,24 +322,5 @@ final class TestVenue implements AutoCloseable {
             lose(site);
         }
         assertThat(failures).isEmpty();
-    }
-
-    static Address freePorts(int count) {
-        while (true) {
-            int first = NEXT_PORT.getAndAdd(count);
-            if (IntStream.range(first, first + count).allMatch(TestVenue::isFree)) {
-                return new Address("127.0.0.1", first);
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (BindException e) {
-            return false;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -6,6 +6,7 @@ import halyard.admin.ShardOperator;
 import halyard.admin.UsedEras;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
+import halyard.fakeruntime.FreePorts;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
 import halyard.orders.Site;
@@ -25,9 +26,6 @@ import halyard.venue.VenueFolder;
 import halyard.venue.VenueWatch;
 import halyard.web.net.Peers;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -125,7 +123,7 @@ final class TestVenue implements AutoCloseable {
     }
 
     private Address newServer(Site site, VenueWatch file) {
-        Address address = freeAddresses(1).get(0);
+        Address address = FreePorts.one();
         NettyLoop loop = newLoop();
         var host = new Host("fresh", site, file, failures::add);
         loop.start(on -> new WebServer(host, loop, address, Peers.Limits.DEFAULT));
@@ -216,14 +214,14 @@ final class TestVenue implements AutoCloseable {
     }
 
     private static Venue plan() {
-        List<Address> free = freeAddresses(Site.COUNT * (SHARDS + 2));
         List<EngineNode> engines = new ArrayList<>();
         List<GatewayNode> gateways = new ArrayList<>();
         for (Site site : Site.values()) {
             for (int shard = 0; shard < SHARDS; shard++) {
-                engines.add(new EngineNode(site + "-" + shard, site, free.remove(0), List.of(shard)));
+                engines.add(new EngineNode(site + "-" + shard, site, FreePorts.one(), List.of(shard)));
             }
-            gateways.add(new GatewayNode(site.toString(), site, free.remove(0), Map.of(Service.HTTP, free.remove(0))));
+            gateways.add(
+                    new GatewayNode(site.toString(), site, FreePorts.one(), Map.of(Service.HTTP, FreePorts.one())));
         }
         List<Instrument> instruments = new ArrayList<>(List.of(
                 new Instrument(1, "CENT", Step.parse("0.01"), Step.ONE),
@@ -234,19 +232,5 @@ final class TestVenue implements AutoCloseable {
                         id -> new Firm(id, "firm-" + id, id * 100, id * 100 + 99, List.of(Firm.digestOf("key-" + id))))
                 .toList();
         return new Venue(Long.MAX_VALUE - 1, SHARDS, engines, gateways, instruments, firms, Map.of(), TUNING);
-    }
-
-    /** All are held until the last is known, so that none comes twice. */
-    private static List<Address> freeAddresses(int count) {
-        if (count == 0) {
-            return new ArrayList<>();
-        }
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            List<Address> addresses = freeAddresses(count - 1);
-            addresses.add(new Address("127.0.0.1", socket.getLocalPort()));
-            return addresses;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

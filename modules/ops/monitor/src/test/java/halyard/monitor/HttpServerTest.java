@@ -3,12 +3,12 @@ package halyard.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.FreePorts;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +24,8 @@ class HttpServerTest {
     private int port;
 
     @BeforeEach
-    void start() throws IOException {
-        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
+    void start() {
+        port = FreePorts.one().port();
         var routes = new Routes("the-key"::equals);
         routes.open("/open", reply -> reply.accept(Reply.OK));
         routes.open("/slow", reply -> {});

@@ -2,6 +2,7 @@ package halyard.web.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.FreePorts;
 import halyard.gateway.core.Login;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
@@ -11,7 +12,6 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.FixedLengthFrameDecoder;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,10 +79,8 @@ class PeersTest {
     }
 
     @BeforeEach
-    void start() throws IOException {
-        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
+    void start() {
+        port = FreePorts.one().port();
         loop.start(started -> {
             var peers = new Peers(loop, Peers.Limits.DEFAULT, failure -> events.add(failure.toString()));
             loop.sockets().listenForText(new Address("127.0.0.1", port), channel -> {
