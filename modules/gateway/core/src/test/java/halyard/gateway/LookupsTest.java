@@ -9,6 +9,7 @@ import halyard.gateway.core.Lookup;
 import halyard.gateway.core.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Objects;
@@ -75,6 +76,8 @@ class LookupsTest {
         return (Client) Proxy.newProxyInstance(
                 Client.class.getClassLoader(),
                 new Class<?>[] {Client.class},
-                (proxy, method, arguments) -> method.getReturnType() == int.class ? 0 : null);
+                (proxy, method, arguments) -> method.isDefault()
+                        ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                        : method.getReturnType() == int.class ? (Object) 0 : null);
     }
 }

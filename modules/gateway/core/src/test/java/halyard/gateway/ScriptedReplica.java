@@ -33,6 +33,7 @@ import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
+import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
@@ -94,6 +95,7 @@ final class ScriptedReplica implements Duty {
 
     int pagesRead;
     int pings;
+    int presences;
     /** It matches, and sends no events. */
     boolean holdingEvents;
     /** It gives no credit back by itself. */
@@ -234,6 +236,7 @@ final class ScriptedReplica implements Duty {
                     }
                 }
                 case PingDecoder.TEMPLATE_ID -> pings++;
+                case PresenceDecoder.TEMPLATE_ID -> presences++;
                 default -> {}
             }
         }

@@ -1,5 +1,6 @@
 package halyard.fix;
 
+import halyard.gateway.core.Expiry;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
@@ -304,7 +305,9 @@ final class Requests {
             return true;
         }
         request.follows = null;
-        if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
+        if (unresolved && shard.isStarted() && request.resubmission && !request.isCancel() && !request.isQuestion()) {
+            request.expiresNs = Expiry.PAST;
+        } else if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
             // Only the primary can end these waits, and it answers lookups under overload too.
             RejectCause delay = unresolved && request.search != null
                     ? request.search.causeOfDelay()

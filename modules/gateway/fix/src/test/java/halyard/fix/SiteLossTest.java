@@ -107,6 +107,29 @@ class SiteLossTest {
     }
 
     @Test
+    void aResentReduceGetsItsFirstOutcomeThoughItsOrderCanNotBeLookedUpInTime(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var first = venue.trader(Site.WEST)) {
+            String symbol = venue.newSymbol();
+            Received ack = first.ask(order("a", 1, symbol, "buy", "2", "5"));
+            first.ask(ChainsTest.replace("b", "a", symbol, "6")).has("150=5");
+            String reduce = ChainsTest.cancel("c", "b", symbol) + "|20012=1";
+            first.ask(reduce).has("35=8|151=1.0");
+            Site leader = Site.owning(Integer.parseInt(ack.get(20001)));
+            try (var client = venue.trader(leader)) {
+                client.ask(order("d", 1, symbol, "buy", "1", "5")).has("150=0");
+                var thaw = venue.freezeEngine(leader);
+
+                client.send(reduce.replace("35=F", "35=F|97=Y"));
+                Received answer = client.next();
+                thaw.complete(true);
+
+                answer.has("35=8|11=c|151=1.0");
+            }
+        }
+    }
+
+    @Test
     void aCancelWhoseLookupIsUnansweredIsHeldAndNothingIsBlamedOnLoad(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var owner = venue.trader(SOUTH);

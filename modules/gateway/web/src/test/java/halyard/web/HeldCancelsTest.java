@@ -37,6 +37,26 @@ class HeldCancelsTest extends VenueTest {
     }
 
     @Test
+    void aResentReduceGetsItsFirstOutcomeThoughItsOrderCanNotBeLookedUpInTime() {
+        Caller west = venue.caller(Site.WEST, 1);
+        JsonNode placed = west.place(104, "I3", "a", "buy", "5", "1");
+        west.post("/v1/orders/replace", with(cancel(104, "b", "a"), "'price':2,'quantity':5"))
+                .ok();
+        String reduce = with(cancel(104, "c", "b"), "'quantity':1");
+        west.post("/v1/orders/reduce", reduce).ok();
+        Site leader = Site.owning(placed.get("epoch").asInt());
+        Caller beside = venue.caller(leader, 1);
+        try {
+            venue.freeze(leader);
+
+            assertHas(beside.post("/v1/orders/reduce", reduce).ok(), "{'repeat':true,'open_quantity':'4'}");
+        } finally {
+            venue.thaw();
+            venue.awaitPrimaries();
+        }
+    }
+
+    @Test
     void withoutAnyPrimaryACancelIsHeldButHoldsNoOrdersRejectUp() {
         try (Stream stream = north.session(2)) {
             stream.awaitHeartbeat(shard -> shard.path("reachable").asBoolean());

@@ -7,6 +7,9 @@ public final class Expiry {
     /** Half of the promised 2 seconds. The rest is for the way to the gateway and the way back. */
     public static final long LIFE_NS = 1_000_000_000;
 
+    /** An action that is submitted with this is never sequenced. As a resubmission it still gets its first outcome. */
+    public static final long PAST = 0;
+
     private Expiry() {}
 
     /** Marks the expiry of a request from a connection that is being shed. A marked one lies in the past. */
@@ -20,7 +23,7 @@ public final class Expiry {
 
     /** Without the mark. Shedding expires a new order or replace, and leaves the others their own time. */
     static long of(ActionKind kind, long expiresNs) {
-        return kind.isUrgent() ? Math.abs(expiresNs) : Math.max(0, expiresNs);
+        return kind.isUrgent() ? Math.abs(expiresNs) : Math.max(PAST, expiresNs);
     }
 
     /** For input that came no earlier than that. */

@@ -51,6 +51,10 @@ final class Input {
         return begun;
     }
 
+    boolean hasEnded() {
+        return ended;
+    }
+
     void end() {
         provenNs = provenNs();
         ended = true;

@@ -6,6 +6,7 @@ import halyard.orders.RejectCause;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a shard's attempts go to a primary, through overload and takeovers. Each gets exactly one answer, from the
@@ -39,6 +40,8 @@ final class Router {
 
     private int newestEpoch;
     private boolean hadPrimary;
+    private @Nullable ReplicaLink lastIndex;
+    private int lastIndexGeneration;
 
     Router(Context context, Shard parts, Dispatch dispatch, Int2ObjectHashMap<Session> sessions) {
         this.context = context;
@@ -61,8 +64,7 @@ final class Router {
         long expiresNs = Expiry.of(action.kind, markedExpiryNs);
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
-        boolean admitted =
-                withinRate && (urgent || isInTime(session, action, expiresNs - nowNs)) && table.admits(session, urgent);
+        boolean admitted = withinRate && isInTime(session, action, expiresNs - nowNs) && table.admits(session, urgent);
         int hash = table.hashOf(action);
         if (!(admitted || (resubmission && table.admitsLookup(session)))
                 || table.isCrowded(action, hash, MAX_ATTEMPTS_AT_ONE_ACTION)) {
@@ -203,6 +205,7 @@ final class Router {
                 dispatch.forget(attempt);
             }
         }
+        repeatLostLookups();
         if (handover.isOverdue()) {
             endHandover(false);
         }
@@ -213,6 +216,22 @@ final class Router {
         backlog.forEachOverdue(context.clock().turnNs(), shedOrder);
 
         return holds.isEmpty() && (backlog.isEmpty() || !hadPrimary) ? Long.MAX_VALUE : Backlog.LOOK_NS;
+    }
+
+    /** The replica that resubmissions were looked up in may have been left because it answers nothing. */
+    private void repeatLostLookups() {
+        ReplicaLink index = replicas.index();
+        if (index == null || (index.equals(lastIndex) && index.generation == lastIndexGeneration)) {
+            return;
+        }
+        lastIndex = index;
+        lastIndexGeneration = index.generation;
+        for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
+            next = attempt.newer;
+            if (attempt.epoch == Attempt.LOOKUP && attempt.linksFollowed == 0) {
+                rejects.turnAway(attempt, attempt.lookupCause);
+            }
+        }
     }
 
     /** Returns false, having done nothing, if it must wait in the {@link Holds}. */
@@ -284,10 +303,13 @@ final class Router {
         }
     }
 
-    private boolean isInTime(Session session, Action order, long lifeNs) {
+    private boolean isInTime(Session session, Action action, long lifeNs) {
+        if (action.kind.isUrgent()) {
+            return action.kind == ActionKind.CANCEL || lifeNs > 0;
+        }
         return lifeNs > 0
                 && (!replicas.isStreamBehind() || table.isQuiet(session))
-                && !backlog.turnsAway(session, order.instrument);
+                && !backlog.turnsAway(session, action.instrument);
     }
 
     private void sendWaiting(Attempt attempt) {

@@ -263,7 +263,11 @@ public final class ChainFollower {
             long nowNs = core.awakeNs();
             if (nowNs - sinceNs > (isCancel() ? CANCEL_WAIT_LIMIT_NS : WAIT_LIMIT_NS)) {
                 leave();
-                client.onReject(request, unfinished.causeOfDelay(), RETRY_MS, null);
+                if (attempt.resubmission() && !isCancel()) {
+                    session.submit(request, action, true, Expiry.PAST);
+                } else {
+                    client.onReject(request, unfinished.causeOfDelay(), RETRY_MS, null);
+                }
                 return true;
             }
             boolean hopeful = core.canReach(shard) && !unfinished.wasShed();

@@ -1,0 +1,32 @@
+package halyard.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Session;
+import halyard.orders.Site;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class PresenceTest {
+    private final TestVenue venue = new TestVenue(Site.NORTH);
+    private final GatewayCore core = venue.startCore();
+    private final Session session =
+            core.open(Objects.requireNonNull(core.authenticate(TestVenue.KEY)), 1, List.of(), LookupsTest.deafClient());
+
+    @Test
+    void aSessionThatOutlivesItsConnectionToPassOnACancelIsNotCalledPresent() {
+        ScriptedReplica primary = venue.shard.in(Site.NORTH);
+        session.cancelOnDisconnect(1000);
+        venue.run(500);
+        assertThat(primary.presences).isPositive();
+
+        session.onInputEnded();
+        venue.run(50);
+        primary.presences = 0;
+        venue.run(500);
+
+        assertThat(primary.presences).isZero();
+    }
+}
