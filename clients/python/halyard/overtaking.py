@@ -9,6 +9,7 @@ from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from .messages import Ack, Json
 
@@ -33,6 +34,15 @@ class Place:
     was_sent: bool = False
 
 
+class _Chain(NamedTuple):
+    """What an ID means. Until it is acked, another request may use it for another order."""
+
+    first_id: str
+    # Whether that is known to be a new's.
+    is_whole: bool
+    is_acked: bool = False
+
+
 def _key_of(request: Json, id_field: str) -> _Topic:
     return str(request["account"]), request["instrument"].upper(), request[id_field]
 
@@ -44,9 +54,8 @@ class Overtaking:
         self._open: OrderedDict[int, Place] = OrderedDict()
         self._latest_sent: OrderedDict[_Topic, Place] = OrderedDict()
         self._guarded: Counter[_Topic] = Counter()
-        # The first known ID of each ID's chain, and whether that is a new's.
-        self._chains: OrderedDict[_Topic, tuple[str, bool]] = OrderedDict()
-        # The same first ID, for each amendment that the venue may never have heard of.
+        self._chains: OrderedDict[_Topic, _Chain] = OrderedDict()
+        # The chain's first ID, for each amendment that the venue may never have heard of.
         self._unheard: OrderedDict[_Topic, str] = OrderedDict()
 
     @contextmanager
@@ -89,7 +98,7 @@ class Overtaking:
     def on_setback(self, request: Json) -> None:
         key = _key_of(request, "client_id")
         if "ref_id" in request and (chain := self._chains.get(key)):
-            self._unheard[key] = chain[0]
+            self._unheard[key] = chain.first_id
             if len(self._unheard) > _REMEMBERED_IDS:
                 self._unheard.popitem(last=False)
 
@@ -97,8 +106,9 @@ class Overtaking:
         """The venue's word on what the ID means, which a repeat may have given it long ago."""
         key = _key_of(request, "client_id")
         self._unheard.pop(key, None)
-        if ack.repeat and key in self._chains:
-            self._chains[key] = (ack.ref_id, False) if ack.ref_id else (request["client_id"], True)
+        if key in self._chains:
+            first = _Chain(ack.ref_id, False) if ack.ref_id else _Chain(request["client_id"], True)
+            self._chains[key] = (first if ack.repeat else self._chain_of(request))._replace(is_acked=True)
 
     def ref_fields(self, request: Json) -> Json:
         """What must replace the request's ref_id, if only a gateway that the client has left may know that."""
@@ -106,14 +116,19 @@ class Overtaking:
         return {} if first_id is None else {"ref_id": first_id}
 
     def _forget_other_use(self, request: Json) -> None:
-        """The ID of a rejected amendment is free again, and may be used for another order."""
-        if request["type"] == "mass_cancel" or (key := _key_of(request, "client_id")) not in self._unheard:
+        if request["type"] == "mass_cancel":
             return
-        ref_id = request.get("ref_id")
-        first_id = ref_id and self._chains.get(_key_of(request, "ref_id"), (ref_id, False))[0]
-        if first_id != self._unheard[key]:
-            del self._unheard[key]
+        key = _key_of(request, "client_id")
+        earlier = self._chains.get(key)
+        if not earlier or not (earlier.is_acked or earlier.first_id == self._chain_of(request).first_id):
+            self._unheard.pop(key, None)
             self._chains.pop(key, None)
+
+    def _chain_of(self, request: Json) -> _Chain:
+        if "ref_id" not in request:
+            return _Chain(request["client_id"], True)
+        named = self._chains.get(_key_of(request, "ref_id"), _Chain(request["ref_id"], False))
+        return named._replace(is_acked=False)
 
     def _relations(self, request: Json) -> tuple[list[_Topic], list[_Topic], _Topic | None]:
         kind = request["type"]
@@ -124,7 +139,7 @@ class Overtaking:
         if kind == "mass_cancel":
             return [("sweep", account, symbol)], [("new", account, symbol)], ("new", account, symbol)
         scopes = list(itertools.product((account, None), (symbol, None)))
-        first_id, is_whole = self._join_chain(account, symbol, request)
+        first_id, is_whole, _ = self._join_chain(request)
         book: _Topic = ("book", account, symbol)
         topics: list[_Topic] = [book, ("order", account, symbol, first_id)]
         fears: list[_Topic] = [topics[1], *(("sweep", *scope) for scope in scopes)]
@@ -137,12 +152,12 @@ class Overtaking:
             fears.append(unplaced_change if is_whole else any_change)
         return topics, fears, book
 
-    def _join_chain(self, account: str | None, symbol: str, request: Json) -> tuple[str, bool]:
-        chain = (request["client_id"], True)
-        if request["type"] != "new":
-            chain = self._chains.pop((account, symbol, request["ref_id"]), (request["ref_id"], False))
-            self._chains[account, symbol, request["ref_id"]] = chain
-        self._chains.setdefault((account, symbol, request["client_id"]), chain)
+    def _join_chain(self, request: Json) -> _Chain:
+        chain = self._chain_of(request)
+        if "ref_id" in request:
+            named = _key_of(request, "ref_id")
+            self._chains[named] = self._chains.pop(named, chain)
+        self._chains.setdefault(_key_of(request, "client_id"), chain)
         while len(self._chains) > _REMEMBERED_IDS:
             self._chains.popitem(last=False)
         return chain

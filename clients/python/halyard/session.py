@@ -285,7 +285,7 @@ class Session:
             case "heartbeat":
                 self._take_report(message)
                 self._on_heartbeat(message["shards"], feed)
-                if _PING_INTERVAL_S + self._silence_s < message["silence_ms"] / 1000 < self._punctual_for_s():
+                if min(message["silence_ms"] / 1000, self._punctual_for_s()) > _PING_INTERVAL_S + self._silence_s:
                     raise ConnectionError("it doesn't hear this client")
             case "snapshot" if feed:
                 feed.on_snapshot(message)

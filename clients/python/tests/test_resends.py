@@ -5,7 +5,7 @@ import unittest
 from collections.abc import Coroutine
 from typing import Any
 
-from halyard import Ack, Client, Rejected, Unanswered
+from halyard import Ack, Client, Invalid, Rejected, Unanswered
 
 from .scripted import Peer, ScriptedGateway, until
 
@@ -86,6 +86,20 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.gateway.requests[-1]["ref_id"], "b")
         for client_id in "bc":
             self.gateway.ack(client_id)
+        await ends
+
+    async def test_so_may_that_of_an_invalid_one(self) -> None:
+        invalid = await self.send(self.replace("a", "b"))
+        self.gateway.send({"type": "invalid", "request": self.gateway.requests[-1]["request"], "reason": "the tick"})
+        self.assertIsInstance((await invalid)[0], Invalid)
+        placed = await self.send(self.new("b"))
+        self.gateway.ack("b")
+        await placed
+
+        ends = await self.send(self.replace("b", "r"), self.client.cancel(1, "X", "r", client_id="c"))
+
+        self.assertEqual(await self.break_and_ack("c"), ["r", "c"])
+        self.assertEqual([request["ref_id"] for request in self.gateway.requests], ["b", "b"])
         await ends
 
     async def test_a_replace_that_was_given_up_is_not_named(self) -> None:

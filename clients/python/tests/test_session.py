@@ -29,7 +29,7 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_it_leaves_a_gateway_that_does_not_hear_it(self) -> None:
         await self.connect([self.north.url, self.south.url])
-        self.north.silence_ms = 800
+        self.north.silence_ms = 60_000  # It may have begun while the program was held up.
 
         await until(lambda: self.south.sessions)
 

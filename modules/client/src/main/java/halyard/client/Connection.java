@@ -238,7 +238,7 @@ final class Connection implements LinkHandler {
                 commit(ping.wrapAndApplyHeader(claim(0), 0, header).limit());
             }
         }
-        if (unheardNs > PING_INTERVAL_NS + logon.silenceNs() && unheardNs < nowNs - punctualSinceNs) {
+        if (Math.min(unheardNs, nowNs - punctualSinceNs) > PING_INTERVAL_NS + logon.silenceNs()) {
             end(Disconnect.Cause.SILENT, "the gateway no longer hears this client");
             return nowNs;
         }

@@ -95,6 +95,16 @@ class SlowGatewayTest {
     }
 
     @Test
+    void aGatewayThatHasNotHeardItIsLeftHoweverLongAgoThatBegan() {
+        scene.start();
+        scene.north.silenceMs = 60_000;
+
+        scene.run(700);
+
+        assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
+    }
+
+    @Test
     void itIsLeftThoughTheCallerHasAlreadyBeenToldUnknown() {
         scene.start();
 

@@ -68,9 +68,16 @@ public final class AccessHistory {
     boolean admits(Setting.Access change) {
         List<Range> ranges = rangesByFirm.get(change.firm());
         Place place = placeOf(change.firm(), change.gateway());
+        var range = new Range(change.first(), change.last());
         return ranges != null
                 && change.change() == place.changes + 1
-                && !ranges.get(place.index).equals(new Range(change.first(), change.last()));
+                && (!ranges.get(place.index).equals(range) || mayHaveMissedChanges(change.firm(), place, range));
+    }
+
+    /** Its file may be outdated, or may give back what was taken away while the gateway was down. */
+    private boolean mayHaveMissedChanges(int firm, Place place, Range range) {
+        return place.latestThen < rangesByFirm.get(firm).size() - 1
+                && !withPresent(firm, range).equals(presentByFirm.get(firm));
     }
 
     /** New accounts are always news, but a gateway's change may have told of them first. */

@@ -69,6 +69,18 @@ class AccessHistoryTest {
     }
 
     @Test
+    void aGatewayThatStartsWithAccountsThatWereTakenAwayMayBeFirstToGiveThemBack() {
+        read("north", 10);
+
+        read("west", 20);
+        assertThat(lastTaken(10)).isEqualTo(20);
+        assertThat(journal.access().changeTo(upTo(20), "west")).isNull();
+
+        read("west", 10);
+        assertThat(lastTaken(10)).isEqualTo(10);
+    }
+
+    @Test
     void aLateCopyOfAChangeHasNoEffect() {
         Setting.Access first = read("north", 10);
         read("north", 20);

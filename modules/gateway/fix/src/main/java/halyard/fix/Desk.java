@@ -102,7 +102,7 @@ final class Desk extends QuietClient {
         firstIds.forgetEarlierUse(message);
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (seat.server().loop.nanoTime() >= expiresNs && mayBeShed(message)) {
-            noteIfReplace(message, number);
+            noteShed(message, number);
             refusals.retry(message, number, RejectCause.OVERLOAD, "it may have been too long on its way");
             return;
         }
@@ -333,7 +333,7 @@ final class Desk extends QuietClient {
                 && (orders.hasOpenOrderWithId(id) || openRequests.hasOrderWithId(id) || reportedIds.mayHave(id));
     }
 
-    private void noteIfReplace(FIXMessage message, long number) {
+    private void noteShed(FIXMessage message, long number) {
         if (MsgType.of(message) == MsgType.REPLACE) {
             try {
                 firstIds.note(reader.read(message, number));
@@ -342,6 +342,8 @@ final class Desk extends QuietClient {
             } catch (Malformed e) {
                 firstIds.noteUnread(message, false); // It is told why when it comes again.
             }
+        } else {
+            firstIds.noteUnread(message, false);
         }
     }
 

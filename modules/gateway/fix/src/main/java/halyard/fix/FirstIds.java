@@ -11,6 +11,7 @@ import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
+import halyard.venue.Instrument;
 import org.jspecify.annotations.Nullable;
 
 /** FIX names an order by its latest ClOrdID, and the venue by its first. This finds the first for a session's requests. */
@@ -56,6 +57,20 @@ final class FirstIds {
         ScopedId own = reader.ownId(message);
         if (own != null && Echo.amends(MsgType.of(message))) {
             (awaitsListing ? unplacedIds : invalidIds).add(own, RequestReader.idOrEmpty(message, Tag.ORIG_CL_ORD_ID));
+        } else if (own != null) {
+            forgetAttempt(own);
+        }
+    }
+
+    /** A rejected amendment with this ID would otherwise still lead to its order. */
+    private void forgetAttempt(ScopedId own) {
+        Instrument instrument = seat.core().instruments().bySymbol(own.symbol());
+        if (instrument != null) {
+            var action = new Action();
+            action.account = own.account();
+            action.instrument = instrument.id();
+            action.clientId.set(own.id());
+            chains.forget(session, action);
         }
     }
 

@@ -1,10 +1,12 @@
 package halyard.fix;
 
 import halyard.orders.ClientId;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,6 @@ final class InvalidIds {
         static final int ANY_ACCOUNT = -1;
         static final String ANY_SYMBOL = "";
 
-        /** Narrowest first. */
         private List<ScopedId> withWiderScopes() {
             return List.of(
                     this,
@@ -35,9 +36,13 @@ final class InvalidIds {
         }
     }
 
+    private record Note(ClientId named, long number) {}
+
     private final Memory memory;
     /** Oldest first. */
-    private final Map<String, ClientId> namedIds = new LinkedHashMap<>();
+    private final Map<String, Note> namedIds = new LinkedHashMap<>();
+
+    private long lastNumber;
 
     InvalidIds(Memory memory) {
         this.memory = memory;
@@ -55,23 +60,21 @@ final class InvalidIds {
         if (namedIds.size() >= MIN_KEPT && memory.hasTooManyInvalidIds()) {
             remove(namedIds.keySet().iterator().next());
         }
-        namedIds.put(own.key(), named.copy());
+        namedIds.put(own.key(), new Note(named.copy(), ++lastNumber));
         memory.addInvalidIds(1);
     }
 
-    /** If this is such an amendment's ID, the one that it named. */
+    /** If this is such an amendment's ID, the one that the latest of them named. */
     @Nullable
     ClientId earlierId(ScopedId id) {
         if (isEmpty()) {
             return null;
         }
-        for (ScopedId kept : id.withWiderScopes()) {
-            ClientId named = namedIds.get(kept.key());
-            if (named != null) {
-                return named;
-            }
-        }
-        return null;
+        return id.withWiderScopes().stream()
+                .flatMap(kept -> Stream.ofNullable(namedIds.get(kept.key())))
+                .max(Comparator.comparingLong(Note::number))
+                .map(Note::named)
+                .orElse(null);
     }
 
     void forget(ScopedId id) {

@@ -132,6 +132,19 @@ class ChainsTest extends SharedVenue {
     }
 
     @Test
+    void ofTwoInvalidReplacesWithOneIdTheLaterNamesItsOrder() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(order("b", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(replace("r", "a", symbol, "5.01")).has("35=9|39=0");
+            client.ask(replace("r", "b", "TYPO", "6"));
+
+            client.ask(cancel("c", "r", symbol)).has("150=4|20010=b");
+        }
+    }
+
+    @Test
     void theIdOfAnInvalidReplaceNamesNothingOnAnotherConnection() {
         String symbol = venue().newSymbol();
         try (var owner = venue().trader(NORTH);

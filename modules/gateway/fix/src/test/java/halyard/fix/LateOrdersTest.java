@@ -51,6 +51,24 @@ class LateOrdersTest {
     }
 
     @Test
+    void aShedReplaceGivesItsIdUpToAShedOrder(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            client.clock = () -> timeAt(Duration.ofHours(5));
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            String heldUp = client.frame(ChainsTest.replace("n", "a", symbol, "6"))
+                    + client.frame(order("n", 1, symbol, "buy", "1", "5"));
+            RawClient.pause(2500);
+            client.sendBytes(heldUp);
+            client.next().has("35=j|20020=OVERLOAD");
+            client.next().has("35=j|20020=OVERLOAD");
+
+            client.ask(ChainsTest.cancel("c", "n", symbol)).has("35=9|20007=RESERVED");
+        }
+    }
+
+    @Test
     void aDuplicateIsAsOldAsItsFirstSending(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var client = venue.trader(NORTH)) {

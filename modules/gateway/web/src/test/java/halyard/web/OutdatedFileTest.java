@@ -29,4 +29,19 @@ class OutdatedFileTest extends VenueTest {
                         .status())
                 .isEqualTo(400);
     }
+
+    @Test
+    void cutOffItCanNotTellWhoseAnAccountIsUnlessItIsAnotherFirms() {
+        try (Stream stream = north.session(1)) {
+            stream.awaitHeartbeat(shard -> shard.path("reachable").asBoolean());
+            venue.freeze(Site.values());
+            stream.awaitHeartbeat(shard -> !shard.path("reachable").asBoolean());
+
+            TestVenue.await(() -> north.get("/v1/orders?account=900").status() == 503);
+            assertThat(north.get("/v1/orders?account=201").status()).isEqualTo(400);
+        } finally {
+            venue.thaw();
+            venue.awaitPrimaries();
+        }
+    }
 }

@@ -280,12 +280,9 @@ public final class GatewayCore implements Duty {
         return seeding.confirms(firm.toAccounts());
     }
 
-    /** Whether the account is the firm's by this gateway's file or a newer one. Only the first lets it act here. */
+    /** Whether the account is the firm's by this gateway's file, or may be by a newer one. Only the first lets it act here. */
     public boolean belongsTo(Firm firm, int account) {
-        return firm.owns(account)
-                || Arrays.stream(shards)
-                        .anyMatch(shard -> shard.rules.definitions.firmOf(account) == firm.id()
-                                && seeding.accountsOf(firm, shard).contains(account));
+        return firm.owns(account) || seeding.mayHaveBeenGiven(firm, account);
     }
 
     /**

@@ -101,6 +101,24 @@ final class Seeding {
         return shard.rules.definitions.access().widen(firm.toAccounts(), gateway);
     }
 
+    /** By a newer file than this gateway's. With no shard in touch, any account may have been that is no other firm's. */
+    boolean mayHaveBeenGiven(Firm firm, int account) {
+        boolean isInTouch = false;
+        for (Shard shard : shards) {
+            int owner = shard.rules.definitions.firmOf(account);
+            if (owner != 0 && owner != firm.id()) {
+                return false;
+            }
+            if (owner != 0 && accountsOf(firm, shard).contains(account)) {
+                return true;
+            }
+            isInTouch |= shard.knowsListings();
+        }
+        return !isInTouch
+                && account > 0
+                && seed.venue().firms().stream().noneMatch(other -> other.id() != firm.id() && other.owns(account));
+    }
+
     void work() {
         boolean lacking = false;
         for (int shard = 0; shard < shards.length; shard++) {
