@@ -361,10 +361,14 @@ class Session:
                     attempt.settle(attempt.parts)
 
     def _on_ack(self, ack: Ack, is_earlier: bool) -> None:
-        for attempt in self._by_name.get((ack.account, ack.instrument.upper(), ack.client_id or ""), []):
-            if attempt.in_doubt or not is_earlier:  # Otherwise the gateway's own answer says whether it is a repeat.
-                attempt.ack = attempt.ack or ack
-                attempt.settle(attempt.ack)
+        """An attempt that is not in doubt gets an answer of its own, which says whether it is a repeat."""
+        named = self._by_name.get((ack.account, ack.instrument.upper(), ack.client_id or ""), [])
+        waiting = [attempt for attempt in named if not attempt.ack]
+        for attempt in waiting:
+            may_be_anothers = is_earlier or (ack.repeat and attempt is not waiting[-1])
+            if attempt.in_doubt or not may_be_anothers:
+                attempt.ack = ack
+                attempt.settle(ack)
 
     def _on_feed_answer(self, feed: Feed, message: Json) -> None:
         if message["type"] == "subscribed":

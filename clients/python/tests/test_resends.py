@@ -116,6 +116,13 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
             self.gateway.ack(client_id)
         await ends
 
+    async def test_of_two_calls_with_one_id_the_first_is_no_repeat_though_the_repeat_comes_sooner(self) -> None:
+        ends = await self.send(self.new("a"), self.new("a"))
+        self.gateway.report("ack", client_id="a", fill_count=0, repeat=True)
+        self.gateway.ack("a")
+
+        self.assertEqual([ack.repeat for ack in await ends], [False, True])
+
     async def test_other_orders_go_again_in_their_order(self) -> None:
         ids = [f"o{n}" for n in range(20)]
         ends = await self.send(*map(self.new, ids))

@@ -65,14 +65,15 @@ final class SubmissionTable {
         return submission;
     }
 
-    /** The oldest open submission up to {@code lastSerial} that has been sent with the ack's ID, and gets no better answer. */
+    /** The oldest open submission past {@code afterSerial} and up to {@code lastSerial} that has been sent with the ack's ID, and gets no better answer. */
     @Nullable
-    Submission answeredBy(Ack ack, long lastSerial) {
+    Submission answeredBy(Ack ack, long afterSerial, long lastSerial) {
         long hash = ack.clientId.quickHash(seed, ack.account, ack.instrument);
         Submission first = null;
         for (Submission other = at(chains.first((int) hash)); other != null; other = after(other)) {
             if (other.wasSent
                     && (other.inDoubt || !ack.isEarlier)
+                    && other.serial > afterSerial
                     && other.serial <= (first == null ? lastSerial : first.serial)
                     && other.hasId(hash, ack.account, ack.instrument, ack.clientId)) {
                 first = other;

@@ -125,20 +125,27 @@ final class Submissions {
         }
     }
 
-    /** One ack answers every submission that has been sent with its ID. */
+    /** One ack answers every submission with its ID, but for one whose own answer a later one's repeat may have passed. */
     void onAck(Ack ack) {
         long lastSerial = overtaking.lastSerial();
-        for (Submission answered = table.answeredBy(ack, lastSerial); answered != null; ) {
+        boolean isRepeat = ack.repeat;
+        for (Submission answered = table.answeredBy(ack, Long.MIN_VALUE, lastSerial); answered != null; ) {
             long tag = answered.tag;
+            long serial = answered.serial;
             boolean mayHaveTwin = answered.reused;
-            if (!dropIfOverdue(answered)) {
+            boolean awaitsOwn = isRepeat
+                    && mayHaveTwin
+                    && !answered.inDoubt
+                    && answered.state == Submission.State.IN_FLIGHT
+                    && table.answeredBy(ack, serial, lastSerial) != null;
+            if (!awaitsOwn && !dropIfOverdue(answered)) {
                 if (close(answered)) {
                     table.recycle(answered);
                 }
                 listener.onAcked(tag, ack);
                 ack.repeat = true;
             }
-            answered = mayHaveTwin ? table.answeredBy(ack, lastSerial) : null;
+            answered = mayHaveTwin ? table.answeredBy(ack, serial, lastSerial) : null;
         }
     }
 

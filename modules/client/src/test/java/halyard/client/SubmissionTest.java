@@ -346,6 +346,19 @@ class SubmissionTest {
     }
 
     @Test
+    void theFirstOfThemIsNoRepeatThoughTheOthersRepeatComesSooner() {
+        scene.start().order("a");
+        scene.order("a");
+        scene.run(1);
+
+        north.ack(north.last(), 0, true);
+        north.ack(north.last());
+        scene.run(1);
+
+        assertThat(scene.answers).containsExactly("2 a repeat", "1 a acked");
+    }
+
+    @Test
     void closingTellsWhatWasSentFromWhatWasNot() {
         north.positions[1] = -1;
         scene.start().order("sent");
