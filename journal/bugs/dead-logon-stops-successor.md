@@ -25,7 +25,7 @@ So a logon now [says when its client started](older-client-wins-by-moving.md), a
 
 For clients that don't say so, the gateway now does wait for that proof, and keeps the older connection from leaving by going on with its heartbeats (`Connection.closeAsSuperseded`).
 It is told SUPERSEDED once the newer has sent something over 100 ms after its logon, and UNAVAILABLE if the newer ends or is silent for 1.5 s.
-If a third logon comes meanwhile, it is told SUPERSEDED at once, so that a session has only one such connection. So two late logons of dead programs could still stop it.
+If a third logon comes meanwhile, it is told SUPERSEDED at once, so that a session has only one such connection. So two late logons of dead programs still stop it, and that part is open. UNAVAILABLE there would let three living rivals take the session from each other for ever.
 
 ## Cost
 
@@ -34,4 +34,4 @@ Two living ones that both ping less often than the protocol asks would take turn
 
 ## Test
 
-`LateLogonTest`, `SocketTest.aLogonOnAnOlderConnectionLeavesTheNewerAlone` and `SeedsTest`. Two tests that expected SUPERSEDED within 10 ms now let the newer client ping first.
+`LateLogonTest`, whose `notByTwoOfThemEither` is expected to fail, `SocketTest.aLogonOnAnOlderConnectionLeavesTheNewerAlone` and `SeedsTest`. Two tests that expected SUPERSEDED within 10 ms now let the newer client ping first.

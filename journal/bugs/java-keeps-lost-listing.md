@@ -8,9 +8,9 @@ A client with a session was stopped by its refused cursor. But a cursor needn't 
 **Cause.** The client merged every gateway's listing with what it knew, and the older word won.
 
 **Fix.** A listing that contradicts what the client knows, in a symbol, an ID or its terms, stops it before anything is resent. To take the new word would leave the old IDs in requests, subscriptions and the program.
-No action leaves for an instrument that only earlier gateways have named, or it could cross the news that its ID is taken.
+No request leaves for an instrument that only earlier gateways have named, or it could cross the news that its ID is taken.
 
 **Cost.** A set lookup for each action. An order for a lost symbol whose ID is still free gets a retryable reject, not `Invalid`. A client also stops if it moves to a gateway that is still in the old era and names the lost listing.
-Queries and mass cancels aren't held back, so one that is on its way just as the gateway learns of the new listing still applies to that.
+A query or mass cancel of such a symbol waits until the gateway names it, and is rejected if its time runs out first.
 
 **Test.** `LostListingTest`.

@@ -69,7 +69,7 @@ public final class ClientCore implements Duty {
         this.listener = listener;
         submissions = new Submissions(loop, settings, listener, observer, this::maySendFor);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
-        queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking());
+        queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), unconfirmed::contains);
         finder = new GatewayFinder(loop, settings, reports::cursorsForLogon, new Session());
     }
 

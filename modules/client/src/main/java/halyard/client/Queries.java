@@ -16,6 +16,7 @@ import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,19 @@ final class Queries {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final List<Query<?>> open = new ArrayList<>();
     private final Overtaking overtaking;
+    /** Nothing is asked about an instrument whose ID may have gone to another. */
+    private final IntPredicate isUnconfirmed;
+
     private @Nullable Connection connection;
     private int openMassCancels;
 
-    Queries(Loop loop, ClientSettings settings, LongSupplier requests, Overtaking overtaking) {
+    Queries(
+            Loop loop,
+            ClientSettings settings,
+            LongSupplier requests,
+            Overtaking overtaking,
+            IntPredicate isUnconfirmed) {
+        this.isUnconfirmed = isUnconfirmed;
         this.overtaking = overtaking;
         this.loop = loop;
         this.settings = settings;
@@ -60,7 +70,7 @@ final class Queries {
         var query = new MassCancelQuery(cancel, reply);
         query.expiryNs = loop.nanoTime() + settings.patienceNs();
         start(query);
-        if (connection != null) {
+        if (connection != null && !isUnconfirmed.test(query.instrument)) {
             send(query, connection);
         } else {
             query.setBack();
@@ -165,7 +175,7 @@ final class Queries {
                 query.fail(query.unanswered());
                 return nowNs;
             }
-            if (query.request == 0 && connection != null) {
+            if (query.request == 0 && connection != null && !isUnconfirmed.test(query.instrument)) {
                 if (nowNs >= query.notBeforeNs) {
                     send(query, connection);
                 } else {

@@ -3,6 +3,8 @@ package halyard.client;
 import static halyard.orders.ActionKind.NEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,24 @@ class LostListingTest {
 
         assertThat(attempts()).isEmpty();
         assertThat(scene.refusal).contains("CCC");
+    }
+
+    @Test
+    void norDoesAMassCancel() {
+        reconnectTo(Map.of());
+        scene.client.massCancel(MassCancel.ofFirm(3, ClientId.of("m")), new Reply<>() {
+            @Override
+            public void onAnswer(MassCancelResult answer) {}
+
+            @Override
+            public void onFailure(Failure failure) {}
+        });
+        scene.run(100);
+        assertThat(current().massCancels).isEmpty();
+
+        current().list(3, "CCC");
+        scene.run(10);
+        assertThat(current().massCancels).hasSize(1);
     }
 
     @Test

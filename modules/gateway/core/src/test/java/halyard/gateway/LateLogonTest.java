@@ -3,6 +3,7 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +80,21 @@ class LateLogonTest {
         dead.pinging = false;
 
         dead.logOn(KEY, 1);
+        venue.run(2000);
+
+        assertThat(successor.answers).containsExactly("close UNAVAILABLE");
+    }
+
+    @Test
+    @KnownBug("dead-logon-stops-successor")
+    void notByTwoOfThemEither() {
+        RawClient successor = venue.logOn(1);
+        for (int i = 0; i < 2; i++) {
+            RawClient dead = venue.connect();
+            dead.pinging = false;
+            dead.logOn(KEY, 1);
+            venue.run(50);
+        }
         venue.run(2000);
 
         assertThat(successor.answers).containsExactly("close UNAVAILABLE");

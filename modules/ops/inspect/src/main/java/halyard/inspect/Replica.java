@@ -50,7 +50,8 @@ public record Replica(Path folder, ReplicaIdentity owner) {
             throw damage("its replica raised a divergence alarm, so its events may be wrong");
         }
         if (askJournal(StoredJournal::isDisputed)) {
-            throw damage("its replica raised an alarm because its state differed from its only peer's, so its events may be wrong");
+            throw damage(
+                    "its replica raised an alarm because its state differed from its only peer's, so its events may be wrong");
         }
     }
 
