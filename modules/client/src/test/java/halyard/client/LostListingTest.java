@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
