@@ -26,7 +26,7 @@ public record FileIdentity(long inode, long birthNs) {
     }
 
     /** It asks Linux for the birth, because some JDKs give the time of the last write for it. */
-    static FileIdentity of(Path file) throws IOException {
+    public static FileIdentity of(Path file) throws IOException {
         var statx = ByteBuffer.allocate(STATX_LENGTH).order(ByteOrder.nativeOrder());
         boolean hasBirth = Linux.call("statx", WORKING_FOLDER, file.toString(), 0, BIRTH_FIELD, statx.array()) == 0
                 && (statx.getInt(0) & BIRTH_FIELD) != 0;

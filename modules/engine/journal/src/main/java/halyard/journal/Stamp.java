@@ -33,14 +33,12 @@ final class Stamp {
         this.state = state;
         this.segments = segments;
         List<String> names = disk.list();
-        List<String> stamps = names.stream()
-                .filter(name -> name.matches(PREFIX + "[0-9]{1,18}"))
-                .toList();
+        List<String> stamps = stampsAmong(names);
         boolean moved = names.contains(MOVED);
         if (moved) {
             loop.log("takes its folder for the latest, on an operator's word");
             state.setCopied(false);
-        } else if (!state.stamp().equals(FileIdentity.UNKNOWN) && !areOwn(stamps)) {
+        } else if (showsCopy(disk, state)) {
             loop.log("its folder is a copy, which may be old, so it will be filled from the peers");
             state.setCopied(true);
             state.writeNow();
@@ -93,9 +91,19 @@ final class Stamp {
         }
     }
 
-    private boolean areOwn(List<String> stamps) {
-        return stamps.size() == 1
+    /** Whether the folder is a copy that no operator has vouched for, and on which no replica has started. */
+    static boolean showsCopy(Disk disk, StateFile state) {
+        List<String> names = disk.list();
+        List<String> stamps = stampsAmong(names);
+        boolean isOwn = stamps.size() == 1
                 && disk.identityOf(stamps.get(0)).isSameAs(state.stamp())
                 && Long.parseLong(stamps.get(0).substring(PREFIX.length())) <= state.durableWrites();
+        return !isOwn && !names.contains(MOVED) && !state.stamp().equals(FileIdentity.UNKNOWN);
+    }
+
+    private static List<String> stampsAmong(List<String> names) {
+        return names.stream()
+                .filter(name -> name.matches(PREFIX + "[0-9]{1,18}"))
+                .toList();
     }
 }

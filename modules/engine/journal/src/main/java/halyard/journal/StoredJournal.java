@@ -58,6 +58,11 @@ public final class StoredJournal implements SegmentFiles {
         return state.isIncomplete() || hasLostLog;
     }
 
+    /** Whether it is neither incomplete nor a copy of the files, so that it has all that its replica ever synced. */
+    public boolean isWhole() {
+        return !isIncomplete() && !Stamp.showsCopy(disk, state);
+    }
+
     /** Whether {@link #writeStateOfCopy} wrote its state, and no replica has run on it since. */
     public boolean isCopy() {
         return state.isIncomplete() && state.logTag() == 0;

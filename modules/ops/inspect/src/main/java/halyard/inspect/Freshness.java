@@ -1,5 +1,6 @@
 package halyard.inspect;
 
+import halyard.journal.StoredJournal;
 import halyard.orders.Site;
 import java.time.Duration;
 import java.util.Comparator;
@@ -54,7 +55,8 @@ public final class Freshness {
             return CURRENT;
         }
         Set<Site> heard = EnumSet.of(replica.site());
-        Set<Site> whole = replica.isIncomplete() ? EnumSet.noneOf(Site.class) : EnumSet.of(replica.site());
+        Set<Site> whole =
+                replica.askJournal(StoredJournal::isWhole) ? EnumSet.of(replica.site()) : EnumSet.noneOf(Site.class);
         for (Word word : words) {
             heard.add(word.site);
             whole.add(word.site);
@@ -70,17 +72,20 @@ public final class Freshness {
                     return behind(other.folder().toString(), theirs.era(), theirs.position());
                 }
                 inDoubt |= theirs.mayHaveAcksAfter(own);
-                if (!other.isIncomplete()) {
+                if (other.askJournal(StoredJournal::isWhole)) {
                     whole.add(other.site());
                 }
                 heard.add(other.site());
+            } catch (UnfetchedException emptied) {
+                heard.add(other.site()); // Whatever it has synced, one of the other two has as well.
             } catch (DamageException unreadable) {
                 // It is then not heard.
             }
         }
         boolean allHeard = heard.size() == Site.values().length;
         if (allHeard && whole.size() < 2) {
-            return unknown("two of the shard's folders were emptied, restored or damaged, and may have held more");
+            return unknown(
+                    "two of the shard's folders were emptied, copied, restored or damaged, and may have held more");
         }
         if (allHeard && !inDoubt) {
             return CURRENT;

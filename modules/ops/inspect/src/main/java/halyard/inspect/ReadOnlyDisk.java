@@ -2,6 +2,7 @@ package halyard.inspect;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import halyard.runtime.FileIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -74,6 +75,17 @@ final class ReadOnlyDisk implements Disk, AutoCloseable {
                     .toList();
         } catch (NoSuchFileException | NotDirectoryException e) {
             return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public FileIdentity identityOf(String name) {
+        try {
+            return FileIdentity.of(folder.resolve(name));
+        } catch (NoSuchFileException renamedMeanwhile) {
+            return FileIdentity.UNKNOWN;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

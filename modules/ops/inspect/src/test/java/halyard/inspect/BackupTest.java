@@ -144,12 +144,7 @@ class BackupTest {
         new TradingShard(root).trade(Flow.random(10, 3000)).rest();
         IoUtil.delete(root.resolve("west").toFile(), false);
         var shard = new TradingShard(root);
-        Path history = shard.folder(Site.WEST).resolve("history");
-        assertThat(shard.world.runUntil(
-                        () -> Files.exists(history.resolve("missing"))
-                                && Files.exists(history.resolveSibling("checkpoint")),
-                        30_000 * TradingShard.MS))
-                .isTrue();
+        shard.runUntilFetching(Site.WEST);
         Replica west = shard.replica(Site.WEST);
 
         assertThatThrownBy(() -> Verifier.verify(west)).isInstanceOf(UnfetchedException.class);

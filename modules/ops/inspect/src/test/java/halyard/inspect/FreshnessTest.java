@@ -33,6 +33,33 @@ class FreshnessTest {
     }
 
     @Test
+    void norDoTwoCopiesUnlessTheOperatorSaysThatTheyAreTheLatest() throws IOException {
+        var shard = new TradingShard(root, REAL_SIZES).trade(Flow.random(1, 20)).rest();
+        for (Site site : List.of(Site.NORTH, Site.SOUTH)) {
+            FileTree.copy(root.resolve(site.toString()), root.resolve("copy-" + site));
+            empty(site);
+            Files.move(root.resolve("copy-" + site), root.resolve(site.toString()));
+        }
+        assertThat(standingOfWest()).isEqualTo(Standing.UNKNOWN);
+
+        Files.createFile(shard.folder(Site.NORTH).resolve("journal/moved"));
+        assertThat(standingOfWest()).isEqualTo(Standing.CURRENT);
+    }
+
+    @Test
+    void aPeerThatIsStillFetchingItsHistoryDoesNotEndTheCommand() {
+        new TradingShard(root).trade(Flow.random(10, 3000)).rest();
+        empty(Site.WEST);
+        new TradingShard(root).runUntilFetching(Site.WEST);
+
+        Freshness.Verdict verdict =
+                new Freshness(replica(Site.NORTH)).judge(List.of(), List.of(replica(Site.SOUTH), replica(Site.WEST)));
+
+        assertThat(verdict.standing()).isNotEqualTo(Standing.BEHIND);
+        assertThat(verdict.why()).doesNotContain("not at hand");
+    }
+
+    @Test
     void twoWholeFoldersAreEnoughBesideARestoredOne() throws IOException {
         var shard = new TradingShard(root, REAL_SIZES).trade(Flow.random(1, 20)).rest();
         Backup.make(List.of(shard.replica(Site.WEST)), null, root.resolve("backup"));

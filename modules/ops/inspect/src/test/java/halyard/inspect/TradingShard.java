@@ -30,6 +30,7 @@ import halyard.venue.Instrument;
 import halyard.venue.Step;
 import halyard.venue.Tuning;
 import halyard.venue.Venue;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -113,6 +114,16 @@ final class TradingShard implements LinkHandler {
 
     Path folder(Site site) {
         return folder(root, site);
+    }
+
+    /** Until an emptied site has a checkpoint, and has yet to fetch its older events. */
+    void runUntilFetching(Site site) {
+        Path history = folder(site).resolve("history");
+        assertThat(world.runUntil(
+                        () -> Files.exists(history.resolve("missing"))
+                                && Files.exists(history.resolveSibling("checkpoint")),
+                        30_000 * MS))
+                .isTrue();
     }
 
     Replica replica(Site site) {
