@@ -8,6 +8,7 @@ A model reader of the manual at 7131027 found 21 pairs of statements that could 
 | --- | --- |
 | An answer within 2 s, against a saturated gateway that took longer | A connection that can't be read in time [is closed](bugs/known-25-pipelined-answers-over-2s.md). One that sends [only cancels](bugs/known-29-cancels-not-always-first.md) can still wait. |
 | What each checker checks | `check` holds the 2 s, and the [promises](../docs/promises.md#who-checks-what) say which checker judges what. |
+| Books above the memory budget | They [open](bugs/known-16-lowered-budget.md), with the excess on disk. |
 | The release's version | It has its own, and refuses nodes of another. |
 | A backup of a folder that is behind | It fails, unless `--as-is` is given. |
 | Which IDs of a chain `ref_id` may name | Any, over HTTP, WebSocket and FIX. The binary protocol takes the new's. |
@@ -17,7 +18,6 @@ A model reader of the manual at 7131027 found 21 pairs of statements that could 
 | subject | bug |
 | --- | --- |
 | A takeover in 2 s, with a standby far behind | [standby far behind](bugs/known-27-standby-far-behind.md) |
-| Books above the memory budget | [lowered budget](bugs/known-16-lowered-budget.md) |
 
 ## The stronger statement can't hold
 
