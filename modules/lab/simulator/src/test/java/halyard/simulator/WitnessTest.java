@@ -115,6 +115,18 @@ final class WitnessTest extends Scenario {
     }
 
     @Test
+    void norDoesOneThatHasLostItsWitness() {
+        isolate(north);
+        south.losePower();
+        south.startIfDown();
+        world.runFor(SECOND);
+
+        restartProcess(south);
+
+        assertSouthWaitsBesideWest();
+    }
+
+    @Test
     void anEmptyDiskUnderALiveWitnessWaits() {
         isolate(west);
         trade(north, 10);
