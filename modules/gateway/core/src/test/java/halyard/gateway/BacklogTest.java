@@ -137,6 +137,20 @@ class BacklogTest {
     }
 
     @Test
+    void heldCancelsThatAPrimaryCameTooLateForAreNotCalledOverload() {
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
+        venue.run(10);
+        sendCancels(loud, 2 * CREDIT);
+        venue.run(1450);
+        primary.withholding = true;
+        venue.shard.lead(NORTH);
+        venue.run(200);
+
+        assertThat(loud.answers).anyMatch(answer -> answer.contains("NO_PRIMARY"));
+        assertThat(loud.answers).noneMatch(answer -> answer.contains("OVERLOAD"));
+    }
+
+    @Test
     void aFloodOfCancelsTakesTheRejectsAndOthersTradeOn() {
         primary.withholding = true;
         for (int ms = 0; ms < 400; ms++) {

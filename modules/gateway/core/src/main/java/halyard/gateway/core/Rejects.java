@@ -14,6 +14,7 @@ final class Rejects {
     private final Replicas replicas;
     private final Dispatch dispatch;
     private final AttemptTable table;
+    private long lackedPrimaryNs = Long.MIN_VALUE;
 
     Rejects(Context context, Replicas replicas, Dispatch dispatch) {
         this.context = context;
@@ -108,6 +109,16 @@ final class Rejects {
 
     /** A primary that has appeared since an attempt came doesn't make its fate a matter of load. */
     RejectCause causeOfUnsent(Attempt attempt) {
-        return attempt.epoch == Attempt.LOOKUP && replicas.primary() != null ? attempt.lookupCause : ownCause();
+        if (replicas.primary() == null) {
+            return ownCause();
+        }
+        if (attempt.epoch == Attempt.LOOKUP) {
+            return attempt.lookupCause;
+        }
+        return attempt.arrivedNs <= lackedPrimaryNs ? RejectCause.NO_PRIMARY : RejectCause.OVERLOAD;
+    }
+
+    void onNoPrimary() {
+        lackedPrimaryNs = context.clock().busyNs();
     }
 }

@@ -169,6 +169,7 @@ final class Router {
     void serveBacklog() {
         ReplicaLink primary = replicas.primary();
         if (primary == null) {
+            rejects.onNoPrimary();
             if (hadPrimary) {
                 hadPrimary = false;
                 backlog.forEach(this::keepOnlyCancel);
