@@ -49,6 +49,8 @@ The books then gained a [trail](bugs/known-07-reports-lack-history.md) for each 
 
 The medians rose by 0.24 ms, 2.2 ms and 4%. The first is just outside the release's range, and the others are inside it. No fix was timed alone.
 
+`demo --rate 400000 --seconds 18` kills North at the peak. In three alternate runs each, c0ce9325 rejected 9,100, 19,000 and 21,000 actions at the takeover, and a2cfc85e 28,500, 22,800 and 29,700. The cause was not traced.
+
 ## A mass cancel
 
 The gateway sends one again after a reject, a new link or a takeover, which is harmless only if no later order has been sequenced without it. Holding each later order until the stream shows the
