@@ -1,13 +1,13 @@
-# Open: reduces are shed after all engines restart at the peak
+# After all engines restarted at the peak, unanswered lookups were called overload
 
 **Found by** the audit, with seed 196670, once [held cancels](held-cancel-called-overload.md) had their right cause.
 
-**How it showed.** `audit/run --background 400000 --only kill-all` failed "Cancels are served first" 53 times. The three that it printed were resubmitted reduces over HTTP and WebSocket. One cancel in 2,140 was shed too.
+**How it showed.** `audit/run --background 400000 --only kill-all` failed "Cancels are served first" 53 times, on resubmitted reduces over HTTP, WebSocket and FIX, each rejected after 0.4 to 0.7 s. An earlier run also had three resubmissions of acked orders answered with `OVERLOAD`.
 
-**Cause.** Not traced. The fix for [resent-replace-not-looked-up](resent-replace-not-looked-up.md) is suspected: a reduce whose order isn't found in 350 ms now gets its cause from the core, which says `OVERLOAD` whenever there is a primary. The search's own cause was often `NO_PRIMARY`.
+**Cause.** The cold engines answered no lookup for hundreds of milliseconds, and there were two mistakes about that. Since [resent-replace-not-looked-up](resent-replace-not-looked-up.md), a reduce whose order isn't found in 350 ms goes to the core to have its own ID looked up, and the core replaced the search's cause with `OVERLOAD`. And the core rejected a resubmission whose lookup was still out after 1.5 s as if it had missed, though a replica stays silent on purpose when the ID may have an outcome. That the three came from this is inferred, since their record was not kept.
 
-**Fix.** None yet. The rejects are retryable, so that fix stays.
+**Fix.** `Session.recall` takes the cause along. A resubmission whose lookup is still out gets `Unknown` where it got `OVERLOAD` or `RATE_LIMIT`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** None in speed. It makes the answers true, and serves no reduce sooner: one whose order a cold primary can't look up in 350 ms still gets a retryable `NO_PRIMARY`.
 
-**Test.** That run of the audit. The build has none.
+**Test.** `CancelsFirstTest`: `aReduceThatAnAdapterGaveUpOnKeepsItsCause` and `aResubmissionWhoseLookupNobodyAnswersIsUnknownAndNotShed`.

@@ -7,9 +7,17 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.gateway.core.Client;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
 import halyard.shardprotocol.sbe.Phase;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +39,43 @@ class CancelsFirstTest {
         venue.run(600);
 
         assertThat(client.answers).singleElement().asString().endsWith("NO_PRIMARY");
+    }
+
+    @Test
+    void aResubmissionWhoseLookupNobodyAnswersIsUnknownAndNotShed() {
+        var venue = new TestVenue(SOUTH);
+        RawClient client = venue.logOn(1);
+        client.submit(order);
+        venue.run(50);
+        client.answers.clear();
+        venue.shard.replicas.forEach(replica -> replica.swallowing = true);
+
+        client.deadlineNs = 1;
+        client.resubmit(order);
+        venue.run(1600);
+
+        assertThat(client.answers).singleElement().asString().startsWith("unknown");
+    }
+
+    @Test
+    void aReduceThatAnAdapterGaveUpOnKeepsItsCause() {
+        var venue = new TestVenue(SOUTH);
+        GatewayCore core = venue.startCore();
+        List<RejectCause> causes = new ArrayList<>();
+        var client = (Client) Proxy.newProxyInstance(
+                Client.class.getClassLoader(), new Class<?>[] {Client.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("onReject")) {
+                        causes.add((RejectCause) arguments[1]);
+                    }
+                    return method.invoke(LookupsTest.deafClient(), arguments);
+                });
+        Session session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.KEY)), 1, List.of(), client);
+        venue.run(50);
+
+        session.recall(1, reduce, RejectCause.NO_PRIMARY);
+        venue.run(50);
+
+        assertThat(causes).containsExactly(RejectCause.NO_PRIMARY);
     }
 
     @Test

@@ -87,6 +87,9 @@ final class Request {
     @Nullable
     RejectCause failure;
 
+    /** Its failure stands only if its own ID has no outcome. */
+    boolean isRecalled;
+
     Request(long number, char type) {
         this.number = number;
         this.type = type;

@@ -1,6 +1,5 @@
 package halyard.fix;
 
-import halyard.gateway.core.Expiry;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
@@ -305,14 +304,17 @@ final class Requests {
             return true;
         }
         request.follows = null;
-        if (unresolved && shard.isStarted() && request.resubmission && !request.isCancel() && !request.isQuestion()) {
-            request.expiresNs = Expiry.PAST;
-        } else if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
+        if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
             // Only the primary can end these waits, and it answers lookups under overload too.
             RejectCause delay = unresolved && request.search != null
                     ? request.search.causeOfDelay()
                     : seat.core().absenceCause(index);
             request.failure = Objects.requireNonNullElse(failure, delay);
+            request.isRecalled = unresolved
+                    && shard.isStarted()
+                    && request.resubmission
+                    && !request.isCancel()
+                    && !request.isQuestion();
         } else if (meant != null && premature) {
             request.failure = seat.core().absenceCause(seat.shardOf(meant.action.instrument));
         }
@@ -347,7 +349,9 @@ final class Requests {
         if (seat.core().awakeNs() - request.arrivedNs > NOTABLE_WAIT_NS) {
             delayed.add(request);
         }
-        if (request.failure != null) {
+        if (request.failure != null && request.isRecalled) {
+            session.recall(request.number, action, request.failure);
+        } else if (request.failure != null) {
             take(request.number);
             refusals.retry(request, request.failure, Refusals.RETRY_AFTER_MS, null);
         } else if ((request.missing || request.massCancel != null) && isFromBeforeLogon(request)) {

@@ -8,7 +8,7 @@ public final class Expiry {
     public static final long LIFE_NS = 1_000_000_000;
 
     /** An action that is submitted with this is never sequenced. As a resubmission it still gets its first outcome. */
-    public static final long PAST = 0;
+    static final long PAST = 0;
 
     private Expiry() {}
 

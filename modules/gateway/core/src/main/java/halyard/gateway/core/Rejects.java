@@ -118,6 +118,14 @@ final class Rejects {
         return attempt.arrivedNs <= lackedPrimaryNs ? RejectCause.NO_PRIMARY : RejectCause.OVERLOAD;
     }
 
+    /** Whether its own ID's lookup is still out, and a reject would blame load. That would pass for a miss. */
+    boolean wouldShedUnseen(Attempt attempt) {
+        RejectCause cause = causeOfUnsent(attempt);
+        return attempt.epoch == Attempt.LOOKUP
+                && attempt.linksFollowed == 0
+                && (cause == RejectCause.OVERLOAD || cause == RejectCause.RATE_LIMIT);
+    }
+
     void onNoPrimary() {
         lackedPrimaryNs = context.clock().busyNs();
     }

@@ -59,7 +59,14 @@ final class Router {
         handover = new Handover(context.clock());
     }
 
-    void submit(Session session, long request, Action action, boolean resubmission, long markedExpiryNs) {
+    /** @param givenUp why an adapter has let it expire, or null */
+    void submit(
+            Session session,
+            long request,
+            Action action,
+            boolean resubmission,
+            long markedExpiryNs,
+            @Nullable RejectCause givenUp) {
         long nowNs = context.loop().recentNanoTime();
         long expiresNs = Expiry.of(action.kind, markedExpiryNs);
         boolean urgent = action.kind.isUrgent();
@@ -87,7 +94,9 @@ final class Router {
         } else {
             rivals.onUse(session);
         }
-        if (!admitted) {
+        if (givenUp != null) {
+            rejects.turnAway(attempt, givenUp);
+        } else if (!admitted) {
             rejects.turnAway(attempt, withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
         } else if (!route(attempt, nowNs)) {
             attempt.epoch = Attempt.IN_LINE;
@@ -199,7 +208,7 @@ final class Router {
         for (Attempt attempt = table.oldest();
                 attempt != null && context.clock().busyNs() - attempt.arrivedNs > ANSWER_LIMIT_NS;
                 attempt = table.oldest()) {
-            if (attempt.epoch <= Attempt.LOOKUP) {
+            if (attempt.epoch <= Attempt.LOOKUP && !rejects.wouldShedUnseen(attempt)) {
                 rejects.reject(attempt, rejects.causeOfUnsent(attempt));
             } else {
                 attempt.owner().unknown(attempt.request);

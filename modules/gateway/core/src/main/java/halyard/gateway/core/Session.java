@@ -121,6 +121,19 @@ public final class Session {
      * @param expiresNs on the loop's clock; anything but a cancel that is not sequenced by then is rejected
      */
     public void submit(long request, Action action, boolean resubmission, long expiresNs) {
+        submit(request, action, resubmission, expiresNs, null);
+    }
+
+    /**
+     * For a resubmission, other than a cancel, that an adapter has given up on. It is never sequenced, and gets its ID's
+     * first outcome or else a reject with this cause.
+     */
+    public void recall(long request, Action action, RejectCause cause) {
+        submit(request, action, true, Expiry.PAST, cause);
+    }
+
+    private void submit(
+            long request, Action action, boolean resubmission, long expiresNs, @Nullable RejectCause givenUp) {
         String problem = isNamed() ? action.problem() : "session 0 can't send actions";
         if (problem != null) {
             client.onInvalid(request, problem);
@@ -129,14 +142,14 @@ public final class Session {
         } else if (claim != null) {
             var copy = new Action();
             copy.set(action);
-            claim.hold(request, () -> submit(request, copy, resubmission, expiresNs));
+            claim.hold(request, () -> submit(request, copy, resubmission, expiresNs, givenUp));
         } else if (!core.repeats.mayAskFor(firm.id(), action)) {
             unknown(request);
         } else if (permissions.admitAccount(request, action.account)
                 && permissions.admitInstrument(request, action.instrument)) {
             action.session = key;
             action.reservation = false;
-            core.shardOf(action.instrument).router.submit(this, request, action, resubmission, expiresNs);
+            core.shardOf(action.instrument).router.submit(this, request, action, resubmission, expiresNs, givenUp);
         }
     }
 

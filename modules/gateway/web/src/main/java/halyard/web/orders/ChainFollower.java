@@ -264,7 +264,7 @@ public final class ChainFollower {
             if (nowNs - sinceNs > (isCancel() ? CANCEL_WAIT_LIMIT_NS : WAIT_LIMIT_NS)) {
                 leave();
                 if (attempt.resubmission() && !isCancel()) {
-                    session.submit(request, action, true, Expiry.PAST);
+                    session.recall(request, action, unfinished.causeOfDelay());
                 } else {
                     client.onReject(request, unfinished.causeOfDelay(), RETRY_MS, null);
                 }
