@@ -29,8 +29,11 @@ class ArchivedOrdersTest {
                 north.place(102, "I3", "a later order, number " + i, "buy", "5", "1");
             }
             List<Path> archives;
-            try (Stream<Path> all = Files.find(folder, 4, (path, unused) -> path.endsWith("archive/files"))) {
-                archives = all.toList();
+            // A walk of the whole tree fails if a replica removes a file meanwhile.
+            try (Stream<Path> replicas = Files.list(folder)) {
+                archives = replicas.map(replica -> replica.resolve("history/archive/files"))
+                        .filter(Files::isDirectory)
+                        .toList();
             }
             assertThat(archives).hasSizeGreaterThanOrEqualTo(Site.COUNT);
             for (Path archive : archives) {
