@@ -226,7 +226,10 @@ final class ScriptedReplica implements Duty {
                             .wrapAndApplyHeader(frame, 0, in)
                             .request());
                 case QueryOrderDecoder.TEMPLATE_ID -> find(new QueryOrderDecoder().wrapAndApplyHeader(frame, 0, in));
-                case QueryOrdersDecoder.TEMPLATE_ID -> view(new QueryOrdersDecoder().wrapAndApplyHeader(frame, 0, in));
+                case QueryOrdersDecoder.TEMPLATE_ID -> {
+                    sendRules();
+                    view(new QueryOrdersDecoder().wrapAndApplyHeader(frame, 0, in));
+                }
                 case NextPageDecoder.TEMPLATE_ID -> {
                     long request = new NextPageDecoder()
                             .wrapAndApplyHeader(frame, 0, in)

@@ -309,6 +309,12 @@ public final class GatewayCore implements Duty {
         return seeding.confirms(all) ? all : null;
     }
 
+    /** Whether all the firm's accounts on the shard are among these, as far as it has told. */
+    boolean areAmong(Setting.Accounts these, Firm firm, Shard shard) {
+        AccessHistory.Range range = seeding.accountsOf(firm, shard);
+        return these.first() <= range.first() && range.last() <= these.last();
+    }
+
     /** Whether the venue file is known to give the firm every account that the journals ever have. */
     boolean hasAllItsAccounts(Firm firm) {
         return confirms(firm)

@@ -5,6 +5,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a request for open orders. It asks all shards for a fresh position at once, and then reads one after another. */
@@ -12,11 +13,14 @@ final class OpenOrdersQuery {
     private final Session session;
     private final long request;
     private final View.Scope scope;
+    private final Predicate<Shard> isWhole;
     private final ArrayDeque<ShardView> unread = new ArrayDeque<>();
     private int unconfirmed;
     private boolean failed;
 
-    OpenOrdersQuery(Session session, long request, View.Scope scope, List<Shard> shards) {
+    /** @param isWhole whether the scope still has all the accounts that were asked for */
+    OpenOrdersQuery(Session session, long request, View.Scope scope, Predicate<Shard> isWhole, List<Shard> shards) {
+        this.isWhole = isWhole;
         this.session = session;
         this.request = request;
         this.scope = scope;
@@ -71,7 +75,7 @@ final class OpenOrdersQuery {
 
         @Override
         boolean isAbandoned() {
-            return !session.isOpen();
+            return failed || !session.isOpen();
         }
 
         @Override
@@ -82,6 +86,10 @@ final class OpenOrdersQuery {
         @Override
         void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {
             this.position = position;
+            // The definitions up to this position came just before, and may give the firm more accounts.
+            if (!isWhole.test(shard)) {
+                onUnconfirmed(RejectCause.UNREACHABLE, null);
+            }
         }
 
         @Override

@@ -69,11 +69,13 @@ final class Rejects {
         });
     }
 
-    /** A client gives up an order that is past its deadline on this answer, and a backup may only be lagging. */
+    /** Only the primary's miss counts, since a backup may be lagging. A cancel goes on to the primary anyway. */
     void onMiss(Attempt attempt, ReplicaLink from) {
         ReplicaLink primary = replicas.primary();
-        boolean isLastWord = !attempt.action.kind.isUrgent() && context.loop().nanoTime() >= attempt.expiresNs;
-        if (isLastWord && primary != null && !primary.equals(from) && dispatch.hasRoom(primary)) {
+        if (attempt.action.kind != ActionKind.CANCEL
+                && primary != null
+                && !primary.equals(from)
+                && dispatch.hasRoom(primary)) {
             dispatch.send(attempt, primary, Attempt.LOOKUP);
         } else {
             holdOrReject(attempt, causeOfUnsent(attempt));

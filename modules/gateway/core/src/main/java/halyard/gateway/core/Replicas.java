@@ -24,6 +24,8 @@ final class Replicas {
     private int streamEpoch;
     private int latestEpoch;
     private long hadPrimaryNs;
+    /** Where the primary was when it last came into reach. */
+    private long rejoinedAt;
 
     Replicas(Context context, Shard shard) {
         this.clock = context.clock();
@@ -60,6 +62,11 @@ final class Replicas {
     /** Whether this gateway can't read events as fast as they are made. Loud sessions must then not add to them. */
     boolean isStreamBehind() {
         return streamIsBehind;
+    }
+
+    /** Whether a primary is in reach, and the stream has shown what it did while it wasn't. */
+    boolean isCurrent() {
+        return primary != null && source != null && Math.min(source.position, shard.streams.position()) >= rejoinedAt;
     }
 
     void work() {
@@ -160,6 +167,7 @@ final class Replicas {
         }
         if (!Objects.equals(best, primary)) {
             shard.log(best == null ? "no primary in reach" : "sending to " + best.site + " in epoch " + best.epoch);
+            rejoinedAt = best == null ? rejoinedAt : best.position;
         }
         primary = best;
     }

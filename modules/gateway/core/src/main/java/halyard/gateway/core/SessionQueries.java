@@ -4,6 +4,7 @@ import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts one session's queries, within its permissions and its share of the places. */
@@ -36,6 +37,7 @@ final class SessionQueries {
         List<Shard> shards = core.shardsOf(instrument);
         int[] instruments = instrument == 0 ? new int[0] : new int[] {instrument};
         var scope = new View.Scope(account, account, instruments);
+        Predicate<Shard> isWhole = shard -> true;
         if (account == 0) {
             Setting.Accounts all = core.accountsOf(session.login.firm(), shards);
             if (all == null) {
@@ -43,9 +45,10 @@ final class SessionQueries {
                 return;
             }
             scope = new View.Scope(all.first(), all.last(), instruments);
+            isWhole = shard -> core.areAmong(all, session.login.firm(), shard);
         }
         if (admit(request, shards.get(0))) {
-            new OpenOrdersQuery(session, request, scope, shards).start();
+            new OpenOrdersQuery(session, request, scope, isWhole, shards).start();
         }
     }
 

@@ -160,7 +160,7 @@ final class Shard implements Scan.Observer {
 
     /** Whether this gateway would have heard of a listing that is not brand new. */
     boolean knowsListings() {
-        return rules.isKnown() && replicas.primary() != null;
+        return rules.isKnown() && replicas.isCurrent();
     }
 
     void log(String line) {
