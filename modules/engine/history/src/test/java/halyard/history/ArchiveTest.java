@@ -360,6 +360,33 @@ final class ArchiveTest {
     }
 
     @Test
+    void aRealStartMakesTheFolder(@TempDir Path root) throws IOException, InterruptedException {
+        Path history = root.resolve("history");
+
+        Archive.place(history, root.resolve("slow"));
+
+        Path link = history.resolve(Archive.PATH);
+        for (int i = 0; i < 3000 && Files.exists(link.resolveSibling("files.unmade")); i++) {
+            Thread.sleep(10);
+        }
+        assertThat(link).isDirectory();
+    }
+
+    /** A real folder can't be made to hang, but a refusal's stack shows which thread asked. */
+    @Test
+    void aRealStartLeavesThatToAnotherThread(@TempDir Path root) throws IOException {
+        Path folder = Files.createFile(root.resolve("file")).resolve("slow");
+
+        try {
+            Archive.place(root.resolve("history"), folder);
+        } catch (UncheckedIOException refusal) { // On a slow machine the start doesn't wait for it.
+            assertThat(refusal.getStackTrace())
+                    .extracting(StackTraceElement::getClassName)
+                    .doesNotContain(ArchiveTest.class.getName());
+        }
+    }
+
+    @Test
     void storageThatRefusesTheFirstFolderStopsTheStart(@TempDir Path root) throws IOException {
         Path folder = Files.createFile(root.resolve("file")).resolve("slow");
 

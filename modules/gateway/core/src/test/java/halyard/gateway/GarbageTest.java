@@ -7,7 +7,16 @@ import org.junit.jupiter.api.Test;
 class GarbageTest {
     @Test
     void actionsAndTheFeedMakeNoGarbage() {
-        var benchmark = new GatewayBenchmark(50, 1, 1);
+        assertNoGarbage(GatewaySettings.DEFAULT.credit());
+    }
+
+    @Test
+    void norDoActionsThatWaitForCredit() {
+        assertNoGarbage(GatewayBenchmark.BATCH / 2);
+    }
+
+    private static void assertNoGarbage(int credit) {
+        var benchmark = new GatewayBenchmark(50, 1, 1, credit);
         benchmark.run(2000);
         GatewayBenchmark.Cost cost = benchmark.run(1000);
 

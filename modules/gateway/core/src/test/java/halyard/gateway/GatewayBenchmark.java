@@ -19,6 +19,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Worker;
+import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.Phase;
@@ -58,6 +59,7 @@ final class GatewayBenchmark implements Loop {
     record Cost(double nanosPerAction, double bytesPerAction, long framesToClients) {}
 
     private final int foreignPerOwn;
+    private final int credit;
     private final Gateway gateway;
     private final List<Sink> replicas = new ArrayList<>();
     private final List<Sink> sessions = new ArrayList<>();
@@ -66,6 +68,8 @@ final class GatewayBenchmark implements Loop {
             new halyard.shardprotocol.sbe.MessageHeaderEncoder();
     private final SubmitEncoder submit = new SubmitEncoder();
     private final EventsEncoder events = new EventsEncoder();
+    private final CreditEncoder release = new CreditEncoder();
+    private final UnsafeBuffer releaseFrame = new UnsafeBuffer(ByteBuffer.allocateDirect(128));
     private final UnsafeBuffer frame = new UnsafeBuffer(ByteBuffer.allocateDirect(1 << 20));
     private final UnsafeBuffer sent = new UnsafeBuffer(ByteBuffer.allocateDirect(1 << 20));
     private final UnsafeBuffer id = new UnsafeBuffer(new byte[32]);
@@ -84,7 +88,9 @@ final class GatewayBenchmark implements Loop {
     private long actions;
     private long framesToClients;
 
-    GatewayBenchmark(int sessionCount, int foreignPerOwn, int wholeFeeds) {
+    /** With less {@code credit} than a batch, the rest of each waits in the gateway's queue. */
+    GatewayBenchmark(int sessionCount, int foreignPerOwn, int wholeFeeds, int credit) {
+        this.credit = credit;
         this.foreignPerOwn = foreignPerOwn;
         var address = new Address("nowhere", 1);
         var node = new GatewayNode("gateway", Site.NORTH, address);
@@ -97,8 +103,7 @@ final class GatewayBenchmark implements Loop {
                 .toList();
         var firm = new Firm(1, "firm", 1, 100, List.of(Firm.digestOf(TestVenue.KEY)));
         var venue = new Venue(1, 1, engines, List.of(node), instruments, List.of(firm), Map.of(), Tuning.DEFAULT);
-        // No credit comes back, and the event of an attempt that was never sent would be an earlier use's.
-        gateway = new Gateway(venue, node, this, GatewaySettings.DEFAULT.withCredit(1 << 27));
+        gateway = new Gateway(venue, node, this, GatewaySettings.DEFAULT.withCredit(credit));
         gateway.work(0);
         Sink primary = replicas.get(0);
         primary.handler.onOpen(primary);
@@ -155,7 +160,7 @@ final class GatewayBenchmark implements Loop {
 
     public static void main(String[] arguments) {
         for (int[] shape : new int[][] {{10, 0, 0}, {1000, 0, 0}, {5000, 0, 0}, {1000, 1, 1}, {1000, 1, 10}}) {
-            var benchmark = new GatewayBenchmark(shape[0], shape[1], shape[2]);
+            var benchmark = new GatewayBenchmark(shape[0], shape[1], shape[2], GatewaySettings.DEFAULT.credit());
             benchmark.run(10_000);
             Cost cost = benchmark.run(20_000);
             System.out.printf(
@@ -176,12 +181,22 @@ final class GatewayBenchmark implements Loop {
             for (int i = 0; i < BATCH; i++) {
                 sessions.get((int) ((first + i) % sessions.size())).hear(submits[i], submitLengths[i]);
             }
+            for (long released = first + credit; released < actions; released += credit) {
+                releaseThrough(released);
+                gateway.work(0);
+            }
+            releaseThrough(actions);
             replicas.get(0).hear(frame, eventsLength);
             gateway.work(0);
             nanos += System.nanoTime() - start;
         }
         double count = (double) turns * BATCH;
         return new Cost(nanos / count, (threads.getCurrentThreadAllocatedBytes() - bytes) / count, framesToClients);
+    }
+
+    private void releaseThrough(long orders) {
+        release.wrapAndApplyHeader(releaseFrame, 0, shardHeader).orders(orders).urgent(0);
+        replicas.get(0).hear(releaseFrame, release.limit());
     }
 
     private int prepareTurn() {
