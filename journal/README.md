@@ -42,6 +42,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [earlier-figures](earlier-figures.md) | Runs on 0.1.0 and before it, with their methods. |
 | [room](room.md) | Refusing before memory or disks run out, and each firm's share. |
 | [contradictions](contradictions.md) | Where two pages of the manual disagreed, and which one the system keeps. |
+| [caveats](caveats.md) | Where the manual promised less than the brief, and what became of each place. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [check](check.md) | Recording and checking what clients saw. |
 | [audit](audit.md) | Checking FIX and cancel-on-disconnect from outside, and what that found. |

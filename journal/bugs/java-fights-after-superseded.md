@@ -21,7 +21,7 @@ Counting abandoned logons instead would excuse a real rival long after any slow 
 
 For 100 s after a logon that got no answer in 20 s, or whose connection broke, a rival is taken for that logon. The client then logs on again, and may stop the rival.
 It also let [a dead program's late logon stop its successor](dead-logon-stops-successor.md).
-Still open: [an older client can win by moving](older-client-wins-by-moving.md).
+[An older client could also win by moving](older-client-wins-by-moving.md), which has its own fix.
 
 ## Test
 

@@ -23,4 +23,4 @@ Two others were weighed, and not built. A lookup ahead of each attempt doubles t
 **Cost.** A resubmitted ID that proves new is answered one round trip to the primary later, unless it was in doubt, and costs a lookup and a second ack. Each report costs one more look into the table of attempts. Speed was not measured.
 
 **Test.** `EarlierReportTest`, `ReplayedReceiptTest` and `test_resends.py`. `EarlierReportTest.anAttemptThatIsNotMarkedAsAResubmissionGetsTheRepeatToo` is expected to fail.
-`GatewayBenchmark` never gave credit back, and so acked attempts that had not been sent. It now has credit for all.
+`GatewayBenchmark` never gave credit back, and so acked attempts that had not been sent. It now gives it back.

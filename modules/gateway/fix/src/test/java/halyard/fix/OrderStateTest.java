@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** What a client that drops repeated ExecIDs comes to believe of its orders. */
 class OrderStateTest extends SharedVenue {
+    private static final int MANY_FILLS = 40_000;
+
     @Test
     void anInvalidOrderThatIsAskedForAgainHasItsFirstExecIdOrNoStatus() {
         String symbol = venue().newSymbol();
@@ -55,19 +57,7 @@ class OrderStateTest extends SharedVenue {
     @Test
     void aCancelBehindALongReplayIsReportedLast() {
         String symbol = venue().newSymbol();
-        int fills = 40_000;
-        var first = venue().trader(NORTH);
-        first.ask(order("a", 1, symbol, "buy", "30000", "5"));
-        first.logOut();
-        try (var seller = venue().rival(NORTH)) {
-            for (int sold = 0, id = 0; sold < fills; ) {
-                int batch = Math.min(200, fills - sold);
-                for (int i = 0; i < batch; i++) {
-                    seller.send(order("s" + id++, 200, symbol, "sell", "0.5", "5"));
-                }
-                sold += seller.countFills(batch);
-            }
-        }
+        RawClient first = missManyFills(symbol);
 
         try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session);
                 var watcher = venue().trader(SOUTH)) {
@@ -83,6 +73,23 @@ class OrderStateTest extends SharedVenue {
                 inPlace = report.get(150).equals("4") && !report.get(20004).isEmpty();
             }
             assertThat(lastKept).isEqualTo("4");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "new-order-passes-fix-replay", race = true)
+    void soIsANewOrder() {
+        String symbol = venue().newSymbol();
+        RawClient first = missManyFills(symbol);
+
+        try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session)) {
+            again.send(order("b", 1, symbol, "buy", "1", "4"));
+            RawClient.pause(1000); // The replay waits for its reader.
+            for (int fills = 0; fills < MANY_FILLS; ) {
+                Received report = again.nextUnchecked();
+                assertThat(report.get(11)).as("after %d older reports", fills).isNotEqualTo("b");
+                fills += report.get(150).equals("F") ? 1 : 0;
+            }
         }
     }
 
@@ -241,5 +248,22 @@ class OrderStateTest extends SharedVenue {
             seller.send(order("s2", 200, symbol, "sell", "0.5", "6"));
             owner.next().has("150=F|11=r");
         }
+    }
+
+    /** Returns a client that logged out before its order "a" traded. */
+    private RawClient missManyFills(String symbol) {
+        var first = venue().trader(NORTH);
+        first.ask(order("a", 1, symbol, "buy", "30000", "5"));
+        first.logOut();
+        try (var seller = venue().rival(NORTH)) {
+            for (int sold = 0, id = 0; sold < MANY_FILLS; ) {
+                int batch = Math.min(200, MANY_FILLS - sold);
+                for (int i = 0; i < batch; i++) {
+                    seller.send(order("s" + id++, 200, symbol, "sell", "0.5", "5"));
+                }
+                sold += seller.countFills(batch);
+            }
+        }
+        return first;
     }
 }
