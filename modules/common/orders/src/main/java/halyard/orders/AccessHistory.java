@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ranges of accounts that each firm has had, in order, and how far each gateway's venue file has come through them.
  * Files carry no version, so only a change tells which is newer: a gateway that changes to a range that lies ahead of it
- * is catching up, and any other change is news.
+ * is catching up, and any other change is news. A gateway's range is the firm's until it, or another at that place, moves on.
  */
 public final class AccessHistory {
     public record Range(int first, int last) {
@@ -18,7 +18,7 @@ public final class AccessHistory {
             return first <= account && account <= last;
         }
 
-        Range spanning(Range other) {
+        public Range spanning(Range other) {
             return new Range(Math.min(first, other.first), Math.max(last, other.last));
         }
     }
@@ -28,10 +28,17 @@ public final class AccessHistory {
     /**
      * @param index of the gateway's range among the firm's
      * @param latestThen the index of the firm's latest range when the gateway came here
+     * @param isLeft another gateway has since moved on from here, so this one's file is known to be outdated
      */
-    private record Place(int index, int changes, int latestThen) {
-        static final Place START = new Place(0, 0, 0);
+    private record Place(int index, int changes, int latestThen, boolean isLeft) {
+        static final Place START = new Place(0, 0, 0, false);
+
+        Place left() {
+            return new Place(index, changes, latestThen, true);
+        }
     }
+
+    private static final int NOWHERE = -1;
 
     private final Int2ObjectHashMap<List<Range>> rangesByFirm = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Range> presentByFirm = new Int2ObjectHashMap<>();
@@ -57,7 +64,8 @@ public final class AccessHistory {
     public Range widen(Setting.Accounts inFile, String gateway) {
         var range = new Range(inFile.first(), inFile.last());
         boolean isNews = changeTo(inFile, gateway) != null && stepsTo(inFile.firm(), gateway, range) < 0;
-        return isNews ? range : withPresent(inFile.firm(), range);
+        int from = placeOf(inFile.firm(), gateway).index;
+        return isNews ? withThoseInUse(inFile.firm(), range, from) : withPresent(inFile.firm(), range);
     }
 
     private Range withPresent(int firm, Range range) {
@@ -86,7 +94,7 @@ public final class AccessHistory {
         var range = new Range(given.first(), given.last());
         if (!ranges.contains(range)) {
             ranges.add(range);
-            presentByFirm.put(given.firm(), range);
+            presentByFirm.put(given.firm(), withThoseInUse(given.firm(), range, NOWHERE));
         }
     }
 
@@ -99,18 +107,21 @@ public final class AccessHistory {
             ranges.add(range);
         }
         int latest = ranges.size() - 1;
-        int index = ranges.get(latest).equals(range) ? latest : from + ahead;
-        places.put(new Reader(change.firm(), change.gateway()), new Place(index, change.change(), latest));
-        presentByFirm.put(change.firm(), presentOf(change.firm(), ranges));
+        int index = ahead < 0 ? latest : from + ahead;
+        places.replaceAll((reader, place) ->
+                reader.firm == change.firm() && place.index == from && index != from ? place.left() : place);
+        places.put(new Reader(change.firm(), change.gateway()), new Place(index, change.change(), latest, false));
+        presentByFirm.put(change.firm(), withThoseInUse(change.firm(), ranges.get(latest), NOWHERE));
     }
 
-    /** A gateway that seems to have caught up only part of the way may have missed those changes, and be the first with a new one. */
-    private Range presentOf(int firm, List<Range> ranges) {
-        int latest = ranges.size() - 1;
+    /** What looks like news may be an old edit that came late, so it outdates only the place that its gateway leaves. */
+    private Range withThoseInUse(int firm, Range range, int leftIndex) {
         return places.entrySet().stream()
-                .filter(each -> each.getKey().firm == firm && each.getValue().latestThen == latest)
-                .map(each -> ranges.get(each.getValue().index))
-                .reduce(ranges.get(latest), Range::spanning);
+                .filter(each -> each.getKey().firm == firm)
+                .map(Map.Entry::getValue)
+                .filter(place -> !place.isLeft && place.index != leftIndex)
+                .map(place -> rangesByFirm.get(firm).get(place.index))
+                .reduce(range, Range::spanning);
     }
 
     /** How far ahead of the gateway the range lies, or -1. */

@@ -63,9 +63,35 @@ class AccessHistoryTest {
     void aFileThatIsYetToBeJournaledCountsAsItWill() {
         read("north", 25);
         read("north", 30);
-
-        assertThat(journal.access().widen(upTo(10), "south").last()).isEqualTo(10);
         assertThat(journal.access().widen(upTo(25), "south").last()).isEqualTo(30);
+
+        read("south", 30);
+        assertThat(journal.access().widen(upTo(10), "south").last()).isEqualTo(10);
+    }
+
+    @Test
+    void anEditThatOnlyOneGatewayGetsAndLateTakesNothingAway() {
+        read("north", 40);
+        assertThat(journal.access().widen(upTo(30), "south").last()).isEqualTo(40);
+
+        read("south", 30);
+        assertThat(lastTaken(30)).isEqualTo(40);
+
+        read("south", 40);
+        read("south", 10);
+        read("north", 10);
+        assertThat(lastTaken(10)).isEqualTo(10);
+    }
+
+    @Test
+    void anUndoingThatComesLateDoesNotUndoTheNextRaise() {
+        read("north", 30);
+        read("north", 20);
+        read("north", 30);
+        read("south", 30);
+        read("south", 20);
+
+        assertThat(lastTaken(20)).isEqualTo(30);
     }
 
     @Test

@@ -58,6 +58,25 @@ class LaggingSourceTest {
     }
 
     @Test
+    void aFirmWhoseRangesLieAroundAnothersGetsJustItsOwnOrders() {
+        RawClient client = venue.logOn(1);
+        venue.shard.books.rules().apply(new Setting.Accounts(1, "first", 201, 300));
+        venue.restElsewhere(2, "own", 1);
+        Action foreign = sell("foreign", 1, 100);
+        foreign.account = TestVenue.OTHER_ACCOUNT;
+        foreign.session = SessionKey.of(2, 2);
+        venue.shard.sequence(foreign);
+        client.send(client.openOrdersRequest(0, 1));
+        venue.run(200);
+        client.answers.clear();
+
+        client.send(client.openOrdersRequest(0, 1));
+        venue.run(200);
+
+        assertThat(client.answers).containsExactly("open own1 session 2", "no more");
+    }
+
+    @Test
     void anExpiredResubmissionOfAReduceIsLookedUpInThePrimaryToo() {
         RawClient client = venue.logOn(1);
         venue.shard.in(Site.WEST).stalled = true;

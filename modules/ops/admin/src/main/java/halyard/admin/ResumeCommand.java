@@ -15,6 +15,9 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "resume", description = "Lets a halted shard go on with two replicas, at the risk of losing acks.")
 public final class ResumeCommand implements Runnable {
+    /** Eras never go down, so some are left for later. */
+    private static final int MAX_GIVEN_ERA = Era.of(Integer.MAX_VALUE) - 100;
+
     @ArgGroup
     VenueOption source = new VenueOption();
 
@@ -40,8 +43,8 @@ public final class ResumeCommand implements Runnable {
     @Override
     public void run() {
         PrintWriter out = spec.commandLine().getOut();
-        if (era != null && (era < 1 || era > Era.of(Integer.MAX_VALUE))) {
-            throw new ParameterException(spec.commandLine(), "--era must be from 1 to " + Era.of(Integer.MAX_VALUE));
+        if (era != null && (era < 1 || era > MAX_GIVEN_ERA)) {
+            throw new ParameterException(spec.commandLine(), "--era must be from 1 to " + MAX_GIVEN_ERA);
         }
         ShardOperator operator = new ShardOperator(source.read(), shard);
         out.println(operator.riskOfResumingWithout(missing));

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /** A place in one shard's events, written {@code SHARD:EPOCH:POSITION}. The epoch tells a position that was given out again. */
 public record Mark(int shard, int epoch, long position) {
-    private static final Pattern FORM = Pattern.compile("([0-9]{1,3}):([0-9]{1,9}):([0-9]{1,18})");
+    private static final Pattern FORM = Pattern.compile("([0-9]{1,3}):([0-9]{1,10}):([0-9]{1,18})");
 
     public static Mark parse(String text) {
         Matcher parts = FORM.matcher(text);

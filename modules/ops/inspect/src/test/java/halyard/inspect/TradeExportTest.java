@@ -105,6 +105,13 @@ class TradeExportTest {
     }
 
     @Test
+    void aMarkOfTheLastEraIsReadAsItIsPrinted() {
+        var last = new Mark(0, Integer.MAX_VALUE, 7);
+
+        assertThat(Mark.parse(last.toString())).isEqualTo(last);
+    }
+
+    @Test
     void aMarkThatIsNotInThisHistoryIsRefused() {
         Replica replica =
                 new TradingShard(root).trade(Flow.random(5, 30)).rest().replica(Site.NORTH);

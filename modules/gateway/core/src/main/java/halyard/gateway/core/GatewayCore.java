@@ -6,7 +6,6 @@ import halyard.orders.Action;
 import halyard.orders.Definitions;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
-import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Duty;
@@ -298,21 +297,9 @@ public final class GatewayCore implements Duty {
                 && !seeding.accountsOf(firm, shard).contains(account);
     }
 
-    /** The firm's accounts on these shards, even if this gateway's file is outdated. Null if they are not one range. */
-    Setting.@Nullable Accounts accountsOf(Firm firm, List<Shard> among) {
-        Setting.Accounts all = firm.toAccounts();
-        for (Shard shard : among) {
-            AccessHistory.Range range = seeding.accountsOf(firm, shard);
-            all = new Setting.Accounts(
-                    all.firm(), all.name(), Math.min(all.first(), range.first()), Math.max(all.last(), range.last()));
-        }
-        return seeding.confirms(all) ? all : null;
-    }
-
-    /** Whether all the firm's accounts on the shard are among these, as far as it has told. */
-    boolean areAmong(Setting.Accounts these, Firm firm, Shard shard) {
-        AccessHistory.Range range = seeding.accountsOf(firm, shard);
-        return these.first() <= range.first() && range.last() <= these.last();
+    /** The firm's accounts on the shard, even if this gateway's file is outdated. It may span other firms' accounts. */
+    AccessHistory.Range accountsOf(Firm firm, Shard shard) {
+        return seeding.accountsOf(firm, shard);
     }
 
     /** Whether the venue file is known to give the firm every account that the journals ever have. */

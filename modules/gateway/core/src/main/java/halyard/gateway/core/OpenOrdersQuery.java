@@ -1,11 +1,13 @@
 package halyard.gateway.core;
 
+import halyard.orders.AccessHistory;
 import halyard.orders.ByteReader;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a request for open orders. It asks all shards for a fresh position at once, and then reads one after another. */
@@ -13,17 +15,24 @@ final class OpenOrdersQuery {
     private final Session session;
     private final long request;
     private final View.Scope scope;
-    private final Predicate<Shard> isWhole;
+    private final Supplier<AccessHistory.Range> accounts;
+    private final AccessHistory.Range asked;
     private final ArrayDeque<ShardView> unread = new ArrayDeque<>();
     private int unconfirmed;
     private boolean failed;
 
-    /** @param isWhole whether the scope still has all the accounts that were asked for */
-    OpenOrdersQuery(Session session, long request, View.Scope scope, Predicate<Shard> isWhole, List<Shard> shards) {
-        this.isWhole = isWhole;
+    /** @param accounts those that were asked for, as far as the gateway knows at each call */
+    OpenOrdersQuery(
+            Session session,
+            long request,
+            Supplier<AccessHistory.Range> accounts,
+            int[] instruments,
+            List<Shard> shards) {
+        this.accounts = accounts;
+        asked = accounts.get();
         this.session = session;
         this.request = request;
-        this.scope = scope;
+        scope = new View.Scope(asked.first(), asked.last(), instruments);
         shards.forEach(shard -> unread.add(new ShardView(shard)));
         unconfirmed = shards.size();
     }
@@ -87,7 +96,7 @@ final class OpenOrdersQuery {
         void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {
             this.position = position;
             // The definitions up to this position came just before, and may give the firm more accounts.
-            if (!isWhole.test(shard)) {
+            if (!asked.spanning(accounts.get()).equals(asked)) {
                 onUnconfirmed(RejectCause.UNREACHABLE, null);
             }
         }
@@ -95,7 +104,8 @@ final class OpenOrdersQuery {
         @Override
         void onViewPage(ViewPart part, boolean last, ByteReader orders) {
             do {
-                part.readOrders(orders);
+                // Other firms' accounts may lie between two ranges that this one has had.
+                part.readOrders(orders, order -> SessionKey.firm(order.session) == session.firmId());
                 part.position = position;
                 session.client.onOpenOrders(request, part, last && !orders.hasMore() && unread.isEmpty());
             } while (orders.hasMore());

@@ -1,10 +1,10 @@
 package halyard.gateway.core;
 
+import halyard.orders.AccessHistory;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
-import halyard.orders.Setting;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts one session's queries, within its permissions and its share of the places. */
@@ -36,19 +36,14 @@ final class SessionQueries {
         }
         List<Shard> shards = core.shardsOf(instrument);
         int[] instruments = instrument == 0 ? new int[0] : new int[] {instrument};
-        var scope = new View.Scope(account, account, instruments);
-        Predicate<Shard> isWhole = shard -> true;
-        if (account == 0) {
-            Setting.Accounts all = core.accountsOf(session.login.firm(), shards);
-            if (all == null) {
-                session.reject(request, RejectCause.UNREACHABLE, null);
-                return;
-            }
-            scope = new View.Scope(all.first(), all.last(), instruments);
-            isWhole = shard -> core.areAmong(all, session.login.firm(), shard);
-        }
+        Supplier<AccessHistory.Range> accounts = () -> account != 0
+                ? new AccessHistory.Range(account, account)
+                : shards.stream()
+                        .map(shard -> core.accountsOf(session.login.firm(), shard))
+                        .reduce(AccessHistory.Range::spanning)
+                        .orElseThrow();
         if (admit(request, shards.get(0))) {
-            new OpenOrdersQuery(session, request, scope, isWhole, shards).start();
+            new OpenOrdersQuery(session, request, accounts, instruments, shards).start();
         }
     }
 

@@ -86,7 +86,7 @@ final class SnapshotView extends View {
     @Override
     void onViewPage(ViewPart part, boolean last, ByteReader orders) {
         do {
-            part.readOrders(orders);
+            part.readOrders(orders, order -> true);
             send(part, false, last && !orders.hasMore());
         } while (orders.hasMore());
         if (last) {

@@ -4,6 +4,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.OpenOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Part of a shard's open orders and sequence numbers at one position. Mutable and reused. */
 public final class ViewPart {
@@ -33,14 +34,16 @@ public final class ViewPart {
         }
     }
 
-    /** Replaces the contents with as many of the encoded orders as fit. */
-    void readOrders(ByteReader in) {
+    /** Replaces the contents with as many of the encoded orders as are wanted and fit. */
+    void readOrders(ByteReader in, Predicate<OpenOrder> wanted) {
         clear();
         while (in.hasMore() && orderCount < CAPACITY) {
             if (orderCount == orders.size()) {
                 orders.add(new OpenOrder());
             }
-            orders.get(orderCount++).read(in);
+            OpenOrder order = orders.get(orderCount);
+            order.read(in);
+            orderCount += wanted.test(order) ? 1 : 0;
         }
     }
 
