@@ -24,15 +24,32 @@ Replicas load their checkpoints at different positions, so they must all begin a
 
 **Open** for what an order did before the upgrade, which no checkpoint holds. The session's own reports supply it as before, up to 2 million positions back. It ends when the last such order does.
 
-The values are in the history, so a fix is not impossible. These were weighed, and none was built:
+The values are in the history, so looking them up was built and tried. A report whose order's value was unknown was held, with the shard's later ones behind it. The gateway found the order's new by its ID,
+read the firm's reports from there, and gave the event the trail that they added up to. It changed no format.
+
+It ran on real processes, with one shard on four shared cores. Under 7131027 an order had traded at 100 and been replaced. After the upgrade it traded as much at 102, and its session sent a new order at once. Each row is one run:
+
+| positions since the order | lookup | the fill's ClOrdID and AvgPx | the fill came after | the new order |
+| --- | --- | --- | --- | --- |
+| 3 million, and 12 million | no | the first, 0 | under 0.01 s | acked in 0.02 s |
+| 3 million | yes | the latest, 101.00 | 1.0 s | acked in 1.0 s |
+| 12 million | yes | the latest, 101.00 | 3.9 s | `IN_DOUBT`, and acked in 3.9 s |
+
+The answers were right, but **it was not kept**, since the wait is a worse bug:
+
+- At that pace, an order from before one hour of a shard's peak (720 million positions with two shards) would keep its session from hearing any fill or ack there for four minutes. Each such order costs that again, and with the archive away it has no end.
+- A limit of a second would reach back 3 million positions, and the session's own reports already reach 2 million.
+- It finds the ClOrdID only of an order that has traded. A replace in place leaves no sign in the books, so every order from before the upgrade would have to wait.
+
+These were weighed, and not built:
 
 | answer | why not |
 | --- | --- |
 | Leave AvgPx out | FIX 4.4 requires it. An engine that validates would reject the report, and lose a fill. |
 | Another message type | Only an ExecutionReport tells of a fill, a replace or a status. |
 | Leave ClOrdID out | FIX allows it, but a program finds its order by it. With no trail, the gateway can't tell whether an order was ever replaced, so right IDs would go too. The one that is given is always the order's own. |
-| Read the order's events when a report needs them | It takes the shard's history since the order, which may be hours long, or in an archive that is away. The session's later reports on that shard must wait, so its answers would take over 2 s. |
 | Rebuild the trails at the upgrade | Replicas must have equal trails at one position, so each would have to read the whole history before it matches on, and one that lacks a part could not. |
+| Have the primary read the history once, and journal the trails | Nothing would wait, so it is the best that is left. It needs a new kind of entry, and reports stay as they are until the read has ended, and in every replay of that time. |
 
 So AvgPx 0 with a CumQty above 0 means that it is not known: no price is 0. Each fill's LastPx and LastQty are right.
 
