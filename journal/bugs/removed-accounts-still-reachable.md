@@ -26,4 +26,4 @@ Format 5: a stored mass cancel may have a flag in its scope, and then a range of
 
 ## Test
 
-`KeysTest.aFirmNeitherReadsNorCancelsOnAccountsThatItLostAndItsClientsMayComeBack`.
+`KeysTest.aFirmNeitherReadsNorCancelsOnAccountsThatItLostAndItsClientsMayComeBack`, and FIX's `ChangedAccountsTest` for the drop copy.

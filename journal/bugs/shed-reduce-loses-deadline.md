@@ -10,4 +10,4 @@
 
 **Cost.** A reduce with no deadline that has waited over a second in a full socket now gets `OVERLOAD` on the text ports, as on the binary one.
 
-**Test.** `LateOrdersTest.aReduceKeepsItsDeadlineWhileItsConnectionIsShed`, in the web module. FIX has none of its own.
+**Test.** `LateOrdersTest.aReduceKeepsItsDeadlineWhileItsConnectionIsShed`, in the web and FIX modules.

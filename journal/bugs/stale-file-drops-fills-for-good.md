@@ -10,4 +10,4 @@
 
 **Cost.** Where files can't be ordered, a firm may be shown its own orders and fills on an account that it has lost.
 
-**Test.** `OutdatedFileTest` and `AccessHistoryTest.aFileThatIsYetToBeJournaledCountsAsItWill`. The drop copy asks the same method, and has no test of its own.
+**Test.** `OutdatedFileTest` and `AccessHistoryTest.aFileThatIsYetToBeJournaledCountsAsItWill`. For the drop copy, FIX's `ChangedAccountsTest`.

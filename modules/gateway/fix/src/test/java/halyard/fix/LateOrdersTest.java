@@ -51,6 +51,29 @@ class LateOrdersTest {
     }
 
     @Test
+    void aReduceKeepsItsDeadlineWhileItsConnectionIsShed(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            client.clock = () -> timeAt(Duration.ofHours(5));
+            client.ask(order("resting", 1, symbol, "buy", "10", "5")).has("150=0");
+            String late = ChainsTest.cancel("r", "resting", symbol) + "|20012=1|43=Y|122="
+                    + timeAt(Duration.ofHours(5).minusSeconds(3));
+            // Only a duplicate can be written again as it is, and so faster than any gateway reads.
+            String duplicates = client.frame("35=0|43=Y").repeat(500);
+
+            int reduces = 2000; // The first 1,024 count as a burst.
+            for (int i = 0; i < reduces; i++) {
+                client.sendBytes(duplicates + client.frame(late));
+            }
+
+            for (int i = 0; i < reduces; i++) {
+                client.next().has("35=j|379=r");
+            }
+        }
+    }
+
+    @Test
     void aShedReplaceGivesItsIdUpToAShedOrder(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var client = venue.trader(NORTH)) {

@@ -30,9 +30,11 @@ import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import halyard.venue.VenueFile;
 import halyard.venue.VenueWatch;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -62,6 +64,7 @@ final class TestVenue implements AutoCloseable {
     private final Venue venue;
     private final Map<Site, List<NettyLoop>> engines = new EnumMap<>(Site.class);
     private final Map<Site, NettyLoop> gateways = new EnumMap<>(Site.class);
+    private final Map<Site, VenueWatch> watches = new EnumMap<>(Site.class);
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final Security security;
     private volatile long maxFreeBytes = Long.MAX_VALUE;
@@ -104,7 +107,9 @@ final class TestVenue implements AutoCloseable {
                 : Security.NONE;
         for (Site site : Site.values()) {
             startEngine(site);
-            var host = new Host(site + "-gateway", site, new VenueWatch(file), failures::add);
+            var watch = new VenueWatch(file);
+            watches.put(site, watch);
+            var host = new Host(site + "-gateway", site, watch, failures::add);
             var loop = new NettyLoop(site + "-fix", 0, failures::add);
             loop.secureWith(security);
             FixAdapter.serve(host, loop, address(site));
@@ -148,6 +153,14 @@ final class TestVenue implements AutoCloseable {
 
     VenueOperator operator() {
         return new VenueOperator(venue);
+    }
+
+    /** Only the gateway in {@code reader} gets the changed venue file. */
+    void endRivalsAccountsAt(int last, Site reader) throws IOException {
+        Path file = folder.resolve("venue.toml");
+        Files.writeString(
+                file, Files.readString(file).replace("last_account = " + RIVAL_ACCOUNT, "last_account = " + last));
+        Objects.requireNonNull(watches.get(reader)).start(line -> {});
     }
 
     void endDay() {
