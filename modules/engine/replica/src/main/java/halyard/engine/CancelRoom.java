@@ -14,7 +14,9 @@ final class CancelRoom {
     enum Kind {
         KNOWN_ORDER,
         UNKNOWN_ORDER,
-        MASS_CANCEL
+        MASS_CANCEL,
+        /** A gateway's note that the ration for unknown orders had no room for. */
+        NOTE
     }
 
     private static final class Spending {

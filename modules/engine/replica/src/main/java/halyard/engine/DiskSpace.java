@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Watches the free space, and gives things up in turn so that the last of it is never written: new orders and merges
- * when the reserve is reached, cancels at a quarter of it, and all work at an eighth.
+ * when the reserve is reached, cancels at a quarter of it, and gateways' notes and all work at an eighth.
  */
 final class DiskSpace {
     /** The most that a cancel adds to the journal, the history and its index. */
@@ -42,6 +42,11 @@ final class DiskSpace {
         measure = () -> freeBytes = disk.freeBytes();
         measure.run();
         onMeasured();
+    }
+
+    /** What is left when cancels stop, until all work does. */
+    static long bytesBeyondCancels(long reserved) {
+        return reserved / 4 - reserved / 8;
     }
 
     boolean isLow() {

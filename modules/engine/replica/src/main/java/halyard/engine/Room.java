@@ -19,15 +19,17 @@ final class Room {
     private final Census census;
     private final BookRoom books;
     private final CancelRoom cancels;
+    private final long bytesBeyondCancels;
     private boolean disksAreLow;
     private long cancelRoomBytes;
 
-    Room(Journal journal, Replication replication, Census census) {
+    Room(Journal journal, Replication replication, Census census, long reservedDiskBytes) {
         this.journal = journal;
         this.replication = replication;
         this.census = census;
         books = new BookRoom(census);
         cancels = new CancelRoom(census);
+        bytesBeyondCancels = DiskSpace.bytesBeyondCancels(reservedDiskBytes);
     }
 
     /** Starts an epoch. Each action that the matcher lacks must then be {@linkplain #inherit inherited}. */
@@ -64,7 +66,7 @@ final class Room {
         if (disksAreLow) {
             boolean fits =
                     action.kind.isUrgent() && cancels.admits(firm, kindOf(action, targetIsKnown), cancelRoomBytes);
-            return fits ? null : RejectCause.DISK_FULL;
+            return fits || fitsAsNote(firm, action) ? null : RejectCause.DISK_FULL;
         }
         return !mayRest(action) || books.admits(firm) ? null : RejectCause.BOOK_FULL;
     }
@@ -83,6 +85,14 @@ final class Room {
                     + replication.capacities().smallestSite();
         }
         return "";
+    }
+
+    /** A FIX logon must write a note, and without it the firm could neither cancel nor hear its reports. */
+    private boolean fitsAsNote(int firm, Action action) {
+        return action.kind == ActionKind.CANCEL
+                && SessionKey.number(action.session) == 0
+                && !MassCancel.isStandIn(action)
+                && cancels.admits(firm, CancelRoom.Kind.NOTE, cancelRoomBytes + bytesBeyondCancels);
     }
 
     private static boolean mayRest(Action action) {

@@ -113,7 +113,7 @@ public final class ShardReplica implements Duty {
         var ids = new KnownIds(
                 new SequencedIds(settings.latestIds(), loop.random().nextLong()), matcherParts.history());
         feed = new MatcherFeed(journal, crossing);
-        room = new Room(journal, replication, census);
+        room = new Room(journal, replication, census, settings.reservedDiskBytes());
         sequencer = new Sequencer(loop, journal, replication, matcher, ids, room, settings.maxInFlightBytes());
         space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);
         admission = new Admission(replication, sequencer, matcher, room, settings.maxWaiting());

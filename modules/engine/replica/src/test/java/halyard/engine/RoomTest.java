@@ -215,6 +215,27 @@ class RoomTest {
     }
 
     @Test
+    void gatewaysNotesHaveARationOfTheirOwnOutOfWhatCancelsMayNotUse() {
+        var shard = new TestShard(world, disks, TINY);
+        ShardLink link = shard.connect(shard.primary());
+        leaveFree(RESERVE / 5);
+
+        assertThat(taken(link, 10_000, i -> note(HOG, "n" + i))).isBetween(10, 20);
+        assertThat(taken(link, 10, i -> note(OTHER, "n" + i))).isEqualTo(10);
+        assertThat(link.causes).containsOnly(RejectCause.DISK_FULL);
+    }
+
+    @Test
+    void aFirmThatHasSpentItsRationOfCancelsCanStillKeepNotes() {
+        var shard = new TestShard(world, disks, TINY);
+        ShardLink link = shard.connect(shard.primary());
+        leaveFree(RESERVE - 1);
+        assertThat(taken(link, 1000, i -> cancel(HOG, "u" + i, "never" + i))).isLessThan(1000);
+
+        assertThat(taken(link, 10, i -> note(HOG, "n" + i))).isEqualTo(10);
+    }
+
+    @Test
     void aReplicaWhoseDiskAloneFillsRestsUntilItHasRoom() {
         var shard = new TestShard(world, disks, TINY);
         ShardLink link = shard.connect(shard.primary());
@@ -300,6 +321,12 @@ class RoomTest {
 
     private static Action cancel(int firm, String id, String target) {
         return change(ActionKind.CANCEL, firm, id, target);
+    }
+
+    private static Action note(int firm, String id) {
+        Action note = cancel(firm, id, "text");
+        note.session = SessionKey.of(firm, 0);
+        return note;
     }
 
     private static Action change(ActionKind kind, int firm, String id, String target) {

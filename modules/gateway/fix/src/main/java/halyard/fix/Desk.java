@@ -202,6 +202,9 @@ final class Desk extends QuietClient {
     @Override
     public void onReject(long number, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
         queries.onFailed(number);
+        if (cause == RejectCause.DISK_FULL) {
+            marks.onFullDisk();
+        }
         Request request = requests.take(number);
         if (request != null) {
             refusals.retry(request, cause, retryAfterMs, trySite);

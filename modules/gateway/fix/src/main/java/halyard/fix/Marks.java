@@ -19,6 +19,8 @@ final class Marks {
 
     private static final long MAX_HEADROOM = 1 << 22;
     private static final long PERIOD_NS = 1_000_000_000;
+    /** A firm's marks are then rationed, and its next logon needs one. */
+    private static final long FULL_DISK_PERIOD_NS = 30 * PERIOD_NS;
     /** A shard that is this much slower than another doesn't hold up the logon. */
     private static final long SEARCH_LIMIT_NS = 1_000_000_000;
 
@@ -38,6 +40,7 @@ final class Marks {
     private long receipts;
     private boolean awaitsReceipt;
     private long askedNs;
+    private long periodNs = PERIOD_NS;
 
     Marks(Seat seat, Session session, Orders orders) {
         this.seat = seat;
@@ -60,6 +63,10 @@ final class Marks {
         } else {
             of(instrument).onAnswer();
         }
+    }
+
+    void onFullDisk() {
+        periodNs = FULL_DISK_PERIOD_NS;
     }
 
     void advance(boolean loggedOn) {
@@ -131,7 +138,7 @@ final class Marks {
     /** Asks if there is anything to confirm, and no more than once a second unless it is {@code urgent}. */
     void askForReceipt(long firstWithoutAnswer, boolean urgent) {
         long waitedNs = seat.core().awakeNs() - askedNs;
-        if (awaitsReceipt ? waitedNs < ASK_AGAIN_NS : waitedNs < PERIOD_NS && !urgent) {
+        if (awaitsReceipt ? waitedNs < ASK_AGAIN_NS : waitedNs < periodNs && !urgent) {
             return;
         }
         if (!awaitsReceipt) {
@@ -141,6 +148,7 @@ final class Marks {
         }
         if (awaitsReceipt) {
             askedNs = seat.core().awakeNs();
+            periodNs = PERIOD_NS;
             seat.sender().begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, receiptId());
             seat.sender().send();
         }
