@@ -14,7 +14,7 @@ So the wait has no limit. After 5 s of silence the gateway sends a TestRequest, 
 Any message ends the wait, since cancels are served only once the replay has started. But a gateway remembers each session that it has logged out for asking too late, and at its later logons only a ResendRequest
 or a TestRequest's answer ends the wait. So such an engine is logged out at most once by each run of a gateway.
 
-That leaves an engine that answers a TestRequest behind a gap, drops the messages before it, and asks later still. Its answer is a false [receipt](../../docs/fix.md#resuming), and looks the same as that of a client that ignores the gap.
+That leaves an engine that answers a TestRequest behind a gap, drops the messages before it, and asks later still. Its answer is a [false receipt](fix-false-receipt.md), which is taken back when it asks.
 
 Not taken: keeping all that is sent until the client asks, which one firm could fill a heap with, and a SequenceReset without GapFill, which an engine may drop like the rest.
 

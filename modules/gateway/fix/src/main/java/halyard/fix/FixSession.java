@@ -16,9 +16,10 @@ import halyard.gateway.core.Login;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A connection's life from a good key on: the answer to its Logon, heartbeats, and its Logout. */
-final class FixSession {
+final class FixSession implements Sequencing.Listener {
     /** A shard that is slower than this doesn't hold up the others. */
     private static final long SHARDS_LIMIT_NS = 1_000_000_000;
 
@@ -59,6 +60,9 @@ final class FixSession {
     /** The replay waits for the client's ResendRequest, or it would all lie behind the gap, and be asked for again. */
     private boolean awaitsResendRequest;
 
+    /** Why the gateway is logging the client out. It waits only until the journal has the marks that were taken back. */
+    private @Nullable String dismissal;
+
     private boolean probedGap;
     private boolean toldOfChange;
     private boolean stirred;
@@ -70,7 +74,7 @@ final class FixSession {
         this.logon = logon;
         firm = login.firm().id();
         sender = connection.sender();
-        sequencing = new Sequencing(connection, server, () -> server.memory.onLateResendRequest(firm, logon));
+        sequencing = new Sequencing(connection, server, this);
         heartbeatNs = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stateNs = core.awakeNs();
         desk = new Desk(new Seat(server, connection, core, login, logon, this::stir), this::tick, () -> !testing);
@@ -122,6 +126,24 @@ final class FixSession {
         }
     }
 
+    @Override
+    public void onResendRequest(long first) {
+        desk.marks.onResendRequest(first);
+        stir();
+    }
+
+    @Override
+    public void onLateResendRequest(long first) {
+        server.memory.onLateResendRequest(firm, logon);
+        String reason = "message " + first + " is no longer kept; log on again, and the reports are replayed";
+        if (!desk.marks.owesWithdrawal()) {
+            connection.logOut(reason);
+        } else if (dismissal == null) {
+            dismissal = reason;
+            enter(State.LOGGING_OUT);
+        }
+    }
+
     /** Requests wait for the replay's start, so any message will do, unless that has cost this session a logon before. */
     private boolean endsWaitForResendRequest(FIXMessage message) {
         char type = MsgType.of(message);
@@ -150,7 +172,7 @@ final class FixSession {
                             ? "a logon must be journaled, and the disks are full; log on again"
                             : "no shard has answered; log on again");
         } else if (state == State.LOGGING_OUT && (late || isSettled())) {
-            connection.logOut("logged out");
+            connection.logOut(Objects.requireNonNullElse(dismissal, "logged out"));
         }
         if (state != State.CLOSED && (desk.release() || state != State.LOGGED_ON)) {
             stir();
@@ -276,6 +298,9 @@ final class FixSession {
 
     /** A session that logs out with everything confirmed gets no repeats at its next logon. */
     private boolean isSettled() {
+        if (dismissal != null) {
+            return !desk.marks.owesWithdrawal();
+        }
         if (!desk.requests.isEmpty()) {
             return false;
         }

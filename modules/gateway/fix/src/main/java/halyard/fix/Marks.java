@@ -40,6 +40,10 @@ final class Marks {
     private long receipts;
     private boolean awaitsReceipt;
     private long askedNs;
+    // The MsgSeqNums of the last TestRequest for a receipt, and of the last that was answered.
+    private long askedNumber;
+    private long confirmedNumber;
+    private boolean withdrawn;
     private long periodNs = PERIOD_NS;
 
     Marks(Seat seat, Session session, Orders orders) {
@@ -149,6 +153,7 @@ final class Marks {
         if (awaitsReceipt) {
             askedNs = seat.core().awakeNs();
             periodNs = PERIOD_NS;
+            askedNumber = seat.sender().nextNumber();
             seat.sender().begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, receiptId());
             seat.sender().send();
         }
@@ -158,8 +163,29 @@ final class Marks {
         if (awaitsReceipt && receiptId().contentEquals(id)) {
             awaitsReceipt = false;
             receipts++;
+            confirmedNumber = askedNumber;
+            withdrawn = false;
             shards.forEach(Progress::onReceipt);
         }
+    }
+
+    /** Some engines answer a TestRequest that lies behind a gap. That is no receipt for what they then ask for. */
+    void onResendRequest(long first) {
+        if (first < confirmedNumber) {
+            confirmedNumber = 0;
+            withdrawn = true;
+            awaitsReceipt = false;
+            receipts++;
+            shards.forEach(Progress::withdrawReceipts);
+        } else if (awaitsReceipt && first < askedNumber) {
+            receipts++;
+            askedNs = seat.core().awakeNs() - ASK_AGAIN_NS;
+        }
+    }
+
+    /** Whether the journal may still have a mark from a receipt that has turned out false. */
+    boolean owesWithdrawal() {
+        return withdrawn && hasWork();
     }
 
     private boolean isSearchOver() {

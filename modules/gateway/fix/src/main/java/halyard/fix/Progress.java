@@ -213,6 +213,17 @@ final class Progress {
         asked = null;
     }
 
+    /** Goes back to the logon's mark, until the next receipt. */
+    void withdrawReceipts() {
+        if (earned != null && atLogon != null) {
+            earned = atLogon.withCeiling(earned.ceiling());
+            unwritten = true;
+            asked = null;
+            askedUpTo = atLogon.position();
+            answered = true;
+        }
+    }
+
     private boolean needsMark() {
         return started
                 && (answered

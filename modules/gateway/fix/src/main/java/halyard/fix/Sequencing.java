@@ -19,12 +19,21 @@ final class Sequencing {
     private static final long RESEND_COST_NS = 100_000_000;
     private static final long RESEND_BURST_NS = 20 * RESEND_COST_NS;
 
+    /** Hears what the client says it lacks. */
+    interface Listener {
+        /** Before the messages from {@code first} on are sent again. */
+        void onResendRequest(long first);
+
+        /** They are no longer kept, so the session must end. */
+        void onLateResendRequest(long first);
+    }
+
     private final Connection connection;
     private final Sender sender;
     private final MessageReader reader;
     private final HeldMessages held = new HeldMessages();
     private final MessageReader sentReader;
-    private final Runnable onLateResendRequest;
+    private final Listener listener;
     private @Nullable SentLog sent;
     private long expected = 1;
     private long logonNumber;
@@ -36,8 +45,8 @@ final class Sequencing {
     private long progressNs;
     private long resendsPaidNs;
 
-    Sequencing(Connection connection, FixServer server, Runnable onLateResendRequest) {
-        this.onLateResendRequest = onLateResendRequest;
+    Sequencing(Connection connection, FixServer server, Listener listener) {
+        this.listener = listener;
         this.connection = connection;
         sender = connection.sender();
         reader = server.reader;
@@ -169,12 +178,12 @@ final class Sequencing {
         if (first < 1 || first > last) {
             throw new Malformed(Tag.BEGIN_SEQ_NO, Malformed.WRONG_VALUE, "must be 1 to " + last);
         }
+        listener.onResendRequest(first);
         resendsPaidNs = Math.max(resendsPaidNs, nowNs) + RESEND_COST_NS;
         if (resendsPaidNs - nowNs > RESEND_BURST_NS) {
             connection.logOut("over 10 ResendRequests a second; log on again, and the reports are replayed");
         } else if (!Objects.requireNonNull(sent).resend(first, last)) {
-            onLateResendRequest.run();
-            connection.logOut("message " + first + " is no longer kept; log on again, and the reports are replayed");
+            listener.onLateResendRequest(first);
         }
     }
 }

@@ -160,6 +160,61 @@ class ResumeTest extends SharedVenue {
     }
 
     @Test
+    void aReceiptFromBehindTheGapIsTakenBackWhenItsReportsAreAskedFor() {
+        var away = venue().trader(NORTH);
+        missFills(away, 1000);
+        try (var first = logOnBehindAGap(away)) {
+            first.countFills(1000);
+            first.send("35=0|112=" + nextReceiptId(first));
+            first.confirms = false;
+            first.ask("35=2|16=0|7=" + first.ask("35=2|7=5|16=0").get(36)).says("no longer kept");
+        }
+
+        try (var again = logOnAgain(away, SOUTH)) {
+            again.next().has("97=Y|150=F|14=1.0");
+        }
+    }
+
+    @Test
+    void anAnswerToATestRequestThatHasBeenAskedForAgainIsNoReceipt() {
+        var away = venue().trader(NORTH);
+        missFills(away, 1);
+        try (var first = logOnBehindAGap(away)) {
+            first.countFills(1);
+            String id = nextReceiptId(first);
+            first.confirms = false;
+            first.send("35=2|7=5|16=0");
+            first.send("35=0|112=" + id);
+            first.send("35=5");
+            while (!first.next().get(35).equals("5")) {
+                // It never takes in what is sent again.
+            }
+        }
+
+        try (var again = logOnAgain(away, SOUTH)) {
+            again.next().has("97=Y|150=F|14=1.0");
+        }
+    }
+
+    /** It fills the gateway's gap, which starts the replay, and has yet to ask for its own. */
+    private RawClient logOnBehindAGap(RawClient earlier) {
+        var client = new RawClient(venue().address(SOUTH), earlier.session);
+        client.number = earlier.number;
+        client.logOn(ACME_KEY, "553=any").has("35=A");
+        client.send("35=4|36=" + (client.number + 1));
+        return client;
+    }
+
+    private static String nextReceiptId(RawClient client) {
+        while (true) {
+            String id = client.nextUnchecked().get(112);
+            if (id.startsWith("receipt")) {
+                return id;
+            }
+        }
+    }
+
+    @Test
     void aSilentClientThatIgnoresTheGapGetsItsReplayOnceItAnswersATestRequest() {
         var away = venue().trader(NORTH);
         missFills(away, 1);
