@@ -11,6 +11,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import halyard.venue.Instrument;
 import org.junit.jupiter.api.Test;
 
 /** A gateway takes nothing for missing that only the replica which it follows has yet to hear of. */
@@ -36,6 +37,22 @@ class LaggingSourceTest {
         venue.run(1000);
         assertThat(core.knowsAllListings()).isTrue();
         assertThat(core.instruments().all()).hasSize(5);
+    }
+
+    @Test
+    void itListsNoSymbolOfItsFileThatAShardOutOfTouchMayHave() {
+        GatewayCore core = venue.startCore();
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
+        venue.run(100);
+        assertThat(core.canReach(0)).isFalse();
+
+        core.update(venue.withOneMore(new Instrument(6, "E")));
+        venue.run(500);
+        assertThat(venue.secondShard.books.rules().definitions().listingOf("E")).isNull();
+
+        venue.shard.lead(Site.NORTH);
+        venue.run(500);
+        assertThat(venue.secondShard.books.rules().definitions().listingOf("E")).isNotNull();
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /** Scripted replicas of two shards, both led by North, and one real gateway. Odd instruments are on shard 0. */
 final class TestVenue {
@@ -39,6 +40,7 @@ final class TestVenue {
 
     final FakeWorld world;
     final ScriptedShard shard = new ScriptedShard();
+    final ScriptedShard secondShard = new ScriptedShard();
     /** The internal errors that the gateway has outlived, if {@link #survives} is set. Otherwise they fail the test. */
     final List<RuntimeException> survived = new ArrayList<>();
 
@@ -70,7 +72,7 @@ final class TestVenue {
                         new Firm(2, "second", OTHER_ACCOUNT, 200, List.of(Firm.digestOf(OTHER_KEY)))),
                 Map.of(),
                 Tuning.DEFAULT);
-        List<ScriptedShard> shards = List.of(shard, new ScriptedShard());
+        List<ScriptedShard> shards = List.of(shard, secondShard);
         for (int index = 0; index < shards.size(); index++) {
             ScriptedShard each = shards.get(index);
             for (Site at : Site.values()) {
@@ -94,13 +96,24 @@ final class TestVenue {
     }
 
     Venue withFirms(Firm... firms) {
+        return with(venue.instruments(), List.of(firms));
+    }
+
+    Venue withOneMore(Instrument instrument) {
+        return with(
+                Stream.concat(venue.instruments().stream(), Stream.of(instrument))
+                        .toList(),
+                venue.firms());
+    }
+
+    private Venue with(List<Instrument> instruments, List<Firm> firms) {
         return new Venue(
                 venue.id(),
                 venue.shardCount(),
                 venue.engines(),
                 venue.gateways(),
-                venue.instruments(),
-                List.of(firms),
+                instruments,
+                firms,
                 Map.of(),
                 venue.tuning());
     }

@@ -174,8 +174,9 @@ final class Seeding {
             return;
         }
         // Another shard may have the symbol. Only a first seed, without which nothing trades, goes on without its word.
-        boolean mayList = Arrays.stream(shards).allMatch(each -> each.rules.isKnown())
-                || (!shard.rules.definitions.isSeeded() && hasWaited());
+        boolean mayList = shard.rules.definitions.isSeeded()
+                ? Arrays.stream(shards).allMatch(Shard::knowsListings)
+                : Arrays.stream(shards).allMatch(each -> each.rules.isKnown()) || hasWaited();
         Standing standing = standings[shard.index];
         List<Setting.Definition> missing = Stream.of(
                         standing.missingChanges,
