@@ -1,6 +1,6 @@
 # A FIX engine that answered a TestRequest behind a gap lost reports
 
-**Found by** the model developer of [an earlier fix](fix-replay-logs-out-for-ever.md), as a lead. It was reproduced with a scripted client, on a venue in one process.
+**Found by** the model developer of [an earlier fix](fix-replay-logs-out-for-ever.md), as a lead. A scripted client then showed it on real processes: none of 700 fills was replayed without the fix, and all with it.
 
 **How it showed.** A client had missed 1,000 fills. Their replay lay behind the Logon's gap, so it dropped them, but it answered the TestRequest that followed. When it asked for them it got "no longer kept; log on again, and the reports are replayed", and the next logon replayed none.
 Likewise if it asked first, answered next, and left before it had taken in what was sent again.
