@@ -8,6 +8,6 @@
 
 **Fix.** In both clients a repeat answers the latest attempt in flight, and any in doubt. Earlier ones wait for their own answers. We rejected marking the repeat as the original in the gateway: over HTTP both callers could then be told that they were first.
 
-**Cost.** A repeat names no request. If the later attempt takes the earlier one's repeat and would itself have been rejected, the earlier ends as unknown.
+**Cost.** A repeat names no request. If the later attempt takes the earlier one's repeat and would itself have been rejected, the earlier ended as unknown, until [that was fixed](python-twin-takes-others-answer.md).
 
 **Test.** `SubmissionTest.theFirstOfThemIsNoRepeatThoughTheOthersRepeatComesSooner`, and `test_of_two_calls_with_one_id_the_first_is_no_repeat_though_the_repeat_comes_sooner`.

@@ -227,12 +227,8 @@ class Client:
                 async with asyncio.timeout(self._patience_s):
                     ack = await submission.run((await self._look_up(symbol, place.client_id)).shard)
             except TimeoutError:
-                self._session.overtaking.on_setback(request)
                 raise submission.failure() from None
-            except asyncio.CancelledError:
-                self._session.overtaking.on_setback(request)
-                raise
-            self._session.overtaking.on_ack(request, ack)
+            self._session.overtaking.on_ack(request, place, ack)
             return ack
 
     async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:

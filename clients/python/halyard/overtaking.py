@@ -2,6 +2,7 @@
 
 That one may have been sequenced, whatever has been heard of it. A mass cancel is about every order that it covers.
 Cancels take no part: an order ends the same way whether its cancel comes early or late.
+What a request's ref_id means is fixed at its call, whatever that ID is used for afterwards.
 """
 
 import itertools
@@ -19,6 +20,22 @@ _REMEMBERED_IDS = 1 << 15
 _Topic = tuple[str | int | None, ...]
 
 
+class _Chain(NamedTuple):
+    first_id: str
+    # Whether that is known to be a new's.
+    is_whole: bool
+
+
+@dataclass(eq=False)
+class _Use:
+    """One use of an ID. Until it is acked, another request may use the ID for another order."""
+
+    chain: _Chain
+    is_acked: bool = False
+    # A gateway may not know the ID, or may know it as another order's.
+    is_unsure: bool = False
+
+
 @dataclass(eq=False)
 class Place:
     """A request's place in the session's order."""
@@ -30,17 +47,14 @@ class Place:
     fears: list[_Topic]
     # The topic on which later requests are rejected while it awaits a resend.
     guards: _Topic | None
+    # What its ref_id and its own ID meant at the call, and the order that it is about. A mass cancel has none.
+    named: _Use | None
+    own: _Use | None
+    chain: _Chain | None
     delayed: bool = False
     was_sent: bool = False
-
-
-class _Chain(NamedTuple):
-    """What an ID means. Until it is acked, another request may use it for another order."""
-
-    first_id: str
-    # Whether that is known to be a new's.
-    is_whole: bool
-    is_acked: bool = False
+    # Its order was never acked, and the ID of that order's new has gone to another order.
+    is_nameless: bool = False
 
 
 def _key_of(request: Json, id_field: str) -> _Topic:
@@ -54,25 +68,24 @@ class Overtaking:
         self._open: OrderedDict[int, Place] = OrderedDict()
         self._latest_sent: OrderedDict[_Topic, Place] = OrderedDict()
         self._guarded: Counter[_Topic] = Counter()
-        self._chains: OrderedDict[_Topic, _Chain] = OrderedDict()
-        # The chain's first ID, for each amendment that the venue may never have heard of.
-        self._unheard: OrderedDict[_Topic, str] = OrderedDict()
+        self._uses: OrderedDict[_Topic, _Use] = OrderedDict()
 
     @contextmanager
     def place_for(self, request: Json) -> Iterator[Place]:
-        self._forget_other_use(request)
-        place = Place(next(self._serials), request["client_id"], *self._relations(request))
+        named, own, chain = (None, None, None) if request["type"] == "mass_cancel" else self._join_chain(request)
+        place = Place(next(self._serials), request["client_id"], *self._relations(request, chain), named, own, chain)
         self._open[place.serial] = place
         try:
             yield place
         finally:
+            self.on_setback(place)  # Any ending but an ack is one.
             self.set_delayed(place, False)
             del self._open[place.serial]
             self._forget_what_nobody_fears()
 
     def is_overtaken(self, place: Place) -> bool:
         """Two calls with one ID are one action."""
-        return any(
+        return place.is_nameless or any(
             latest.serial > place.serial and (latest.client_id, latest.guards) != (place.client_id, place.guards)
             for topic in place.fears
             if (latest := self._latest_sent.get(topic))
@@ -95,51 +108,57 @@ class Overtaking:
                 self._latest_sent[topic] = place
                 self._latest_sent.move_to_end(topic)
 
-    def on_setback(self, request: Json) -> None:
-        key = _key_of(request, "client_id")
-        if "ref_id" in request and (chain := self._chains.get(key)):
-            self._unheard[key] = chain.first_id
-            if len(self._unheard) > _REMEMBERED_IDS:
-                self._unheard.popitem(last=False)
+    def on_setback(self, place: Place) -> None:
+        if place.own:
+            place.own.is_unsure = True
 
-    def on_ack(self, request: Json, ack: Ack) -> None:
+    def on_ack(self, request: Json, place: Place, ack: Ack) -> None:
         """The venue's word on what the ID means, which a repeat may have given it long ago."""
+        assert place.own and place.chain
+        said = _Chain(ack.ref_id, False) if ack.ref_id else _Chain(place.client_id, True)
+        differs = ack.repeat or ack.ref_id not in (None, place.chain.first_id)
+        place.own.chain, place.own.is_acked = said if differs else place.chain, True
+        if (key := _key_of(request, "client_id")) in self._uses:
+            self._uses[key] = place.own
+
+    def ref_fields(self, place: Place) -> Json:
+        """What must replace the request's ref_id, unless the gateway is sure to take that as the call meant it."""
+        named = place.named
+        return {"ref_id": named.chain.first_id} if named and named.is_unsure and not named.is_acked else {}
+
+    def _join_chain(self, request: Json) -> tuple[_Use | None, _Use, _Chain]:
+        named = None
+        if "ref_id" in request:
+            ref = _key_of(request, "ref_id")
+            named = self._uses[ref] = self._uses.pop(ref, _Use(_Chain(request["ref_id"], False)))
+        chain = named.chain if named else _Chain(request["client_id"], True)
         key = _key_of(request, "client_id")
-        self._unheard.pop(key, None)
-        if key in self._chains:
-            first = _Chain(ack.ref_id, False) if ack.ref_id else _Chain(request["client_id"], True)
-            self._chains[key] = (first if ack.repeat else self._chain_of(request))._replace(is_acked=True)
+        own = self._uses.setdefault(key, _Use(chain))
+        if not own.is_acked and own.chain.first_id != chain.first_id:
+            self._end_use(key)
+            own = self._uses[key] = _Use(chain)
+        while len(self._uses) > _REMEMBERED_IDS:
+            self._uses.popitem(last=False)
+        return named, own, chain
 
-    def ref_fields(self, request: Json) -> Json:
-        """What must replace the request's ref_id, if only a gateway that the client has left may know that."""
-        first_id = self._unheard.get(_key_of(request, "ref_id")) if "ref_id" in request else None
-        return {} if first_id is None else {"ref_id": first_id}
+    def _end_use(self, key: _Topic) -> None:
+        use = self._uses.pop(key)
+        use.is_unsure = True
+        if use.chain == (key[-1], True):
+            for place in self._open.values():
+                # Those of one new share its very chain, unlike those of the same ID in another book.
+                place.is_nameless |= place.named is not None and place.chain is use.chain
 
-    def _forget_other_use(self, request: Json) -> None:
-        if request["type"] == "mass_cancel":
-            return
-        key = _key_of(request, "client_id")
-        earlier = self._chains.get(key)
-        if not earlier or not (earlier.is_acked or earlier.first_id == self._chain_of(request).first_id):
-            self._unheard.pop(key, None)
-            self._chains.pop(key, None)
-
-    def _chain_of(self, request: Json) -> _Chain:
-        if "ref_id" not in request:
-            return _Chain(request["client_id"], True)
-        named = self._chains.get(_key_of(request, "ref_id"), _Chain(request["ref_id"], False))
-        return named._replace(is_acked=False)
-
-    def _relations(self, request: Json) -> tuple[list[_Topic], list[_Topic], _Topic | None]:
+    def _relations(self, request: Json, chain: _Chain | None) -> tuple[list[_Topic], list[_Topic], _Topic | None]:
         kind = request["type"]
         if kind == "cancel" or (request.get("scope") == "session" and str(request["session"]) != str(self._session)):
             return [], [], None
         account = None if request["account"] is None else str(request["account"])
         symbol = request["instrument"] and request["instrument"].upper()
-        if kind == "mass_cancel":
+        if chain is None:
             return [("sweep", account, symbol)], [("new", account, symbol)], ("new", account, symbol)
         scopes = list(itertools.product((account, None), (symbol, None)))
-        first_id, is_whole, _ = self._join_chain(request)
+        first_id, is_whole = chain
         book: _Topic = ("book", account, symbol)
         topics: list[_Topic] = [book, ("order", account, symbol, first_id)]
         fears: list[_Topic] = [topics[1], *(("sweep", *scope) for scope in scopes)]
@@ -151,16 +170,6 @@ class Overtaking:
             topics += [any_change] if is_whole else [any_change, unplaced_change]
             fears.append(unplaced_change if is_whole else any_change)
         return topics, fears, book
-
-    def _join_chain(self, request: Json) -> _Chain:
-        chain = self._chain_of(request)
-        if "ref_id" in request:
-            named = _key_of(request, "ref_id")
-            self._chains[named] = self._chains.pop(named, chain)
-        self._chains.setdefault(_key_of(request, "client_id"), chain)
-        while len(self._chains) > _REMEMBERED_IDS:
-            self._chains.popitem(last=False)
-        return chain
 
     def _forget_what_nobody_fears(self) -> None:
         oldest = next(iter(self._open), None)

@@ -8,9 +8,9 @@ import math
 import random
 import ssl
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from .errors import Invalid, Refused
 from .finder import Finder, Moving, log
@@ -58,6 +58,13 @@ class _Attempt:
     ack: Ack | None = None
     # An earlier attempt of the same call may have been sequenced.
     in_doubt: bool = False
+    # Its request's, if it sent one.
+    number: str | None = None
+
+    def can_take_an_ack(self) -> bool:
+        if self.ack or self.outcome.cancelled():
+            return False
+        return not self.outcome.done() or (self.in_doubt and not self.outcome.exception())
 
     def settle(self, outcome: Answer | Setback | Exception) -> None:
         if self.outcome.done():
@@ -94,6 +101,8 @@ class Session:
         self._numbers = itertools.count(1)
         self._attempts: dict[str, _Attempt] = {}
         self._by_name: dict[ActionName, list[_Attempt]] = {}
+        # By request number, the repeats that attempts took while an earlier one with their ID was in flight.
+        self._borrowed: OrderedDict[str, Ack] = OrderedDict()
         self._feed: Feed | None = None
         self._feed_request = ""
         self._feed_started = False
@@ -183,6 +192,7 @@ class Session:
     ) -> Answer | Setback:
         number = str(next(self._numbers))
         with self._listening(name, in_doubt) as attempt:
+            attempt.number = number
             self._attempts[number] = attempt
             try:
                 socket.send(json.dumps({**request, "request": number}))
@@ -299,6 +309,8 @@ class Session:
                 raise (Refused if self._is_final(message) else ConnectionError)(message["reason"])
             case _ if self._feed and message.get("request") == self._feed_request:
                 self._on_feed_answer(self._feed, message)
+            case _ if message.get("request") in self._borrowed:
+                self._on_ack(self._borrowed.pop(message["request"]), False)  # This is its answer, so that wasn't.
             case _ if message.get("request") in self._attempts:
                 self._on_answer(self._attempts[message["request"]], message)
 
@@ -352,6 +364,7 @@ class Session:
             case "reject" | "unknown":
                 self._finder.last_problem = message.get("cause", "no answer from the primary")
                 cause = message["cause"] if message["type"] == "reject" else None
+                attempt.in_doubt |= cause is None
                 attempt.settle(Setback(cause, message.get("retry_after_ms", 0) / 1000))
                 if message.get("try_site"):
                     self._scout.on_other_site_suggested()
@@ -361,14 +374,21 @@ class Session:
                     attempt.settle(attempt.parts)
 
     def _on_ack(self, ack: Ack, is_earlier: bool) -> None:
-        """An attempt that is not in doubt gets an answer of its own, which says whether it is a repeat."""
-        named = self._by_name.get((ack.account, ack.instrument.upper(), ack.client_id or ""), [])
-        waiting = [attempt for attempt in named if not attempt.ack]
+        """An attempt in flight gets an answer of its own, which says whether it is a repeat. Any ack ends a doubt."""
+        waiting = [attempt for attempt in self._by_name.get(_name_of(ack), []) if attempt.can_take_an_ack()]
+        takers = [] if is_earlier else [attempt for attempt in waiting if attempt.number and not attempt.outcome.done()]
+        if ack.repeat and len(takers) > 1:
+            # A repeat names no request, and may have passed the report that answers an earlier attempt.
+            takers = takers[-1:]
+            while self._borrowed and _name_of(next(iter(self._borrowed.values()))) not in self._by_name:
+                self._borrowed.popitem(last=False)
+            self._borrowed[str(takers[0].number)] = ack
         for attempt in waiting:
-            may_be_anothers = is_earlier or (ack.repeat and attempt is not waiting[-1])
-            if attempt.in_doubt or not may_be_anothers:
+            if attempt.in_doubt or attempt in takers:
                 attempt.ack = ack
                 attempt.settle(ack)
+                if attempt is not waiting[-1]:
+                    ack = replace(ack, repeat=True)  # Only one call was the first with its ID.
 
     def _on_feed_answer(self, feed: Feed, message: Json) -> None:
         if message["type"] == "subscribed":
@@ -396,6 +416,10 @@ class Session:
     def _announce(self) -> None:
         self._changed.set()
         self._changed = asyncio.Event()
+
+
+def _name_of(ack: Ack) -> ActionName:
+    return ack.account, ack.instrument.upper(), ack.client_id or ""
 
 
 def _parse(text: str) -> Json:

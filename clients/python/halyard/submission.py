@@ -45,7 +45,7 @@ class Submission:
             outcome = await self._attempt(shard)
             if isinstance(outcome, Ack):
                 return outcome
-            overtaking.on_setback(self._request)
+            overtaking.on_setback(self._place)
             if outcome.cause:
                 self._last_reject = outcome
             else:
@@ -83,7 +83,7 @@ class Submission:
         deadline = {} if self._deadline_ns is None else self._session.deadline_fields(self._deadline_ns)
         self._in_flight = True
         self._session.overtaking.on_sent(self._place)
-        request = self._request | deadline | self._session.overtaking.ref_fields(self._request)
+        request = self._request | deadline | self._session.overtaking.ref_fields(self._place)
         try:
             outcome = await self._session.attempt(socket, request, self._name, self._in_doubt)
         except Invalid as invalid:

@@ -36,6 +36,15 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
     def replace(self, ref_id: str, client_id: str) -> Coroutine[Any, Any, Ack]:
         return self.client.replace(1, "X", ref_id, 1, 1, client_id=client_id)
 
+    def refuse(self, index: int, kind: str) -> None:
+        request = self.gateway.requests[index]["request"]
+        self.gateway.send({"type": kind, "request": request, "cause": "overload", "reason": "the tick"})
+
+    async def refused(self, call: Coroutine[Any, Any, Ack], kind: str) -> None:
+        ends = await self.send(call)
+        self.refuse(-1, kind)
+        self.assertIsInstance((await ends)[0], Invalid if kind == "invalid" else Rejected)
+
     async def test_only_the_last_of_a_chain_goes_again_and_reports_settle_the_rest(self) -> None:
         ends = await self.send(self.new("a"), self.replace("a", "a1"), self.replace("a1", "a2"))
 
@@ -122,6 +131,53 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.gateway.ack("a")
 
         self.assertEqual([ack.repeat for ack in await ends], [False, True])
+
+    async def test_only_one_call_is_the_first_with_its_id(self) -> None:
+        ends = await self.send(self.new("a"), self.new("a"), self.new("a"))
+        self.refuse(0, "reject")
+        self.gateway.ack("a")
+
+        rejected, *acks = await ends
+        self.assertIsInstance(rejected, Rejected)
+        self.assertEqual([ack.repeat for ack in acks], [False, True])
+
+    async def test_a_repeat_reaches_its_call_though_a_later_one_with_its_id_is_refused(self) -> None:
+        for kind in ("invalid", "reject", "unknown"):
+            ends = await self.send(self.new(kind), self.new(kind))
+            self.gateway.report("ack", client_id=kind, fill_count=0, repeat=True)
+            self.refuse(-1, kind)
+            self.assertIsInstance((await ends)[0], Ack)
+
+        ends = await self.send(self.new("a"), self.new("a"))
+        self.refuse(-1, "invalid")
+        self.gateway.report("ack", client_id="a", fill_count=0, repeat=True)
+        self.assertEqual([type(end) for end in await ends], [Ack, Invalid])
+
+    async def test_a_resend_does_not_name_an_invalid_action(self) -> None:
+        ends = await self.send(self.replace("a", "b"), self.client.cancel(1, "X", "b", client_id="c"))
+        self.refuse(0, "invalid")
+        await self.refused(self.client.cancel(1, "X", "y", client_id="z"), "invalid")
+        more = await self.send(self.client.cancel(1, "X", "z", client_id="d"))
+
+        await self.break_and_ack("d")
+        self.assertEqual([request["ref_id"] for request in self.gateway.requests], ["a", "y"])
+        await asyncio.gather(ends, more)
+
+    async def test_a_ref_id_keeps_the_meaning_that_it_had_at_the_call(self) -> None:
+        await self.refused(self.replace("a", "b"), "reject")
+        ends = await self.send(self.client.cancel(1, "X", "b", client_id="c"))
+        await self.refused(self.replace("z", "b"), "reject")
+
+        await self.break_and_ack("c")
+        self.assertEqual([request["ref_id"] for request in self.gateway.requests], ["a"])
+        await ends
+
+    async def test_nothing_goes_again_once_its_orders_only_id_names_another_order(self) -> None:
+        await self.refused(self.new("a"), "reject")
+        ends = await self.send(self.client.cancel(1, "X", "a", client_id="c"), self.replace("z", "a"))
+
+        self.assertEqual(await self.break_and_ack("a"), ["a"])
+        self.assertEqual([type(end) for end in await ends], [Unanswered, Ack])
 
     async def test_other_orders_go_again_in_their_order(self) -> None:
         ids = [f"o{n}" for n in range(20)]

@@ -359,6 +359,23 @@ class SubmissionTest {
     }
 
     @Test
+    void oneWhoseRepeatALaterOneTookAsksAgain() {
+        scene.start().order("a");
+        scene.order("a");
+        scene.run(1);
+        var later = north.last();
+
+        north.ack(later, 0, true);
+        north.invalid(later.request(), "no such price");
+        scene.run(5);
+        assertThat(north.last().request()).isNotEqualTo(later.request());
+        north.ack(north.last(), 0, true);
+        scene.run(1);
+
+        assertThat(scene.answers).containsExactly("2 a repeat", "1 a repeat");
+    }
+
+    @Test
     void closingTellsWhatWasSentFromWhatWasNot() {
         north.positions[1] = -1;
         scene.start().order("sent");
