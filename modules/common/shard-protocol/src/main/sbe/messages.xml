@@ -166,6 +166,9 @@
     <field name="attempt" id="1" type="int64"/>
     <field name="cause" id="2" type="uint8"/>
   </sbe:message>
+  <sbe:message name="Appended" id="83" description="The primary has put these attempts into its journal, where they may yet be lost with its epoch. An event doesn't say whose attempt it came from.">
+    <data name="attempts" id="1" type="Bytes" description="Their numbers, as int64s"/>
+  </sbe:message>
   <sbe:message name="Repeat" id="24" description="The ID was already sequenced. A long group of events comes in several parts, one straight after another.">
     <field name="attempt" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>

@@ -1,5 +1,6 @@
 package halyard.shardprotocol;
 
+import halyard.shardprotocol.sbe.AppendedDecoder;
 import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
@@ -54,6 +55,7 @@ public final class ReplicaFrames {
             case ReplicaStatusDecoder.TEMPLATE_ID ->
                 holds(frame, header, ReplicaStatusDecoder.BLOCK_LENGTH, TEXT) && hasKnownPhase(frame);
             case RejectDecoder.TEMPLATE_ID -> holds(frame, header, RejectDecoder.BLOCK_LENGTH, NO_DATA);
+            case AppendedDecoder.TEMPLATE_ID -> holds(frame, header, AppendedDecoder.BLOCK_LENGTH, BYTES);
             case CreditDecoder.TEMPLATE_ID -> holds(frame, header, CreditDecoder.BLOCK_LENGTH, NO_DATA);
             case FenceDecoder.TEMPLATE_ID -> holds(frame, header, FenceDecoder.BLOCK_LENGTH, NO_DATA);
             case FencesToldDecoder.TEMPLATE_ID -> holds(frame, header, FencesToldDecoder.BLOCK_LENGTH, NO_DATA);

@@ -133,6 +133,9 @@ final class Caller implements LinkHandler {
 
     void work(long nowNs, long ownPauseNs) {
         heardNs += ownPauseNs;
+        if (relayed != null) {
+            relayed.direct.tellAppended();
+        }
         if (nowNs - heardNs > maxSilenceNs || link.backlog() > MAX_BACKLOG) {
             link.close();
         }

@@ -175,6 +175,7 @@ final class Sequencer {
         action.tellsOwner = action.kind == ActionKind.REPLACE;
         action.write(out);
         ids.add(attempt);
+        attempt.from.direct.noteAppended(attempt.number);
         attemptsInBatch++;
     }
 

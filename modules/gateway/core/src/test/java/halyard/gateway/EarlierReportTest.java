@@ -4,6 +4,7 @@ import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.KnownBug;
+import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,8 @@ class EarlierReportTest {
         client.submit(sell("first", 1, 100));
         venue.run(5);
         client.answers.clear();
+        client.earlierReports = 0;
+        client.originals = 0;
     }
 
     @Test
@@ -52,13 +55,64 @@ class EarlierReportTest {
     }
 
     @Test
-    @KnownBug("just-acked-id-is-no-repeat")
     void anAttemptThatIsNotMarkedAsAResubmissionGetsTheRepeatToo() {
         client.submit(sell("used1", 1, 100));
         venue.restElsewhere(1, "used", 1);
         venue.run(20);
 
         assertShownToHaveBeenUsed();
+    }
+
+    @Test
+    void soDoesOneThatThePrimaryRejectsAfterTheReport() {
+        north().rejecting = RejectCause.OVERLOAD;
+        north().stalled = true;
+        client.submit(sell("used1", 1, 100));
+        venue.restElsewhere(1, "used", 1);
+        venue.run(20);
+
+        assertShownToHaveBeenUsed();
+    }
+
+    @Test
+    void aReportThatFollowsThePrimarysWordIsTheWholeAnswer() {
+        ScriptedReplica south = venue.shard.in(Site.SOUTH);
+        south.holdingEvents = true;
+        client.submit(sell("unused", 1, 100));
+        venue.run(5);
+        south.holdingEvents = false;
+        venue.run(50);
+
+        assertThat(client.answers).hasSize(1);
+        assertThat(client.earlierReports).isZero();
+    }
+
+    @Test
+    void aNewIdIsOriginalThoughThePrimarysWordIsLost() {
+        north().holdingWords = true;
+        client.submit(sell("unused", 1, 100));
+        venue.run(20);
+        assertThat(client.originals).isZero();
+
+        north().loop.pause();
+        venue.run(500);
+
+        assertThat(client.originals).isOne();
+    }
+
+    @Test
+    @KnownBug("just-acked-id-is-no-repeat")
+    void aUsedIdIsARepeatThoughThePrimarysWordIsLost() {
+        north().loop.pause();
+        client.submit(sell("used1", 1, 100));
+        venue.restElsewhere(1, "used", 1);
+        venue.run(500);
+
+        assertShownToHaveBeenUsed();
+    }
+
+    private ScriptedReplica north() {
+        return venue.shard.in(Site.NORTH);
     }
 
     private void assertShownToHaveBeenUsed() {

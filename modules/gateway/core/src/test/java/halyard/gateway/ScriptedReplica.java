@@ -17,6 +17,7 @@ import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.SubmitEntry;
+import halyard.shardprotocol.sbe.AppendedEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
@@ -49,6 +50,7 @@ import halyard.shardprotocol.sbe.UnfollowDecoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +64,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +101,8 @@ final class ScriptedReplica implements Duty {
     int presences;
     /** It matches, and sends no events. */
     boolean holdingEvents;
+    /** It does not yet say which attempts it has appended. */
+    boolean holdingWords;
     /** It gives no credit back by itself. */
     boolean withholding;
 
@@ -159,6 +164,7 @@ final class ScriptedReplica implements Duty {
             statusDueNs = nowNs + 40_000_000;
             peers.forEach(Peer::sendStatus);
         }
+        peers.forEach(Peer::tellAppended);
         if (!holdingEvents) {
             peers.forEach(Peer::sendEvents);
         }
@@ -171,6 +177,7 @@ final class ScriptedReplica implements Duty {
         private final Map<Long, ArrayDeque<byte[]>> views = new HashMap<>();
         private final long[] taken = new long[2];
         private final long[] released = new long[2];
+        private final LongArrayList unspoken = new LongArrayList();
         private int following = -1;
 
         Peer(Link link) {
@@ -334,7 +341,21 @@ final class ScriptedReplica implements Duty {
                         .cause((short) cause.ordinal())
                         .limit());
             } else {
+                unspoken.addLong(number);
+                tellAppended();
                 shard.sequence(action);
+            }
+        }
+
+        void tellAppended() {
+            if (!holdingWords && !unspoken.isEmpty()) {
+                var numbers = ByteBuffer.allocate(unspoken.size() * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+                unspoken.forEachOrderedLong(numbers::putLong);
+                unspoken.clear();
+                send(frame -> new AppendedEncoder()
+                        .wrapAndApplyHeader(frame, 0, out)
+                        .putAttempts(numbers.array(), 0, numbers.capacity())
+                        .limit());
             }
         }
 

@@ -46,6 +46,24 @@ final class ReplayedReceiptTest extends Scenario {
         other.leave();
     }
 
+    @Test
+    void soIsThatOfAnAttemptThatIsNotMarkedAsAResubmission() {
+        SimulatedClient other =
+                venue.newClient(Site.WEST, 1, clientAt(north).core().reportCursors());
+        world.runFor(500 * MS);
+        assertThat(ack(other, order()).repeat()).isFalse();
+
+        for (long pauseNs = 0; pauseNs < 28 * MS; pauseNs += 4 * MS) {
+            Action order = order();
+            ack(north, order);
+            world.runFor(pauseNs);
+            long tag = other.submit(order, false);
+            world.runFor(100 * MS);
+            assertThat(other.answerTo(tag)).extracting(Answer::repeat).isEqualTo(true);
+        }
+        other.leave();
+    }
+
     private Answer resubmitAfterARestart(long pauseNs) {
         Cursors saved = clientAt(north).core().reportCursors();
         Action order = order();

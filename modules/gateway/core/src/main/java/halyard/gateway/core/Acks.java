@@ -4,6 +4,8 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -15,7 +17,7 @@ final class Acks {
 
     /** In place of an epoch: sequenced, so no takeover ends it, but its session has yet to be sent the ack. */
     private static final int AWAITING_REPORT = Integer.MAX_VALUE;
-    /** The same, but the primary has yet to show whether it was this attempt that it sequenced. */
+    /** The same, but the primary has yet to say whether it was this attempt that it appended. */
     private static final int AWAITING_WORD = Integer.MAX_VALUE - 1;
 
     private final Context context;
@@ -28,6 +30,9 @@ final class Acks {
     private final Rivals rivals;
     /** The numbers of attempts that get a copy of the group now being read. */
     private final LongArrayList awaitingCopy = new LongArrayList();
+
+    /** The copies for attempts that await the primary's word, by their numbers. That word seldom comes behind the stream. */
+    private final Map<Long, RepeatedGroup> awaitingWord = new LinkedHashMap<>();
 
     private final RepeatedGroup copy = new RepeatedGroup();
     /** The one of them that was sequenced, if any. */
@@ -52,6 +57,34 @@ final class Acks {
         }
     }
 
+    void onAppended(long number) {
+        Attempt attempt = table.find(number);
+        if (attempt != null) {
+            attempt.wordFrom = null;
+            answerOnWord(attempt, true);
+        }
+    }
+
+    /** Returns whether the stream had shown the attempt's ID, which was then another's use of it. */
+    boolean onReject(long number) {
+        Attempt attempt = table.find(number);
+        return attempt != null && answerOnWord(attempt, false);
+    }
+
+    /** Where the word was lost with its link, the attempt is by far the likeliest cause of what the stream showed. */
+    void work() {
+        if (!awaitingWord.isEmpty()) {
+            awaitingWord.entrySet().removeIf(waiting -> {
+                Attempt attempt = table.find(waiting.getKey());
+                if (attempt != null && !needsWord(attempt)) {
+                    waiting.getValue().isOriginal = true;
+                    answer(attempt, waiting.getValue());
+                }
+                return table.find(waiting.getKey()) == null;
+            });
+        }
+    }
+
     /** Hears each action and fill of the live stream, which lies in the buffer from {@code start}. */
     void onEvent(EventReader event, DirectBuffer buffer, int start, Streams streams) {
         if (event.kind == EventKind.ACTION) {
@@ -65,7 +98,7 @@ final class Acks {
             for (int i = 0; i < awaitingCopy.size(); i++) {
                 Attempt attempt = table.find(awaitingCopy.getLong(i));
                 if (attempt != null && attempt.epoch == AWAITING_WORD) {
-                    awaitWord(attempt, copy.copy());
+                    awaitingWord.put(attempt.number, copy.copy());
                 } else if (attempt != null) {
                     copy.isOriginal = attempt.number == original;
                     answer(attempt, copy);
@@ -108,27 +141,24 @@ final class Acks {
         forgetAcked(attempt);
     }
 
-    /** The stream doesn't say whose attempt it shows. Of a primary that is gone, or a cancel sent twice, nor would a repeat. */
-    private boolean needsWord(Attempt attempt) {
-        ReplicaLink primary = parts.replicas.primary();
-        return attempt.resubmission
-                && attempt.owner().client.heedsEarlier()
+    /** The stream doesn't say whose attempt it shows. Of a cancel that was sent twice, nor would a repeat. */
+    private static boolean needsWord(Attempt attempt) {
+        ReplicaLink link = attempt.wordFrom;
+        return link != null
+                && link.generation == attempt.wordGeneration
+                && link.isHeard()
                 && attempt.doubtfulEpoch == 0
-                && primary != null
-                && primary.epoch == attempt.epoch;
+                && attempt.owner().client.heedsEarlier();
     }
 
-    /** The primary is silent about what it sequences. If it had a repeat for the attempt, that precedes a later lookup's. */
-    private void awaitWord(Attempt attempt, RepeatedGroup group) {
-        long number = attempt.number;
-        Action probe = Lookup.probe(attempt.action, attempt.action.clientId);
-        probe.session = attempt.action.session;
-        parts.lookups.afterPrimaryHasAnswered(probe, () -> {
-            if (table.find(number) != null) {
-                group.isOriginal = true;
-                answer(attempt, group);
-            }
-        });
+    /** Returns false if it wasn't waiting for that. */
+    private boolean answerOnWord(Attempt attempt, boolean isOriginal) {
+        RepeatedGroup group = attempt.epoch == AWAITING_WORD ? awaitingWord.remove(attempt.number) : null;
+        if (group != null) {
+            group.isOriginal = isOriginal;
+            answer(attempt, group);
+        }
+        return group != null;
     }
 
     /** A cancel's second sending may be answered before the stream shows its first. Returns whether that is the case. */

@@ -41,6 +41,12 @@ final class Attempt {
     /** It can only have been sequenced past this position. {@link #NOT_SEQUENCED} if it can't have been. */
     long sentAfter;
 
+    /** The link of its latest sending, until the primary has said whether it appended that. */
+    @Nullable
+    ReplicaLink wordFrom;
+
+    int wordGeneration;
+
     /** How often the ID that it names has been looked up. */
     int linksFollowed;
 

@@ -39,7 +39,7 @@ public interface Client {
         onAck(event, false);
     }
 
-    /** Whether it waits for that other answer. Only then is it worth a trip to the primary for each resubmission. */
+    /** Whether it waits for that other answer. Only then does an ack wait for the primary's word on whose attempt it was. */
     default boolean heedsEarlier() {
         return false;
     }

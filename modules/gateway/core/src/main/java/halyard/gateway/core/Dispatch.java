@@ -32,6 +32,8 @@ final class Dispatch {
     void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
         table.renumber(attempt);
         attempt.epoch = epoch;
+        attempt.wordFrom = to;
+        attempt.wordGeneration = to.generation;
         if (epoch != Attempt.LOOKUP) {
             attempt.sentAfter = Math.min(attempt.sentAfter, to.position);
         }

@@ -1,6 +1,5 @@
 package halyard.gateway.core;
 
-import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
@@ -37,27 +36,6 @@ final class Lookups {
     /** Any replica may answer a hit, and the nearest is quickest. Only the primary's miss counts. */
     void find(Action action, Lookup listener) {
         ask(attemptAt(action, Attempt.LOOKUP), listener, replicas.index());
-    }
-
-    /** Runs a step once the primary has answered a lookup, or can't. */
-    void afterPrimaryHasAnswered(Action probe, Runnable step) {
-        var listener = new Lookup() {
-            @Override
-            public void onFound(EventReader event) {
-                step.run();
-            }
-
-            @Override
-            public void onMissing() {
-                step.run();
-            }
-
-            @Override
-            public void onFailed(RejectCause cause) {
-                step.run();
-            }
-        };
-        ask(attemptAt(probe, Attempt.LOOKUP), listener, replicas.primary());
     }
 
     /** The first sending sequences it, and the second is answered as a repeat once that is final. */

@@ -130,6 +130,7 @@ final class Router {
         }
         if (attempt.doubtfulEpoch != 0) {
             // Only the second sending is known to be dead.
+            attempt.wordFrom = null;
             attempt.epoch = attempt.doubtfulEpoch;
             attempt.doubtfulEpoch = 0;
         } else if (attempt.epoch == Attempt.LOOKUP) {

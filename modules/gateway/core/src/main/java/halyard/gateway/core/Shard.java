@@ -77,6 +77,7 @@ final class Shard implements Scan.Observer {
     /** Returns how long it can wait for its next turn. */
     long work() {
         replicas.work();
+        acks.work();
         long backlogNs = router.work();
         lookups.work();
         queries.work();
@@ -143,7 +144,7 @@ final class Shard implements Scan.Observer {
             massCancels.onReject(number);
         } else if (Lookups.owns(number)) {
             lookups.onReject(number, cause);
-        } else {
+        } else if (!acks.onReject(number)) {
             router.onReject(from, number, cause);
         }
     }

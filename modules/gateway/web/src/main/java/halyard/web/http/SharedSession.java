@@ -124,10 +124,23 @@ final class SharedSession extends QuietClient {
         onAck(event, true, false);
     }
 
+    @Override
+    public void onEarlierAck(EventReader event) {}
+
+    @Override
+    public boolean heedsEarlier() {
+        return true;
+    }
+
     private void onAck(EventReader event, boolean repeat, boolean wasUsed) {
-        List<Waiter> all = byId.remove(ScopedId.of(event.action));
+        ScopedId id = ScopedId.of(event.action);
+        List<Waiter> all = byId.remove(id);
         if (all == null) {
             return; // The same session is in use elsewhere too.
+        }
+        if (wasUsed && all.size() > 1) {
+            // A later request's repeat may pass the first one's own answer.
+            byId.put(id, new ArrayList<>(List.of(all.remove(0))));
         }
         actions.onAck(event);
         List<Receipt> begun = all.size() == 1

@@ -129,6 +129,11 @@ final class SocketSession implements Client {
         onAck(event, false, saysItsStart ? "earlier" : null);
     }
 
+    @Override
+    public boolean heedsEarlier() {
+        return saysItsStart;
+    }
+
     private void onAck(EventReader event, boolean repeat, @Nullable String flag) {
         lateCancels.onAck(event.action);
         actions.onAck(event);
