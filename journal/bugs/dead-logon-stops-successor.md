@@ -25,13 +25,15 @@ So a logon now [says when its client started](older-client-wins-by-moving.md), a
 
 For clients that don't say so, the gateway now does wait for that proof, and keeps the older connection from leaving by going on with its heartbeats (`Connection.closeAsSuperseded`).
 It is told SUPERSEDED once the newer has sent something over 100 ms after its logon, and UNAVAILABLE if the newer ends or is silent for 1.5 s.
-If a third logon comes meanwhile, it is told SUPERSEDED at once, so that a session has only one such connection. So two late logons of dead programs still stop it, and that part is open. UNAVAILABLE there would let three living rivals take the session from each other for ever.
+
+At first a third logon had it told SUPERSEDED at once, so two late logons of dead programs still stopped it. UNAVAILABLE there would let three living rivals take the session from each other for ever.
+Now all that lost the session wait for the proof of its latest holder. To bound them, one that eight more logons have passed is told UNAVAILABLE.
 
 ## Cost
 
 A binary SUPERSEDED comes 3 ms later, or up to 1.1 s if either client doesn't say when it started. Such a client's requests go unanswered meanwhile, and for 1.5 s after a dead program's logon.
-Two living ones that both ping less often than the protocol asks would take turns. A client that opens two connections and logs on at the older one last must dial again. Speed was not measured.
+Two living ones that both ping less often than the protocol asks would take turns, and so may ten that redial at once. A client that opens two connections and logs on at the older one last must dial again. Speed was not measured.
 
 ## Test
 
-`LateLogonTest`, whose `notByTwoOfThemEither` is expected to fail, `SocketTest.aLogonOnAnOlderConnectionLeavesTheNewerAlone` and `SeedsTest`. Two tests that expected SUPERSEDED within 10 ms now let the newer client ping first.
+`LateLogonTest`, `SocketTest.aLogonOnAnOlderConnectionLeavesTheNewerAlone` and `SeedsTest`. Two tests that expected SUPERSEDED within 10 ms now let the newer client ping first.

@@ -248,6 +248,9 @@
     <field name="ageNs" id="2" type="int64"/>
     <field name="position" id="3" type="int64" description="A stream that has come this far, and into the epoch, has shown what was sequenced before then."/>
   </sbe:message>
+  <sbe:message name="Fenced" id="84" description="In place of a Reject, for a reduce that was sent in ignorance of its session's last Fence. It has not been looked up.">
+    <field name="attempt" id="1" type="int64"/>
+  </sbe:message>
   <sbe:message name="Define" id="60" description="A gateway offers the primary what its venue file has and the journal lacks. There is no answer but ShardRules.">
     <data name="definitions" id="1" type="Bytes" description="Setting.encode, of definitions"/>
   </sbe:message>

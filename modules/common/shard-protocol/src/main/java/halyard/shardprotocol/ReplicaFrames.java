@@ -6,6 +6,7 @@ import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FenceDecoder;
+import halyard.shardprotocol.sbe.FencedDecoder;
 import halyard.shardprotocol.sbe.FencesToldDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
@@ -58,6 +59,7 @@ public final class ReplicaFrames {
             case AppendedDecoder.TEMPLATE_ID -> holds(frame, header, AppendedDecoder.BLOCK_LENGTH, BYTES);
             case CreditDecoder.TEMPLATE_ID -> holds(frame, header, CreditDecoder.BLOCK_LENGTH, NO_DATA);
             case FenceDecoder.TEMPLATE_ID -> holds(frame, header, FenceDecoder.BLOCK_LENGTH, NO_DATA);
+            case FencedDecoder.TEMPLATE_ID -> holds(frame, header, FencedDecoder.BLOCK_LENGTH, NO_DATA);
             case FencesToldDecoder.TEMPLATE_ID -> holds(frame, header, FencesToldDecoder.BLOCK_LENGTH, NO_DATA);
             case FilteredDecoder.TEMPLATE_ID -> holds(frame, header, FilteredDecoder.BLOCK_LENGTH, NO_DATA);
             case RepeatDecoder.TEMPLATE_ID -> holds(frame, header, RepeatDecoder.BLOCK_LENGTH, BYTES);

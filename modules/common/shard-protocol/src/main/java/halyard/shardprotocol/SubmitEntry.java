@@ -22,7 +22,7 @@ public final class SubmitEntry {
     public long attempt;
 
     public boolean resubmission;
-    /** The session's grace period for cancel-on-disconnect, or 0. A new order puts it in force. */
+    /** The session's grace period for cancel-on-disconnect, or 0. Any action but a cancel puts it in force, and a new order ends it. */
     public int graceMs;
     /** Names the client's connection, until the gateway has heard a Fence for it in this epoch. Then it is 0. */
     public long connection;

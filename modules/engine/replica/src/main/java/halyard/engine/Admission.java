@@ -67,7 +67,7 @@ final class Admission implements MatcherView.Answers {
                 continue;
             }
             if (!fences.admits(attempt, nowNs)) {
-                refuse(attempt, RejectCause.OVERLOAD);
+                refuseForFence(attempt);
             } else if (isBehindHeld(attempt.action, nowNs) || !settle(attempt)) {
                 hold(attempt, nowNs);
             }
@@ -229,6 +229,15 @@ final class Admission implements MatcherView.Answers {
             return true;
         }
         return false;
+    }
+
+    /** A reduce's gateway is told why, since it may then send it again in its place. */
+    private void refuseForFence(Attempt attempt) {
+        if (attempt.action.kind == ActionKind.REDUCE && !MassCancel.isStandIn(attempt.action)) {
+            attempt.from.direct.fenced(attempt.number);
+        } else {
+            refuse(attempt, RejectCause.OVERLOAD);
+        }
     }
 
     /** A resubmission is looked up whatever the cause, so that it gets its first outcome if there is one. */

@@ -18,6 +18,7 @@ import halyard.shardprotocol.sbe.CommandResultEncoder;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FenceEncoder;
+import halyard.shardprotocol.sbe.FencedEncoder;
 import halyard.shardprotocol.sbe.FencesToldEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
@@ -99,6 +100,13 @@ final class Replies {
                 .number(fence.number())
                 .connection(fence.connection())
                 .ageNs(ageNs)
+                .limit());
+    }
+
+    void fenced(long attempt) {
+        link.commit(new FencedEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .attempt(attempt)
                 .limit());
     }
 

@@ -165,10 +165,7 @@ final class Sequencer {
             return;
         }
         // The guard goes first, so that no order is ever final without it. Both fit in the room of the longest action.
-        if ((attempt.graceMs != 0 || !guards.isEmpty())
-                && action.kind == ActionKind.NEW
-                && !attempt.isShared
-                && !guards.hear(action.session, attempt.graceMs)) {
+        if (decidesGuard(attempt) && !guards.hear(action.session, attempt.graceMs)) {
             append(new Setting.Guard(action.session, attempt.graceMs));
         }
         makeRoomInBatch();
@@ -194,6 +191,13 @@ final class Sequencer {
             unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), loop.nanoTime());
         }
         startBatch();
+    }
+
+    /** Only a new order switches it off. A cancel is not fenced, so it may be from a connection that has been left. */
+    private boolean decidesGuard(Attempt attempt) {
+        ActionKind kind = attempt.action.kind;
+        return !attempt.isShared
+                && (attempt.graceMs != 0 ? kind != ActionKind.CANCEL : kind == ActionKind.NEW && !guards.isEmpty());
     }
 
     private void startBatch() {

@@ -3,8 +3,9 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LateLogonTest {
@@ -86,7 +87,6 @@ class LateLogonTest {
     }
 
     @Test
-    @KnownBug("dead-logon-stops-successor")
     void notByTwoOfThemEither() {
         RawClient successor = venue.logOn(1);
         for (int i = 0; i < 2; i++) {
@@ -98,6 +98,31 @@ class LateLogonTest {
         venue.run(2000);
 
         assertThat(successor.answers).containsExactly("close UNAVAILABLE");
+    }
+
+    @Test
+    void ofThreeLivingRivalsTwoAreStopped() {
+        RawClient first = venue.logOn(1);
+        RawClient second = venue.logOn(1);
+        RawClient third = venue.logOn(1);
+        venue.run(2000);
+
+        assertThat(first.answers).containsExactly("close SUPERSEDED");
+        assertThat(second.answers).containsExactly("close SUPERSEDED");
+        assertThat(third.closed).isFalse();
+    }
+
+    @Test
+    void onlyAFewOfASessionsConnectionsWaitToBeTold() {
+        List<RawClient> clients = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            clients.add(venue.logOn(1));
+            clients.get(i).pinging = false;
+        }
+        venue.run(20);
+
+        assertThat(clients).filteredOn(client -> !client.closed).hasSize(9);
+        assertThat(clients).flatMap(client -> client.answers).containsOnly("close UNAVAILABLE");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static halyard.web.Caller.assertHas;
 import static halyard.web.Caller.order;
 import static halyard.web.Caller.with;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import halyard.orders.Site;
 import java.io.IOException;
@@ -61,6 +62,28 @@ class SessionOrderTest extends VenueTest {
                     old.await(message -> message.has("request")
                             || message.path("client_id").asText().equals("first")),
                     "{'type':'reject','cause':'overload'}");
+        }
+    }
+
+    @Test
+    void ofOneIdAtTwoGatewaysTheSecondIsARepeat() throws IOException {
+        try (var socket = new RawSocket(south.address())) {
+            south.post("/v1/orders", with(buy(105, "opens"), "'session':10")).ok();
+            for (int round = 0; round < 10; round++) {
+                String order = with(buy(105, "twice" + round), "'session':10");
+                long startNs = System.nanoTime();
+                venue.freezeServer(Site.SOUTH);
+                try {
+                    socket.write(RawSocket.post("/v1/orders", order));
+                    assertHas(north.post("/v1/orders", order).ok(), "{'repeat':false}");
+                } finally {
+                    venue.thaw();
+                }
+                String answer = socket.response();
+
+                assumeTrue(System.nanoTime() - startNs < 500_000_000, "the gateway may have lost the primary");
+                assertThat(answer).contains("\"repeat\":true");
+            }
         }
     }
 

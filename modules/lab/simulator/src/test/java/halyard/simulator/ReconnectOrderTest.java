@@ -2,7 +2,6 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,7 +114,6 @@ final class ReconnectOrderTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("fence-sheds-new-connections-reduce")
     void theNewConnectionIsNotShedForTheOldOnesFence() {
         PlainClient old = logOnWithOrder(Site.SOUTH);
         old.close();
@@ -124,6 +122,66 @@ final class ReconnectOrderTest extends PlainScenario {
         next.reduce("reduce", "order", 0);
 
         assertThat(next.awaitAnswer("reduce")).isEqualTo("reduce RESTED");
+    }
+
+    @Test
+    void norIsItsMassCancel() {
+        logOnWithOrder(Site.SOUTH).close();
+
+        PlainClient next = logOn(Site.WEST);
+        next.cancelAll("all");
+
+        assertThat(next.awaitAnswer("all")).isEqualTo("all swept 1");
+    }
+
+    /** Its later actions come before the fence is heard of, between that and the refusal, and after both. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20, 45, 60, 90})
+    void aReduceThatIsSentAgainKeepsItsPlace(long pauseMs) {
+        logOnWithOrder(Site.SOUTH).close();
+
+        PlainClient next = logOn(Site.WEST);
+        next.reduce("1", "order", 0);
+        run(pauseMs);
+        next.reduce("2", "order", 0);
+        next.cancelAll("3");
+        run(2000);
+
+        assertThat(next.heard)
+                .containsExactly("order RESTED", "1 RESTED", "2 RESTED", "order MASS_CANCEL", "3 swept 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aYoungConnectionThatWasLeftIsStillFenced(boolean closeIsLost) {
+        PlainClient next = logOnWithOrder(Site.SOUTH);
+        next.close();
+        run(200);
+        PlainClient old = logOn(Site.WEST);
+        old.reduce("first", "order", 0);
+        old.cancelAll("all");
+        run(1);
+        if (closeIsLost) {
+            network.block(old.zone, WEST);
+        }
+        old.close();
+
+        next = logOn(Site.SOUTH);
+        next.replace("second", "order");
+
+        assertOnlyTheSecondIsSequenced(next);
+    }
+
+    @Test
+    void anOlderConnectionThatStaysOpenIsStillFenced() {
+        PlainClient old = logOnWithOrder(Site.WEST);
+        PlainClient next = logOn(Site.SOUTH);
+        run(200);
+
+        old.reduce("first", "order", 0);
+        next.replace("second", "order");
+
+        assertOnlyTheSecondIsSequenced(next);
     }
 
     @Test

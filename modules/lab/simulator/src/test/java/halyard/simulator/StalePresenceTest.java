@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A connection that its session has left has no say in cancel-on-disconnect. */
 final class StalePresenceTest extends PlainScenario {
@@ -38,6 +40,29 @@ final class StalePresenceTest extends PlainScenario {
         run(1000);
 
         assertThat(watcher.heard).contains("order DISCONNECT");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replace", "reduce"})
+    void itIsOnOnceAnAmendmentIsAcked(String kind) {
+        logOnWithOrder(Site.NORTH).close();
+        PlainClient watcher = logOn(Site.WEST);
+        // Its presence has just gone, so the next is 80 ms away.
+        logOn(Site.SOUTH, 2).cancelOnDisconnect(500);
+        run(5);
+        PlainClient next = logOn(Site.SOUTH);
+        next.cancelOnDisconnect(500);
+        if (kind.equals("replace")) {
+            next.replace(kind, "order");
+        } else {
+            next.reduce(kind, "order", 0);
+        }
+        assertThat(next.awaitAnswer(kind)).endsWith("RESTED");
+
+        venue.gateway(Site.SOUTH).loop().kill();
+        run(2000);
+
+        assertThat(watcher.heard).anyMatch(line -> line.endsWith(" DISCONNECT"));
     }
 
     private PlainClient guarded(Site site) {

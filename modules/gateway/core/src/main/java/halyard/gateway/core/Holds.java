@@ -2,11 +2,11 @@ package halyard.gateway.core;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,8 @@ final class Holds {
     }
 
     private static final class Line {
-        /** Their numbers, which find nothing once an attempt has been answered. */
-        final LongArrayQueue attempts = new LongArrayQueue();
+        /** Their numbers by their turns. Those find nothing once an attempt has been answered. */
+        final TreeMap<Long, Long> attempts = new TreeMap<>();
 
         final List<MassCancel> massCancels = new ArrayList<>();
         final int session;
@@ -59,8 +59,9 @@ final class Holds {
         return ++lastTurn;
     }
 
+    /** One that has come back from the primary goes ahead of later ones. */
     void add(Attempt attempt) {
-        open(attempt.action.session).attempts.addLong(attempt.number);
+        open(attempt.action.session).attempts.put(attempt.turn, attempt.number);
     }
 
     void add(MassCancel cancel) {
@@ -137,8 +138,8 @@ final class Holds {
     }
 
     private @Nullable Attempt firstOf(Line line) {
-        for (; !line.attempts.isEmpty(); line.attempts.pollLong()) {
-            Attempt attempt = attempts.apply(line.attempts.peekLong());
+        for (; !line.attempts.isEmpty(); line.attempts.pollFirstEntry()) {
+            Attempt attempt = attempts.apply(line.attempts.firstEntry().getValue());
             if (attempt != null) {
                 return attempt;
             }

@@ -14,6 +14,7 @@ final class Input {
     private final AwakeClock clock;
     private boolean begun;
     private boolean ended;
+    private long logonNs;
     private long latestNs;
     private long latestReadNs;
     private long provenNs;
@@ -51,6 +52,11 @@ final class Input {
         return begun;
     }
 
+    /** Its logon came no earlier than this. */
+    long logonNs() {
+        return logonNs;
+    }
+
     boolean hasEnded() {
         return ended;
     }
@@ -81,6 +87,7 @@ final class Input {
     }
 
     private void startAt(long sinceNs) {
+        logonNs = sinceNs;
         latestNs = sinceNs;
         provenNs = sinceNs;
         pendingNs = sinceNs;

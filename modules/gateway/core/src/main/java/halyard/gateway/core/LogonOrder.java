@@ -17,6 +17,9 @@ public final class LogonOrder {
     /** A dead client's last bytes may arrive this long after its successor's logon. */
     private static final long IN_FLIGHT_NS = 100_000_000;
 
+    /** Of one session's superseded connections, no more than this wait to be told why. The oldest must dial again. */
+    private static final int MAX_WAITING = 8;
+
     /** Why a logon doesn't get its session. */
     public record Refusal(EndCause cause, String reason) {}
 
@@ -51,9 +54,10 @@ public final class LogonOrder {
         // The latest client to be refused for this one's sake, and since when.
         private long refusedStartMicros;
         private long refusedNs;
-        // The connection that took its session, and when.
+        /** The connection that took its session. */
         private @Nullable Ticket taker;
-        private long takenNs;
+
+        private long holdsSinceNs;
 
         private Ticket(LongSupplier silenceNs) {
             this.silenceNs = silenceNs;
@@ -70,10 +74,10 @@ public final class LogonOrder {
             Refusal refusal = holder == null ? null : holder.judge(this, nowNs);
             if (refusal == null) {
                 holders.put(key, this);
+                holdsSinceNs = nowNs;
             }
             if (refusal == null && holder != null) {
                 holder.taker = this;
-                holder.takenNs = nowNs;
             }
             return refusal;
         }
@@ -82,18 +86,25 @@ public final class LogonOrder {
             holders.remove(key, this);
         }
 
-        /** For one that was superseded. Unless both said when they started, the later logon may be a dead program's. */
+        /** For one that was superseded. Unless the holder says that it started later, its logon may be a dead program's. */
         public Rival rival(long nowNs) {
             Ticket holder = holders.get(key);
-            if (holder == null) {
+            if (holder == null || !isShortlyBefore(holder)) {
                 return Rival.GONE;
             }
-            if (!holder.equals(taker)
-                    || (startedMicros != 0 && holder.startedMicros != 0)
-                    || holder.hasLivedSince(takenNs, nowNs)) {
+            if ((startedMicros != 0 && holder.startedMicros >= startedMicros)
+                    || holder.hasLivedSince(holder.holdsSinceNs, nowNs)) {
                 return Rival.ALIVE;
             }
             return holder.silenceNs.getAsLong() > RESPONSIVE_NS ? Rival.GONE : Rival.UNPROVEN;
+        }
+
+        private boolean isShortlyBefore(Ticket holder) {
+            Ticket next = taker;
+            for (int i = 1; i < MAX_WAITING && next != null && !next.equals(holder); i++) {
+                next = next.taker;
+            }
+            return holder.equals(next);
         }
 
         private boolean hasLivedSince(long sinceNs, long nowNs) {

@@ -231,7 +231,7 @@ final class MassCancels {
 
     /** Returns whether it would now be sequenced in its place. Later ones that followed a refused sending must come back first. */
     private boolean clearWay(Part part, ReplicaLink primary) {
-        Rivals.Verdict verdict = part.passed ? Rivals.Verdict.REFUSE : rivals.judge(part.session(), primary);
+        Rivals.Verdict verdict = part.passed ? Rivals.Verdict.REFUSE : rivals.judgeUrgent(part.session(), primary);
         if (verdict == Rivals.Verdict.REFUSE) {
             part.passed = true;
             holds.remove(part);

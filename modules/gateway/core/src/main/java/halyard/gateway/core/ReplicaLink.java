@@ -16,6 +16,7 @@ import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FenceDecoder;
+import halyard.shardprotocol.sbe.FencedDecoder;
 import halyard.shardprotocol.sbe.FencesToldDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
@@ -232,6 +233,9 @@ final class ReplicaLink implements LinkHandler {
             case AppendedDecoder.TEMPLATE_ID -> onAppended(frame);
             case CreditDecoder.TEMPLATE_ID -> requests.onCredit(credit.wrapAndApplyHeader(frame, 0, header));
             case FenceDecoder.TEMPLATE_ID -> onFence(new FenceDecoder().wrapAndApplyHeader(frame, 0, header));
+            case FencedDecoder.TEMPLATE_ID ->
+                shard.onFenced(
+                        new FencedDecoder().wrapAndApplyHeader(frame, 0, header).attempt());
             case FencesToldDecoder.TEMPLATE_ID ->
                 onFencesTold(new FencesToldDecoder().wrapAndApplyHeader(frame, 0, header));
             case FilteredDecoder.TEMPLATE_ID -> {

@@ -16,6 +16,9 @@ final class Rivals {
     /** Less than the silence after which a client leaves a connection. */
     private static final long UNUSED_NS = 250_000_000;
 
+    /** Longer than a fence takes to reach any gateway. */
+    private static final long TRIP_NS = 100_000_000;
+
     private static final long NEVER = Long.MIN_VALUE;
 
     enum Verdict {
@@ -28,6 +31,9 @@ final class Rivals {
     static final class News {
         private long serial;
         private long toldNs;
+        /** When the last rival's fence came. Unlike the above, the connection's own use doesn't move it. */
+        private long fencedNs;
+
         private long actedNs = NEVER;
         /** The last epoch whose primary has told all gateways of this connection. */
         private int announcedIn;
@@ -156,6 +162,19 @@ final class Rivals {
         return input.latestNs() > Math.min(doubtNs, primary.fencesSinceNs) ? Verdict.WAIT : Verdict.REFUSE;
     }
 
+    /** For a reduce or a mass cancel, which would rather wait for the connection's next input than be shed for an older one. */
+    Verdict judgeUrgent(Session session, ReplicaLink primary) {
+        Verdict verdict = judge(session, primary);
+        return verdict == Verdict.REFUSE && mayBeNewer(session) ? Verdict.WAIT : verdict;
+    }
+
+    /** Whether it is held up by a fence that came so soon after its logon that it may have been raised before. */
+    boolean mayBeNewer(Session session) {
+        Input input = session.input;
+        long fencedNs = newsOf(session).fencedNs;
+        return !input.hasEnded() && input.provenNs() <= fencedNs && fencedNs - input.logonNs() < TRIP_NS;
+    }
+
     private static boolean isFenced(Session session) {
         return SessionKey.number(session.key) != 0 && session.input.hasBegun();
     }
@@ -172,6 +191,7 @@ final class Rivals {
             news.isPassed = true;
         }
         news.toldNs = Math.max(news.toldNs, raisedNs);
+        news.fencedNs = Math.max(news.fencedNs, raisedNs);
     }
 
     private News newsOf(Session session) {
@@ -181,6 +201,7 @@ final class Rivals {
             news.serial = ++lastSerial;
             long toldNs = Math.max(recent.get(session.key), older.get(session.key));
             news.toldNs = Math.max(toldNs, session.input.openedNs - REMEMBERED_NS);
+            news.fencedNs = toldNs;
             session.rivals[shard.index] = news;
         }
         return news;

@@ -99,8 +99,7 @@ final class Router {
         } else if (!admitted) {
             rejects.turnAway(attempt, withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
         } else if (!route(attempt, nowNs)) {
-            attempt.epoch = Attempt.IN_LINE;
-            holds.add(attempt);
+            hold(attempt);
         }
     }
 
@@ -149,6 +148,24 @@ final class Router {
             rejects.reject(attempt, cause);
         }
         serveBacklog();
+    }
+
+    /**
+     * What its session sent behind this reduce has missed the fence too. So it can have its place back, as long as nothing
+     * has been let go since, or is in the backlog.
+     */
+    void onFenced(long number) {
+        Attempt reduce = table.find(number);
+        if (reduce == null) {
+            return;
+        }
+        if (rivals.mayBeNewer(reduce.owner()) && backlog.firstOf(reduce.owner()) == null) {
+            table.renumber(reduce);
+            reduce.sentAfter = Attempt.NOT_SEQUENCED;
+            hold(reduce);
+        } else {
+            rejects.turnAway(reduce, RejectCause.OVERLOAD);
+        }
     }
 
     /** The stream, read without a gap, has left earlier epochs behind. What it didn't show of them is dead. */
@@ -284,7 +301,15 @@ final class Router {
         if (!owner.isOpen() && sessions.containsKey(owner.key)) {
             return Rivals.Verdict.REFUSE;
         }
-        return holds.blocks(owner.key, attempt.turn) ? Rivals.Verdict.WAIT : rivals.judge(owner, primary);
+        if (holds.blocks(owner.key, attempt.turn)) {
+            return Rivals.Verdict.WAIT;
+        }
+        return attempt.action.kind.isUrgent() ? rivals.judgeUrgent(owner, primary) : rivals.judge(owner, primary);
+    }
+
+    private void hold(Attempt attempt) {
+        attempt.epoch = Attempt.IN_LINE;
+        holds.add(attempt);
     }
 
     private boolean leavesLine(Attempt attempt) {

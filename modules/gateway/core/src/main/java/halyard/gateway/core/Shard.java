@@ -149,6 +149,12 @@ final class Shard implements Scan.Observer {
         }
     }
 
+    void onFenced(long number) {
+        if (!acks.onReject(number)) {
+            router.onFenced(number);
+        }
+    }
+
     void onRepeat(long number, RepeatedGroup group) {
         if (MassCancels.owns(number)) {
             massCancels.onRepeat(number, group.first());
