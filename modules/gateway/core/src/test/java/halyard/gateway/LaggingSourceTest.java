@@ -51,8 +51,24 @@ class LaggingSourceTest {
         assertThat(venue.secondShard.books.rules().definitions().listingOf("E")).isNull();
 
         venue.shard.lead(Site.NORTH);
-        venue.run(500);
+        venue.run(1000);
         assertThat(venue.secondShard.books.rules().definitions().listingOf("E")).isNotNull();
+    }
+
+    @Test
+    void ofTwoFilesThatWaitedWithOneSymbolOnlyOneListsIt() {
+        GatewayCore first = venue.startCore();
+        GatewayCore second = venue.startCore();
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
+        venue.run(100);
+        first.update(venue.withOneMore(new Instrument(5, "E")));
+        second.update(venue.withOneMore(new Instrument(6, "E")));
+
+        venue.shard.lead(Site.NORTH);
+        venue.run(2000);
+
+        assertThat(venue.shard.books.rules().definitions().listingOf("E")).isNotNull();
+        assertThat(venue.secondShard.books.rules().definitions().listingOf("E")).isNull();
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import halyard.orders.Site;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SessionOrderTest extends VenueTest {
@@ -84,6 +85,26 @@ class SessionOrderTest extends VenueTest {
                 assumeTrue(System.nanoTime() - startNs < 500_000_000, "the gateway may have lost the primary");
                 assertThat(answer).contains("\"repeat\":true");
             }
+        }
+    }
+
+    @Test
+    void ofThreeOverlappingRequestsWithOneNewIdOnlyTheFirstIsNoRepeat() throws IOException {
+        Caller west = venue.caller(Site.WEST, 1);
+        west.post("/v1/orders", with(buy(105, "before three"), "'session':11")).ok();
+        try (var socket = new RawSocket(west.address())) {
+            // The report comes through West's replica, so the primary's repeats pass it.
+            venue.freeze(Site.WEST);
+            socket.write(RawSocket.post("/v1/orders", with(buy(105, "thrice"), "'session':11"))
+                    .repeat(3));
+            List<String> answers = List.of(socket.response(), socket.response(), socket.response());
+
+            assumeTrue(answers.stream().noneMatch(answer -> answer.contains("retry_after_ms")), "it lost the primary");
+            assertThat(answers.get(0)).contains("\"repeat\":false");
+            assertThat(answers.subList(1, 3)).allMatch(answer -> answer.contains("\"repeat\":true"));
+        } finally {
+            venue.thaw();
+            venue.awaitPrimaries();
         }
     }
 

@@ -29,6 +29,11 @@ public interface Client {
      */
     void onAck(EventReader event, boolean repeat);
 
+    /** In place of a repeat's {@link #onAck}, if the ID had been used before that request. */
+    default void onRepeat(long request, EventReader event) {
+        onAck(event, true);
+    }
+
     /** In place of a repeat's {@link #onAck}, if the ID was new: the session's own report of it is still far off. */
     default void onOriginalAck(EventReader event) {
         onAck(event, true);

@@ -90,6 +90,17 @@ final class GuardedClient implements Client {
     }
 
     @Override
+    public void onRepeat(long request, EventReader event) {
+        try {
+            if (!failed) {
+                client.onRepeat(request, event);
+            }
+        } catch (RuntimeException failure) {
+            fail(failure);
+        }
+    }
+
+    @Override
     public void onOriginalAck(EventReader event) {
         try {
             if (!failed) {

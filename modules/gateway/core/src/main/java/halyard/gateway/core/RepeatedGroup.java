@@ -11,6 +11,9 @@ final class RepeatedGroup {
     /** It answers the attempt that was sequenced, and not a later one with its ID. */
     boolean isOriginal;
 
+    /** Of the attempt that it answers. */
+    long request;
+
     private final ExpandableArrayBuffer bytes;
     private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
@@ -72,6 +75,7 @@ final class RepeatedGroup {
         copy.bytes.putBytes(0, bytes, 0, length);
         copy.length = length;
         copy.isOriginal = isOriginal;
+        copy.request = request;
         return copy;
     }
 
@@ -86,7 +90,7 @@ final class RepeatedGroup {
         if (event.kind == EventKind.ACTION && isOriginal) {
             session.client.onOriginalAck(event);
         } else if (event.kind == EventKind.ACTION) {
-            session.client.onAck(event, true);
+            session.client.onRepeat(request, event);
         } else if (event.kind == EventKind.FILL) {
             session.client.onFill(event, group.taker(), true);
         }

@@ -87,6 +87,7 @@ final class Repeats {
 
     void send(Attempt attempt, RepeatedGroup group) {
         Session session = attempt.owner();
+        group.request = attempt.request;
         Firm firm = firms.computeIfAbsent(session.firmId(), (int absent) -> new Firm());
         int fills = group.first().result.fillCount;
         if (fills > EVENTS_A_TURN) {

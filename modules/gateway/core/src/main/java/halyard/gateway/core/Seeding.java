@@ -18,6 +18,10 @@ final class Seeding {
     private static final long OFFER_INTERVAL_NS = 50_000_000;
     /** How long a shard that may yet answer is waited for. */
     private static final long PATIENCE_NS = 500_000_000;
+    /** Long enough for every gateway to hear of a listing. */
+    private static final long TURN_NS = 400_000_000;
+
+    private static final long OUT_OF_TOUCH = Long.MAX_VALUE;
 
     /** What was found when a shard was last compared with the file. */
     private static final class Standing {
@@ -44,6 +48,9 @@ final class Seeding {
     private boolean heardAny;
     private long firstHeardNs;
     private long offerNs;
+    /** With every shard. */
+    private long inTouchSinceNs = OUT_OF_TOUCH;
+
     private boolean contradicts;
     private boolean hasChanged;
     private @Nullable InvalidVenueException refusal;
@@ -121,6 +128,7 @@ final class Seeding {
 
     void work() {
         boolean lacking = false;
+        boolean isInTouch = true;
         for (int shard = 0; shard < shards.length; shard++) {
             Standing standing = standings[shard];
             ShardRules rules = shards[shard].rules;
@@ -129,10 +137,12 @@ final class Seeding {
                             || standing.comparedCount != rules.definitions.all().size())) {
                 compare(shard, standing, rules.definitions);
             }
+            isInTouch &= shards[shard].knowsListings();
             lacking |= !standing.missingAccounts.isEmpty()
                     || !standing.missingListings.isEmpty()
                     || !standing.missingChanges.isEmpty();
         }
+        inTouchSinceNs = isInTouch ? Math.min(inTouchSinceNs, context.clock().nowNs()) : OUT_OF_TOUCH;
         if (lacking && !contradicts && context.clock().nowNs() >= offerNs) {
             Arrays.stream(shards).forEach(this::offer);
         }
@@ -175,7 +185,7 @@ final class Seeding {
         }
         // Another shard may have the symbol. Only a first seed, without which nothing trades, goes on without its word.
         boolean mayList = shard.rules.definitions.isSeeded()
-                ? Arrays.stream(shards).allMatch(Shard::knowsListings)
+                ? isTurnOf(shard)
                 : Arrays.stream(shards).allMatch(each -> each.rules.isKnown()) || hasWaited();
         Standing standing = standings[shard.index];
         List<Setting.Definition> missing = Stream.of(
@@ -189,6 +199,11 @@ final class Seeding {
             primary.requests.define(Setting.encode(missing));
             offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
         }
+    }
+
+    /** Listings that waited for a shard go one shard after another, or two files' IDs for one symbol would both land. */
+    private boolean isTurnOf(Shard shard) {
+        return inTouchSinceNs != OUT_OF_TOUCH && context.clock().since(inTouchSinceNs) >= shard.index * TURN_NS;
     }
 
     private boolean hasWaited() {

@@ -113,15 +113,24 @@ final class SharedSession extends QuietClient {
         session.queryOpenOrders(lastRequest, scope.account(), scope.instrument());
     }
 
-    /** An ack names no request. It is the fate of its ID, and so answers every request that waits for that. */
+    /** A report names no request. It is the fate of its ID, and so answers every request that waits for that. */
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        onAck(event, repeat, repeat);
+        answer(byId.remove(ScopedId.of(event.action)), event, repeat, repeat);
     }
 
     @Override
     public void onOriginalAck(EventReader event) {
-        onAck(event, true, false);
+        answer(byId.remove(ScopedId.of(event.action)), event, true, false);
+    }
+
+    /** It may pass the answer to an earlier request with its ID, which may be the one that was sequenced. */
+    @Override
+    public void onRepeat(long request, EventReader event) {
+        Waiter waiter = waiters.get(request);
+        if (waiter != null && stopAwaitingAck(waiter)) {
+            answer(List.of(waiter), event, true, true);
+        }
     }
 
     @Override
@@ -132,15 +141,9 @@ final class SharedSession extends QuietClient {
         return true;
     }
 
-    private void onAck(EventReader event, boolean repeat, boolean wasUsed) {
-        ScopedId id = ScopedId.of(event.action);
-        List<Waiter> all = byId.remove(id);
+    private void answer(@Nullable List<Waiter> all, EventReader event, boolean repeat, boolean wasUsed) {
         if (all == null) {
             return; // The same session is in use elsewhere too.
-        }
-        if (wasUsed && all.size() > 1) {
-            // A later request's repeat may pass the first one's own answer.
-            byId.put(id, new ArrayList<>(List.of(all.remove(0))));
         }
         actions.onAck(event);
         List<Receipt> begun = all.size() == 1
@@ -266,7 +269,7 @@ final class SharedSession extends QuietClient {
     private @Nullable Exchange take(long request) {
         Waiter waiter = waiters.remove(request);
         if (waiter != null) {
-            byId.computeIfPresent(waiter.id, (id, all) -> all.remove(waiter) && all.isEmpty() ? null : all);
+            stopAwaitingAck(waiter);
             return waiter.exchange;
         }
         Query query = queries.remove(request);
@@ -274,6 +277,16 @@ final class SharedSession extends QuietClient {
             query.list.release();
         }
         return query == null ? null : query.exchange;
+    }
+
+    /** Returns false if it has had its ack. */
+    private boolean stopAwaitingAck(Waiter waiter) {
+        List<Waiter> all = byId.get(waiter.id);
+        boolean removed = all != null && all.remove(waiter);
+        if (removed && all.isEmpty()) {
+            byId.remove(waiter.id);
+        }
+        return removed;
     }
 
     private int shardOf(EventReader event) {
