@@ -49,6 +49,15 @@ The books then gained a [trail](bugs/known-07-reports-lack-history.md) for each 
 
 The medians rose by 0.24 ms, 2.2 ms and 4%. The first is just outside the release's range, and the others are inside it. No fix was timed alone.
 
+The primary then began to [say which attempts it appends](bugs/just-acked-id-is-no-repeat.md). `bench --profiles spike --runs 1`, alternately, with nothing rejected:
+
+| commit | p50, ms | p99, ms | waits for the host's cores in a whole run, s |
+| --- | --- | --- | --- |
+| 7131027 | 3.66, 5.54, 3.58 | 7.2, 19.6, 6.4 | 18, 140, 34 |
+| 3ece2e7b | 19.46, 3.62, 4.61 | 79.4, 6.8, 11.3 | 308, 1, 53 |
+
+The host was busy, and the latencies follow its waits, so these show no cost and rule out only a large one. The median CPU time was the same.
+
 `demo --rate 400000 --seconds 18` kills North at the peak. In three alternate runs each, c0ce9325 rejected 9,100, 19,000 and 21,000 actions at the takeover, and a2cfc85e 28,500, 22,800 and 29,700. The cause was not traced.
 
 ## A mass cancel

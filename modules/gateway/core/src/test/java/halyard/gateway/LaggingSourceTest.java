@@ -110,6 +110,20 @@ class LaggingSourceTest {
     }
 
     @Test
+    void aLookupThatIsLostWithThePrimaryIsAskedOfTheNext() {
+        RawClient client = venue.logOn(1);
+        venue.shard.in(Site.NORTH).swallowing = true;
+        client.deadlineNs = 1;
+        client.resubmit(sell("a", 1, 100));
+        venue.run(100);
+
+        venue.shard.lead(Site.SOUTH);
+        venue.run(300);
+
+        assertThat(client.answers).singleElement().asString().startsWith("reject");
+    }
+
+    @Test
     void anExpiredResubmissionOfAReduceIsLookedUpInThePrimaryToo() {
         RawClient client = venue.logOn(1);
         venue.shard.in(Site.WEST).stalled = true;

@@ -40,6 +40,7 @@ final class Router {
 
     private int newestEpoch;
     private boolean hadPrimary;
+    private @Nullable ReplicaLink lastPrimary;
     private @Nullable ReplicaLink lastIndex;
     private int lastIndexGeneration;
 
@@ -246,10 +247,13 @@ final class Router {
         return holds.isEmpty() && (backlog.isEmpty() || !hadPrimary) ? Long.MAX_VALUE : Backlog.LOOK_NS;
     }
 
-    /** The replica that resubmissions were looked up in may have been left because it answers nothing. */
+    /** A replica that resubmissions were looked up in may have been left because it answers nothing. */
     private void repeatLostLookups() {
         ReplicaLink index = replicas.index();
-        if (index == null || (index.equals(lastIndex) && index.generation == lastIndexGeneration)) {
+        // A link that ends is no longer the primary's, so that needs no generation.
+        boolean lostPrimary = lastPrimary != null && !lastPrimary.equals(replicas.primary());
+        lastPrimary = replicas.primary();
+        if (index == null || (!lostPrimary && index.equals(lastIndex) && index.generation == lastIndexGeneration)) {
             return;
         }
         lastIndex = index;
