@@ -52,6 +52,27 @@ class LongChainTest {
     }
 
     @Test
+    void anIdThatALaterRequestUsesAgainKeepsItsMeaning() {
+        sequence(sell("other", 1, 100));
+        OrderSearch search = resolver.follow(core, session, cancel, () -> {});
+        for (int resent = 0; resent < 3; resent++) {
+            resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("other", 1, 100), 1, 100));
+        }
+        venue.run(400);
+
+        assertThat(search.isOver()).isTrue();
+        assertThat(cancel.refId).hasToString("r0");
+    }
+
+    @Test
+    void aCancelMayUseAnIdOfTheChainThatItNames() {
+        cancel.clientId.setText("r199");
+
+        assertThat(search(400).isOver()).isTrue();
+        assertThat(cancel.refId).hasToString("r0");
+    }
+
+    @Test
     void aSearchThatIsJustSlowDoesNotBlameThePrimary() {
         assertThat(search(100).causeOfDelay()).isEqualTo(RejectCause.OVERLOAD);
     }

@@ -135,7 +135,11 @@ final class FixSession implements Sequencing.Listener {
     @Override
     public void onLateResendRequest(long first) {
         server.memory.onLateResendRequest(firm, logon);
-        String reason = "message " + first + " is no longer kept; log on again, and the reports are replayed";
+        dismiss("message " + first + " is no longer kept; log on again, and the reports are replayed");
+    }
+
+    @Override
+    public void dismiss(String reason) {
         if (!desk.marks.owesWithdrawal()) {
             connection.logOut(reason);
         } else if (dismissal == null) {

@@ -26,6 +26,9 @@ final class Sequencing {
 
         /** They are no longer kept, so the session must end. */
         void onLateResendRequest(long first);
+
+        /** Logs the client out, once the next logon would replay what it has asked for. */
+        void dismiss(String reason);
     }
 
     private final Connection connection;
@@ -181,7 +184,7 @@ final class Sequencing {
         listener.onResendRequest(first);
         resendsPaidNs = Math.max(resendsPaidNs, nowNs) + RESEND_COST_NS;
         if (resendsPaidNs - nowNs > RESEND_BURST_NS) {
-            connection.logOut("over 10 ResendRequests a second; log on again, and the reports are replayed");
+            listener.dismiss("over 10 ResendRequests a second; log on again, and the reports are replayed");
         } else if (!Objects.requireNonNull(sent).resend(first, last)) {
             listener.onLateResendRequest(first);
         }

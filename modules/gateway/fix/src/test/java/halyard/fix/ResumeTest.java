@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import halyard.orders.Site;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ResumeTest extends SharedVenue {
@@ -168,6 +170,28 @@ class ResumeTest extends SharedVenue {
             first.send("35=0|112=" + nextReceiptId(first));
             first.confirms = false;
             first.ask("35=2|16=0|7=" + first.ask("35=2|7=5|16=0").get(36)).says("no longer kept");
+        }
+
+        try (var again = logOnAgain(away, SOUTH)) {
+            again.next().has("97=Y|150=F|14=1.0");
+        }
+    }
+
+    @Test
+    void itIsTakenBackBeforeALogoutForAskingTooOftenToo() {
+        var away = venue().trader(NORTH);
+        missFills(away, 1);
+        try (var first = logOnBehindAGap(away)) {
+            first.countFills(1);
+            first.send("35=0|112=" + nextReceiptId(first));
+            first.confirms = false;
+            RawClient.pause(300); // The receipt's mark is journaled.
+            first.sendBytes(Stream.generate(() -> first.frame("35=2|7=5|16=0"))
+                    .limit(40)
+                    .collect(Collectors.joining()));
+            while (!first.nextUnchecked().get(35).equals("5")) {
+                // It never takes in what is sent again.
+            }
         }
 
         try (var again = logOnAgain(away, SOUTH)) {

@@ -82,7 +82,8 @@ class SessionOrderTest extends VenueTest {
                 }
                 String answer = socket.response();
 
-                assumeTrue(System.nanoTime() - startNs < 500_000_000, "the gateway may have lost the primary");
+                boolean wasQuick = System.nanoTime() - startNs < 500_000_000;
+                assumeTrue(wasQuick || answer.contains("\"repeat\":true"), "the gateway may have lost the primary");
                 assertThat(answer).contains("\"repeat\":true");
             }
         }

@@ -8,6 +8,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +46,28 @@ public final class ChainResolver {
         @Nullable
         ClientId named;
 
-        private Attempted(@Nullable ClientId named, long atNs) {
+        /** Counts the notes. */
+        final long number;
+
+        private final @Nullable ClientId given;
+        /** The number of the first in a row that gave its ID this meaning. */
+        private long since;
+        /** What the ID meant before, for the requests from that time. It has no such note itself. */
+        private @Nullable Attempted former;
+
+        private Attempted(@Nullable ClientId named, long atNs, long number) {
             this.named = named;
             this.atNs = atNs;
+            this.number = number;
+            given = named;
+            since = number;
+        }
+
+        private void succeed(Attempted earlier) {
+            boolean isResent = Objects.equals(given, earlier.given);
+            since = isResent ? earlier.since : since;
+            former = isResent ? earlier.former : earlier;
+            earlier.former = null;
         }
     }
 
@@ -61,6 +81,7 @@ public final class ChainResolver {
     };
 
     private int attemptCount;
+    private long lastNumber;
 
     /** The seed must be secret. */
     public ChainResolver(long seed) {
@@ -121,22 +142,33 @@ public final class ChainResolver {
         return fact == null || fact.era != eraOf(core, action) ? null : fact.firstId;
     }
 
-    /** The latest with the ID that the action names. */
-    @Nullable
-    Attempted attemptNamedBy(Session session, Action action) {
-        return attemptsOf(session.firmId()).get(nameOf(action, action.refId));
+    /** The number of the latest note. */
+    long lastNumber() {
+        return lastNumber;
     }
 
-    boolean namesNewInFlight(GatewayCore core, Session session, Action action) {
-        Attempted attempt = attemptNamedBy(session, action);
+    /** What the ID that the action names meant at the note with that number. A failed request's ID may be used again. */
+    @Nullable
+    Attempted attemptNamedBy(Session session, Action action, long asOf) {
+        Attempted latest = attemptsOf(session.firmId()).get(nameOf(action, action.refId));
+        return latest != null && latest.since > asOf && latest.former != null ? latest.former : latest;
+    }
+
+    boolean namesNewInFlight(GatewayCore core, Session session, Action action, long asOf) {
+        Attempted attempt = attemptNamedBy(session, action, asOf);
         return attempt != null && attempt.named == null && nowNs(core) - attempt.atNs < IN_FLIGHT_NS;
     }
 
     private Attempted remember(GatewayCore core, int firm, Action action) {
         Map<Name, Attempted> attempts = attemptsOf(firm);
         Name name = nameOf(action, action.clientId.copy());
-        var attempt = new Attempted(action.hasRef() ? action.refId.copy() : null, nowNs(core));
-        attemptCount += attempts.remove(name) == null ? 1 : 0;
+        var attempt = new Attempted(action.hasRef() ? action.refId.copy() : null, nowNs(core), ++lastNumber);
+        Attempted earlier = attempts.remove(name);
+        if (earlier == null) {
+            attemptCount++;
+        } else {
+            attempt.succeed(earlier);
+        }
         attempts.put(name, attempt);
         if (attemptCount > MAX_ATTEMPTS && attempts.size() > FIRM_ATTEMPTS) {
             attempts.remove(attempts.keySet().iterator().next());

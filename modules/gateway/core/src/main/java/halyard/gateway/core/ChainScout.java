@@ -31,12 +31,12 @@ final class ChainScout {
     }
 
     /** Asks about the IDs that come before the one that the action names, unless it has. */
-    void lookBehind(Action action) {
-        Attempted attempt = resolver.attemptNamedBy(session, action);
+    void lookBehind(Action action, long asOf) {
+        Attempted attempt = resolver.attemptNamedBy(session, action, asOf);
         for (int i = 0; i < IDS_AT_ONCE && attempt != null && attempt.named != null; i++) {
             String id = attempt.named.toString();
             Action probe = Lookup.probe(action, attempt.named);
-            attempt = resolver.attemptNamedBy(session, probe);
+            attempt = resolver.attemptNamedBy(session, probe, asOf);
             if (attempt == null || attempt.named == null || !asked.add(id)) {
                 return;
             }

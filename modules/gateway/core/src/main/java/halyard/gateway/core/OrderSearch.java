@@ -30,6 +30,9 @@ public final class OrderSearch implements Lookup {
     /** The first that it went through. Moving that on lets a retry start where this search has got to. */
     private @Nullable Attempted through;
 
+    /** The note of the request whose reference it is following. */
+    private long asOf;
+
     private @Nullable ChainScout scout;
     private @Nullable RejectCause failure;
     /** The last that it heard was the primary's miss. */
@@ -55,6 +58,7 @@ public final class OrderSearch implements Lookup {
         this.own = own;
         this.aliases = aliases;
         this.onOver = onOver;
+        asOf = resolver.lastNumber();
     }
 
     public boolean isOver() {
@@ -119,7 +123,7 @@ public final class OrderSearch implements Lookup {
         }
         unproven = true;
         advancing = true;
-        Attempted attempt = resolver.attemptNamedBy(session, action);
+        Attempted attempt = resolver.attemptNamedBy(session, action, asOf);
         ClientId earlier = aliases.earlierId(action);
         if (earlier != null) {
             stepTo(earlier);
@@ -127,6 +131,7 @@ public final class OrderSearch implements Lookup {
             end(true);
         } else {
             through = through == null ? attempt : through;
+            asOf = Math.min(asOf, attempt.number);
             if (scout == null && action.kind.isUrgent()) {
                 scout = new ChainScout(resolver, session);
             }
@@ -158,14 +163,14 @@ public final class OrderSearch implements Lookup {
             end(false);
         } else if (Notes.areTouchedBy(action)) {
             end(false);
-        } else if (mayGuess() && resolver.namesNewInFlight(core, session, action)) {
+        } else if (mayGuess() && resolver.namesNewInFlight(core, session, action, asOf)) {
             unproven = true;
             end(true);
         } else if (scout != null && scout.hasMissed(action.refId)) {
             onMissing();
         } else {
             if (scout != null) {
-                scout.lookBehind(action);
+                scout.lookBehind(action, asOf);
             }
             session.lookUpOrder(Lookup.probe(action, action.refId), () -> onFirstId(action.refId), this);
         }

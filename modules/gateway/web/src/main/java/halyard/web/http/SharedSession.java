@@ -282,11 +282,13 @@ final class SharedSession extends QuietClient {
     /** Returns false if it has had its ack. */
     private boolean stopAwaitingAck(Waiter waiter) {
         List<Waiter> all = byId.get(waiter.id);
-        boolean removed = all != null && all.remove(waiter);
-        if (removed && all.isEmpty()) {
+        if (all == null || !all.remove(waiter)) {
+            return false;
+        }
+        if (all.isEmpty()) {
             byId.remove(waiter.id);
         }
-        return removed;
+        return true;
     }
 
     private int shardOf(EventReader event) {
