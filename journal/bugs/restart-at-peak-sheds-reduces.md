@@ -10,4 +10,4 @@
 
 **Cost.** None in speed. It makes the answers true, and serves no reduce sooner: one whose order a cold primary can't look up in 350 ms still gets a retryable `NO_PRIMARY`.
 
-**Test.** `CancelsFirstTest`: `aReduceThatAnAdapterGaveUpOnKeepsItsCause` and `aResubmissionWhoseLookupNobodyAnswersIsUnknownAndNotShed`.
+**Test.** `CancelsFirstTest`: `aReduceThatAnAdapterGaveUpOnKeepsItsCause` and `aResubmissionWhoseLookupNobodyAnswersIsUnknownAndNotShed`. That run of the audit then passed.

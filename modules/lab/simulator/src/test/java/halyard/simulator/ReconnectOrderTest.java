@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +123,15 @@ final class ReconnectOrderTest extends PlainScenario {
         next.reduce("reduce", "order", 0);
 
         assertThat(next.awaitAnswer("reduce")).isEqualTo("reduce RESTED");
+    }
+
+    @Test
+    @KnownBug("late-fence-sheds-reduce")
+    void norIfThatFenceIsSlowToCome() {
+        network.setDelay(NORTH, WEST, 120 * SimulatedVenue.MS, 0);
+        run(2000);
+
+        theNewConnectionIsNotShedForTheOldOnesFence();
     }
 
     @Test

@@ -26,6 +26,11 @@ public final class Expiry {
         return kind.isUrgent() ? Math.abs(expiresNs) : Math.max(PAST, expiresNs);
     }
 
+    /** How long ago the input with this expiry, marked or not, may have come. */
+    public static long ageOfInput(long expiresNs, long nowNs) {
+        return Math.max(0, nowNs + LIFE_NS - Math.abs(expiresNs));
+    }
+
     /** For input that came no earlier than that. */
     public static long ofInputSince(long sinceNs) {
         return Math.min(sinceNs, Long.MAX_VALUE - LIFE_NS) + LIFE_NS;

@@ -94,7 +94,7 @@ final class SharedSession extends QuietClient {
         var waiter = new Waiter(nextRequest(), exchange, ScopedId.of(attempt.action()), attempt.instrument(), sinceNs);
         waiters.put(waiter.request, waiter);
         byId.computeIfAbsent(waiter.id, id -> new ArrayList<>(1)).add(waiter);
-        actions.submit(waiter.request, attempt, exchange.expiresNs);
+        actions.submit(waiter.request, attempt, exchange.expiresNs, 0);
     }
 
     void massCancel(Exchange exchange, MassCancel cancel) {

@@ -32,6 +32,8 @@ public final class ChainFollower {
     private static final long WAIT_LIMIT_NS = 350_000_000;
     /** As long as the core holds a cancel. */
     private static final long CANCEL_WAIT_LIMIT_NS = 1_500_000_000;
+    /** Of a cancel's wait before it came here, so much counts. After a pause of the gateway it must still get its chance. */
+    private static final long MAX_COUNTED_WAIT_NS = 450_000_000;
     /** Between tries while there is no primary, when only a hit can end a search. */
     private static final long HOPELESS_PAUSE_NS = 100_000_000;
 
@@ -83,7 +85,8 @@ public final class ChainFollower {
         }
     }
 
-    public void submit(long request, Requests.Attempt attempt, long expiresNs) {
+    /** @param waitedNs since it may have reached the gateway, unless the caller has a time limit of its own */
+    public void submit(long request, Requests.Attempt attempt, long expiresNs, long waitedNs) {
         Action action = attempt.action();
         boolean owned = core.belongsTo(login.firm(), action.account);
         if (!owned || action.problem() != null || (Expiry.isShed(expiresNs) && !action.kind.isUrgent())) {
@@ -94,7 +97,7 @@ public final class ChainFollower {
             session.submit(request, action, attempt.resubmission(), expiresNs);
             return;
         }
-        var submission = new Submission(request, attempt, expiresNs);
+        var submission = new Submission(request, attempt, expiresNs, waitedNs);
         submission.resolve();
         boolean waits = submission.mustWait();
         // Orders leave half of the room to cancels.
@@ -191,22 +194,23 @@ public final class ChainFollower {
         private final Action action;
         private final int shard;
         private final long expiresNs;
-        private final long sinceNs = core.awakeNs();
+        private final long sinceNs;
         private @Nullable OrderSearch search;
         /** The waiting action whose ID it names. */
         private @Nullable Submission named;
         /** The cancels that wait for it because they name its ID. */
         private @Nullable List<Submission> followers;
 
-        private long triedNs = sinceNs;
+        private long triedNs = core.awakeNs();
         private boolean gone;
 
-        Submission(long request, Requests.Attempt attempt, long expiresNs) {
+        Submission(long request, Requests.Attempt attempt, long expiresNs, long waitedNs) {
             this.request = request;
             this.attempt = attempt;
             this.expiresNs = expiresNs;
             action = attempt.action();
             shard = Sharding.shardOf(action.instrument, heldCancels.size());
+            sinceNs = core.awakeNs() - (isCancel() ? Math.min(waitedNs, MAX_COUNTED_WAIT_NS) : 0);
         }
 
         boolean isCancel() {

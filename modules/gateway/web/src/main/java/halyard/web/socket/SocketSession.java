@@ -303,7 +303,8 @@ final class SocketSession implements Client {
             long deadlineNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
             fields.requireAllRead();
             boolean sheds = Expiry.isShed(expiresNs);
-            actions.submit(request, attempt, sheds ? Expiry.shed(deadlineNs) : deadlineNs);
+            long waitedNs = Expiry.ageOfInput(expiresNs, connection.peer.clockNs());
+            actions.submit(request, attempt, sheds ? Expiry.shed(deadlineNs) : deadlineNs, waitedNs);
             // An order that is read before its own deadline shows that the queue is short enough for its client.
             boolean isLate = sheds && !kind.isUrgent() && deadlineNs <= connection.peer.clockNs();
             if (isLate && connection.peer.isOverrun()) {

@@ -1,0 +1,13 @@
+# Open: a reduce is shed if the news of its session's old connection is slow
+
+**Found by** the audit beside a spike, with seed 344495. It is what the fix for [fence-sheds-new-connections-reduce](fence-sheds-new-connections-reduce.md) left.
+
+**How it showed.** While two shards were being resumed without North, two sessions logged on again and sent hundreds of actions. All but their cancels on one shard got `OVERLOAD` after 0.12 to 0.15 s, three reduces among them. They were sequenced on the retry.
+
+**Cause.** Inferred from that record, and shown in the simulator with a slow link: a fence that comes over 100 ms after a logon is taken for a newer connection's.
+
+**Fix.** None. A longer window would let the reduce of a client that has really moved on, and has left its old connection open, undo a later action. A retryable reject is the smaller harm.
+
+**Cost.** None, since nothing was changed.
+
+**Test.** `ReconnectOrderTest.norIfThatFenceIsSlowToCome`, which is expected to fail.
