@@ -85,7 +85,7 @@ public final class ChainFollower {
         }
     }
 
-    /** @param waitedNs since it may have reached the gateway, unless the caller has a time limit of its own */
+    /** A caller that has no time limit of its own says how long ago the action may have reached the gateway. */
     public void submit(long request, Requests.Attempt attempt, long expiresNs, long waitedNs) {
         Action action = attempt.action();
         boolean owned = core.belongsTo(login.firm(), action.account);
