@@ -6,7 +6,7 @@
 
 **Cause.** One event released both gateways, so each offered its listing before it could hear of the other.
 
-**Fix.** Once a gateway is in touch with every shard, the shards take turns, 0.4 s apart. We did not build a rule for which of two listings a symbol means: every gateway, library and command would need it, and a shard out of reach would still hide the winner.
+**Fix.** Once a gateway is in touch with every shard, the shards take turns, 0.4 s apart. We did not build a rule for which of two listings a symbol means: every gateway, library and command would need it, and a shard out of reach would still hide the winner. Two gateways that get back in touch just a turn apart could still collide. That was not tried.
 
 **Cost.** After a gateway's start or any takeover, its file's new instruments wait 0.4 s times their shard's number.
 

@@ -6,6 +6,7 @@ import static halyard.gateway.TestVenue.sell;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.ChainResolver;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OrderSearch;
@@ -69,6 +70,43 @@ class LongChainTest {
         cancel.clientId.setText("r199");
 
         assertThat(search(400).isOver()).isTrue();
+        assertThat(cancel.refId).hasToString("r0");
+    }
+
+    @Test
+    void anIdWithTwoRequestsUnderWayNamesTheOneThatIsSequenced() {
+        sequence(sell("other", 1, 100));
+        resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("other", 1, 100), 1, 100));
+        OrderSearch search = search(200);
+        assertThat(search.isOver()).isFalse();
+
+        sequence(amend(ActionKind.REPLACE, "r200", sell("r0", 1, 100), 1, 100));
+        search.tryAgain();
+        venue.run(200);
+
+        assertThat(search.isOver()).isTrue();
+        assertThat(cancel.refId).hasToString("r0");
+    }
+
+    @Test
+    void ifNeitherIsSequencedItNamesTheLaterInTheEnd() {
+        sequence(sell("other", 1, 100));
+        resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("other", 1, 100), 1, 100));
+        venue.run(2000);
+
+        assertThat(search(400).isOver()).isTrue();
+        assertThat(cancel.refId).hasToString("other");
+    }
+
+    @Test
+    @KnownBug("reused-id-redirects-open-request")
+    void anIdThatIsUsedTwiceMoreKeepsItsMeaningToo() {
+        sequence(sell("other", 1, 100));
+        resolver.follow(core, session, cancel, () -> {});
+        resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("other", 1, 100), 1, 100));
+        resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("third", 1, 100), 1, 100));
+        venue.run(400);
+
         assertThat(cancel.refId).hasToString("r0");
     }
 

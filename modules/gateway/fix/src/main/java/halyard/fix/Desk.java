@@ -139,6 +139,9 @@ final class Desk extends QuietClient {
     }
 
     void close() {
+        if (marks.owesWithdrawal()) {
+            marks.advance(false);
+        }
         session.close();
         orders.clear();
         heldReports.clear();

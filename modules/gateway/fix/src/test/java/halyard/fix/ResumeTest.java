@@ -200,6 +200,29 @@ class ResumeTest extends SharedVenue {
     }
 
     @Test
+    void andAtAnyOtherEndOfTheConnection() {
+        var away = venue().trader(NORTH);
+        missFills(away, 1);
+        try (var first = logOnBehindAGap(away)) {
+            first.countFills(1);
+            first.send("35=0|112=" + nextReceiptId(first));
+            first.confirms = false;
+            RawClient.pause(2000); // The receipt's mark is journaled.
+            String resendRequest = first.frame("35=2|7=5|16=0");
+            first.number--;
+            first.sendBytes(resendRequest + first.frame("35=0"));
+            while (!first.nextUnchecked().get(35).equals("5")) {
+                // It never takes in what is sent again.
+            }
+            RawClient.pause(2000); // So is the earlier one.
+        }
+
+        try (var again = logOnAgain(away, SOUTH)) {
+            again.next().has("97=Y|150=F|14=1.0");
+        }
+    }
+
+    @Test
     void anAnswerToATestRequestThatHasBeenAskedForAgainIsNoReceipt() {
         var away = venue().trader(NORTH);
         missFills(away, 1);

@@ -154,6 +154,11 @@ public final class ChainResolver {
         return latest != null && latest.since > asOf && latest.former != null ? latest.former : latest;
     }
 
+    /** Whether another request with its ID and another meaning may yet be sequenced, or it in that one's place. */
+    static boolean isContested(GatewayCore core, Attempted attempt) {
+        return attempt.former != null && nowNs(core) - attempt.former.atNs < IN_FLIGHT_NS;
+    }
+
     boolean namesNewInFlight(GatewayCore core, Session session, Action action, long asOf) {
         Attempted attempt = attemptNamedBy(session, action, asOf);
         return attempt != null && attempt.named == null && nowNs(core) - attempt.atNs < IN_FLIGHT_NS;

@@ -129,6 +129,8 @@ public final class OrderSearch implements Lookup {
             stepTo(earlier);
         } else if (attempt == null || attempt.named == null) {
             end(true);
+        } else if (ChainResolver.isContested(core, attempt)) {
+            failure = RejectCause.OVERLOAD; // The primary will soon know which of the two the ID names.
         } else {
             through = through == null ? attempt : through;
             asOf = Math.min(asOf, attempt.number);
