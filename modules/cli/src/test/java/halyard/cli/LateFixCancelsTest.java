@@ -11,8 +11,12 @@ import halyard.venue.Service;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Scanner;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class LateFixCancelsTest {
     private static final int CANCELS = 12_000;
+    private static final int UNHURRIED_BATCH = 400;
 
     @TempDir
     Path folder = Path.of("");
@@ -32,22 +37,48 @@ class LateFixCancelsTest {
     }
 
     @Test
-    void cancelsOfAnEndedOrderAreAnsweredInTime() throws IOException, InterruptedException {
+    void cancelsOfAnEndedOrderAreAnsweredInTime() throws Exception {
         ClusterFolder cluster = ClusterFolder.openOrCreate(folder, new ClusterPlan(1, null, null, null).onFreePorts());
         Run.of("up", "--dir", folder).succeeds();
         try (var owner = new FixSocket(cluster, Site.NORTH, 1)) {
             owner.send("D", "11=gone|1=17|55=I0001|54=1|38=1|40=2|44=1|59=3");
-            assertThat(owner.next("39=4")).isNotNull();
+            owner.next("|39=4|");
         }
 
         try (var late = new FixSocket(cluster, Site.WEST, 2)) {
-            for (int i = 0; i < CANCELS; i++) {
-                late.send("F", "11=c" + i + "|41=gone|1=17|55=I0001|54=1");
-                Thread.sleep(i % 20 == 0 ? 1 : 0);
-            }
+            compileThePath(late);
+            var storm = new FutureTask<>(() -> {
+                for (int i = 0; i < CANCELS; i++) {
+                    cancel(late, "c" + i);
+                    Thread.sleep(i % 20 == 0 ? 1 : 0);
+                }
+                return true;
+            });
+            new Thread(storm, "storm").start();
 
-            assertThat(late.next("IN_DOUBT|11=c" + (CANCELS - 1))).isNotNull().doesNotContain("IN_DOUBT");
+            // A client that doesn't read has its reports paused, so this one reads meanwhile.
+            Set<String> answered = new HashSet<>();
+            while (answered.size() < CANCELS) {
+                String answer = late.next("|11=c", "|379=c");
+                assertThat(answer).contains("|35=9|", "|39=4|");
+                answered.add(answer.replaceAll(".*\\|11=(\\w+).*", "$1"));
+            }
+            assertThat(storm.get()).isTrue();
         }
+    }
+
+    /** A node's warm-up leaves FIX out. Until that code is compiled, a slow host alone can make a storm's answers late. */
+    private static void compileThePath(FixSocket socket) throws IOException {
+        for (int i = 1; i <= CANCELS; i++) {
+            cancel(socket, "w" + i);
+            if (i % UNHURRIED_BATCH == 0) {
+                socket.next("|11=w" + i + "|", "|379=w" + i + "|");
+            }
+        }
+    }
+
+    private static void cancel(FixSocket socket, String id) throws IOException {
+        socket.send("F", "11=" + id + "|41=gone|1=17|55=I0001|54=1");
     }
 
     private static final class FixSocket implements AutoCloseable {
@@ -66,12 +97,12 @@ class LateFixCancelsTest {
             this.session = session;
             socket = new Socket(address.host(), address.port());
             socket.setSoTimeout(10_000);
-            input = new Scanner(socket.getInputStream(), ISO_8859_1);
+            input = new Scanner(socket.getInputStream(), ISO_8859_1).useDelimiter("\u000110=");
             send(
                     "A",
                     "98=0|108=30|141=Y|554="
                             + cluster.keyOf(cluster.venue().firms().get(0)));
-            assertThat(next("35=A")).isNotNull();
+            next("|35=A|");
         }
 
         void send(String type, String fields) throws IOException {
@@ -82,9 +113,14 @@ class LateFixCancelsTest {
                     .write((message + "10=%03d\u0001".formatted(message.chars().sum() % 256)).getBytes(ISO_8859_1));
         }
 
-        /** The next text that matches, or null if none comes. */
-        String next(String pattern) {
-            return input.findWithinHorizon(pattern, 0);
+        /** The next message that has one of these fields. It throws if none comes. */
+        String next(String... fields) {
+            while (true) {
+                String message = input.next().replace('\u0001', '|') + "|";
+                if (Stream.of(fields).anyMatch(message::contains)) {
+                    return message;
+                }
+            }
         }
 
         @Override
