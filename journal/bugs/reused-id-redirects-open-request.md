@@ -1,4 +1,4 @@
-# Open: a reused ID can lead a request that names it to the wrong order
+# A reused ID could lead a request that names it to the wrong order
 
 **Found by** the model tester of the last fixes. It is what the fix for [gateway-search-follows-reused-id](gateway-search-follows-reused-id.md) left.
 
@@ -11,9 +11,13 @@
 **Cause.** A gateway keeps one earlier meaning of an ID. And once an ID is sequenced it names that action everywhere, with no record of when the gateway took it.
 
 **Fix.** Two attempts fixed the likelier cases: [one reuse](gateway-search-follows-reused-id.md), and [two requests under way](cancel-follows-duplicate-of-waiting-replace.md).
-The rest needs a search to prefer the gateway's older note to the primary's word. It can't always, since that note's ID may have been in use before, and then the primary is right. Comparing positions might tell the two apart. That was not built.
-A client is safe if it gives a failed request's ID to no other order.
+Numbering the notes could keep only one earlier meaning, and the primary's word still overruled it.
 
-**Cost.** None, since nothing more was changed.
+Now a reference is bound to the note that its ID has when the request comes (`Attempted`), and so are FIX's invalid amendments. If a later request takes that ID, the note is *outdated*, and a search follows it without asking the venue.
+That replaces the numbers. We had feared that links would let a client fill the memory, so a port keeps the links of 32,768 outdated notes, and a search shortens a row of them as it goes.
 
-**Test.** `LongChainTest.anIdThatIsUsedTwiceMoreKeepsItsMeaningToo`, which is expected to fail.
+Comparing positions was weighed and not built: an invalid request may have no shard. It would matter only if the outdated request had an ID that was in use already, and the reference then goes to the order that the client gave that ID last.
+
+**Cost.** About 30 bytes more for each note.
+
+**Test.** `LongChainTest`, from `anIdThatIsUsedTwiceMoreKeepsItsMeaningToo` on, and `ChainsTest.anInvalidReplaceKeepsItsOrderThoughTheIdThatItNamedIsUsedAgain`.

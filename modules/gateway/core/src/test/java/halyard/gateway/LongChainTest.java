@@ -6,7 +6,6 @@ import static halyard.gateway.TestVenue.sell;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.ChainResolver;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OrderSearch;
@@ -99,7 +98,6 @@ class LongChainTest {
     }
 
     @Test
-    @KnownBug("reused-id-redirects-open-request")
     void anIdThatIsUsedTwiceMoreKeepsItsMeaningToo() {
         sequence(sell("other", 1, 100));
         resolver.follow(core, session, cancel, () -> {});
@@ -108,6 +106,52 @@ class LongChainTest {
         venue.run(400);
 
         assertThat(cancel.refId).hasToString("r0");
+    }
+
+    @Test
+    void soDoesOneThatIsSequencedForAnotherOrderMeanwhile() {
+        sequence(sell("other", 1, 100));
+        resolver.follow(core, session, cancel, () -> {});
+        useForOther("r200");
+        venue.run(400);
+
+        assertThat(cancel.refId).hasToString("r0");
+    }
+
+    @Test
+    void andOneFurtherBackThatWasUsedAgainBeforeTheCancelCame() {
+        sequence(sell("other", 1, 100));
+        useForOther("r199");
+
+        assertThat(search(400).isOver()).isTrue();
+        assertThat(cancel.refId).hasToString("r0");
+    }
+
+    @Test
+    void aVeryLongRowOfIdsThatWereAllUsedAgainStillLeadsToItsOrder() {
+        for (int i = 201; i <= 30_000; i++) {
+            note("r" + i, "r" + (i - 1));
+        }
+        cancel.refId.setText("r30000");
+        for (int i = 1; i < 30_000; i++) {
+            note("r" + i, "other");
+        }
+
+        assertThat(search(400).isOver()).isTrue();
+        assertThat(cancel.refId).hasToString("r0");
+    }
+
+    @Test
+    void aRingOfIdsThatWereAllUsedAgainEndsTheSearch() {
+        note("a", "c");
+        note("b", "a");
+        note("c", "b");
+        note("a", "c");
+        note("head", "a");
+        List.of("a", "b", "c").forEach(id -> note(id, "r0"));
+        cancel.refId.setText("head");
+
+        assertThat(search(400).isOver()).isTrue();
     }
 
     @Test
@@ -130,6 +174,15 @@ class LongChainTest {
         OrderSearch search = resolver.follow(core, session, cancel, () -> {});
         venue.run(forMs);
         return search;
+    }
+
+    private void note(String id, String named) {
+        resolver.note(core, session, amend(ActionKind.REPLACE, id, sell(named, 1, 100), 1, 100));
+    }
+
+    private void useForOther(String id) {
+        note(id, "other");
+        sequence(amend(ActionKind.REPLACE, id, sell("other", 1, 100), 1, 100));
     }
 
     private void sequence(Action order) {

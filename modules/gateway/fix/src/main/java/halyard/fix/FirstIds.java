@@ -5,6 +5,7 @@ import halyard.events.EventReader;
 import halyard.fix.InvalidIds.ScopedId;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.core.Attempted;
 import halyard.gateway.core.ChainResolver;
 import halyard.gateway.core.Lookup;
 import halyard.gateway.core.Session;
@@ -12,6 +13,7 @@ import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import halyard.venue.Instrument;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** FIX names an order by its latest ClOrdID, and the venue by its first. This finds the first for a session's requests. */
@@ -36,10 +38,17 @@ final class FirstIds {
 
     /** Whatever becomes of a request, a later one may name its order by its ID. */
     void note(Request request) {
-        if (request.flaw != null && request.action.hasRef()) {
-            invalidIds.add(inScopeOf(request.action, request.action.clientId), request.action.refId);
+        Action action = request.action;
+        if (request.flaw != null && action.hasRef()) {
+            invalidIds.add(inScopeOf(action, action.clientId), action.refId, meaningOfRef(action));
         } else if (request.isAction()) {
-            chains.note(seat.core(), session, request.action);
+            ClientId given = Objects.requireNonNullElse(request.namedId, action.refId);
+            chains.note(
+                    seat.core(),
+                    seat.login().firm().id(),
+                    action,
+                    given,
+                    action.hasRef() ? meaningOfRef(action) : null);
         }
     }
 
@@ -55,23 +64,33 @@ final class FirstIds {
     /** Like {@link #note}, for a message that could not be made a request. */
     void noteUnread(FIXMessage message, boolean awaitsListing) {
         ScopedId own = reader.ownId(message);
-        if (own != null && Echo.amends(MsgType.of(message))) {
-            (awaitsListing ? unplacedIds : invalidIds).add(own, RequestReader.idOrEmpty(message, Tag.ORIG_CL_ORD_ID));
-        } else if (own != null) {
-            forgetAttempt(own);
+        if (own == null) {
+            return;
+        }
+        Action action = actionWith(own);
+        if (Echo.amends(MsgType.of(message))) {
+            ClientId named = RequestReader.idOrEmpty(message, Tag.ORIG_CL_ORD_ID);
+            Attempted via = action == null
+                    ? aliasOf(new ScopedId(own.account(), own.symbol(), named))
+                    : meaningOfRef(Lookup.probe(action, named));
+            (awaitsListing ? unplacedIds : invalidIds).add(own, named, via);
+        } else if (action != null) {
+            // A rejected amendment with this ID would otherwise still lead to its order.
+            chains.forget(session, action, true);
         }
     }
 
-    /** A rejected amendment with this ID would otherwise still lead to its order. */
-    private void forgetAttempt(ScopedId own) {
+    /** Null if its symbol is not listed. */
+    private @Nullable Action actionWith(ScopedId own) {
         Instrument instrument = seat.core().instruments().bySymbol(own.symbol());
-        if (instrument != null) {
-            var action = new Action();
-            action.account = own.account();
-            action.instrument = instrument.id();
-            action.clientId.set(own.id());
-            chains.forget(session, action);
+        if (instrument == null) {
+            return null;
         }
+        var action = new Action();
+        action.account = own.account();
+        action.instrument = instrument.id();
+        action.clientId.set(own.id());
+        return action;
     }
 
     void clear() {
@@ -80,7 +99,7 @@ final class FirstIds {
 
     /** For an amendment that was noted, and has turned out to be invalid. */
     void withdraw(Request request) {
-        chains.forget(session, request.action);
+        chains.forget(session, request.action, false);
     }
 
     /** Returns whether the reports have shown the order, so that no search is needed. */
@@ -95,11 +114,11 @@ final class FirstIds {
 
     /** Notes an amendment, and starts its search. */
     void follow(Request amendment, Runnable onOver) {
-        amendment.search = chains.follow(seat.core(), session, amendment.action, this::earlierId, onOver);
+        amendment.search = chains.follow(seat.core(), session, amendment.action, this::aliasNamedBy, onOver);
     }
 
     void seek(Request question) {
-        question.search = chains.seek(seat.core(), session, question.action, this::earlierId, seat.stir());
+        question.search = chains.seek(seat.core(), session, question.action, this::aliasNamedBy, seat.stir());
     }
 
     void lookAgainIfFailed(Request cancel) {
@@ -141,10 +160,21 @@ final class FirstIds {
         });
     }
 
-    private @Nullable ClientId earlierId(Action action) {
-        ScopedId named = inScopeOf(action, action.refId);
-        ClientId earlier = invalidIds.earlierId(named);
-        return earlier != null ? earlier : unplacedIds.earlierId(named);
+    private @Nullable Attempted meaningOfRef(Action action) {
+        boolean isReported =
+                orders.anyNamed(seat.server().memory.name(action.account, action.instrument, action.refId)) != null;
+        return isReported
+                ? null
+                : chains.meaningOf(seat.core(), seat.login().firm().id(), action, this::aliasNamedBy);
+    }
+
+    private @Nullable Attempted aliasNamedBy(Action action) {
+        return invalidIds.isEmpty() && unplacedIds.isEmpty() ? null : aliasOf(inScopeOf(action, action.refId));
+    }
+
+    private @Nullable Attempted aliasOf(ScopedId named) {
+        Attempted alias = invalidIds.meaningOf(named);
+        return alias != null ? alias : unplacedIds.meaningOf(named);
     }
 
     private ScopedId inScopeOf(Action action, ClientId id) {

@@ -1,5 +1,7 @@
 package halyard.fix;
 
+import halyard.gateway.core.Attempted;
+import halyard.gateway.core.ChainResolver;
 import halyard.orders.ClientId;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -36,7 +38,7 @@ final class InvalidIds {
         }
     }
 
-    private record Note(ClientId named, long number) {}
+    private record Note(Attempted meaning, long number) {}
 
     private final Memory memory;
     /** Oldest first. */
@@ -52,44 +54,49 @@ final class InvalidIds {
         return namedIds.isEmpty();
     }
 
-    void add(ScopedId own, ClientId named) {
+    /** {@code via} is what the named ID means now. */
+    void add(ScopedId own, ClientId named, @Nullable Attempted via) {
         if (own.id.isEmpty() || named.isEmpty()) {
             return;
         }
         forget(own);
         if (namedIds.size() >= MIN_KEPT && memory.hasTooManyInvalidIds()) {
-            remove(namedIds.keySet().iterator().next());
+            remove(namedIds.keySet().iterator().next(), false);
         }
-        namedIds.put(own.key(), new Note(named.copy(), ++lastNumber));
+        namedIds.put(own.key(), new Note(ChainResolver.alias(named, via), ++lastNumber));
         memory.addInvalidIds(1);
     }
 
-    /** If this is such an amendment's ID, the one that the latest of them named. */
+    /** If this is such an amendment's ID, the latest of them. */
     @Nullable
-    ClientId earlierId(ScopedId id) {
+    Attempted meaningOf(ScopedId id) {
         if (isEmpty()) {
             return null;
         }
         return id.withWiderScopes().stream()
                 .flatMap(kept -> Stream.ofNullable(namedIds.get(kept.key())))
                 .max(Comparator.comparingLong(Note::number))
-                .map(Note::named)
+                .map(Note::meaning)
                 .orElse(null);
     }
 
+    /** For an ID that is used again. */
     void forget(ScopedId id) {
         if (!isEmpty()) {
-            id.withWiderScopes().forEach(kept -> remove(kept.key()));
+            id.withWiderScopes().forEach(kept -> remove(kept.key(), true));
         }
     }
 
     void clear() {
         memory.addInvalidIds(-namedIds.size());
+        namedIds.values().forEach(note -> memory.chains.release(note.meaning, false));
         namedIds.clear();
     }
 
-    private void remove(String key) {
-        if (namedIds.remove(key) != null) {
+    private void remove(String key, boolean idIsUsedAgain) {
+        Note note = namedIds.remove(key);
+        if (note != null) {
+            memory.chains.release(note.meaning, idIsUsedAgain);
             memory.addInvalidIds(-1);
         }
     }

@@ -50,6 +50,21 @@ class ChainsTest extends SharedVenue {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"5.01", "1e2"})
+    void anInvalidReplaceKeepsItsOrderThoughTheIdThatItNamedIsUsedAgain(String badPrice) {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(order("z", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(replace("r1", "a", symbol, badPrice));
+            client.ask(replace("r2", "r1", symbol, badPrice));
+            client.ask(replace("r1", "z", symbol, "6")).has("150=5");
+
+            client.ask(cancel("c", "r2", symbol)).has("150=4|20010=a");
+        }
+    }
+
     @Test
     void theIdOfAnInvalidReplaceStillNamesItsOrder() {
         String symbol = venue().newSymbol();

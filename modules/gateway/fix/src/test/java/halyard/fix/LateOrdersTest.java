@@ -92,6 +92,26 @@ class LateOrdersTest {
     }
 
     @Test
+    void aReplaceThatIsShedAgainWhenItIsResentStillNamesItsOrderAtOnce(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            client.clock = () -> timeAt(Duration.ofHours(5));
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(ChainsTest.replace("p", "a", symbol, "6")).has("150=5");
+            String first = client.frame(ChainsTest.replace("n", "p", symbol, "7"));
+            String again = client.frame(ChainsTest.replace("n", "p", symbol, "7") + "|97=Y");
+            RawClient.pause(2500);
+            client.sendBytes(first + again);
+            client.next().has("35=j|20020=OVERLOAD");
+            client.next().has("35=j|20020=OVERLOAD");
+
+            client.send(ChainsTest.cancel("c", "n", symbol));
+            client.next().has("150=4|20010=a");
+        }
+    }
+
+    @Test
     void aDuplicateIsAsOldAsItsFirstSending(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var client = venue.trader(NORTH)) {

@@ -6,9 +6,9 @@ import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,48 +27,18 @@ public final class ChainResolver {
     private static final int MAX_ATTEMPTS = 131_072;
 
     private static final int FIRM_ATTEMPTS = 1024;
-    /** By then an attempt has been answered. */
-    private static final long IN_FLIGHT_NS = 2_000_000_000;
+    /** An older one still leads to the ID that it named, but no longer knows what that meant then. */
+    private static final int MAX_OUTDATED = 32_768;
 
     private record Fact(ClientId firstId, int era) {}
 
     /** IDs that belong to a chain for one client only. They count before other clients' unacked amendments. */
     public interface Aliases {
-        /** If the action names one, an earlier ID of its chain. */
+        Aliases NONE = action -> null;
+
+        /** Of the ID that the action names, if it is one. */
         @Nullable
-        ClientId earlierId(Action action);
-    }
-
-    /** An action that has had no ack. */
-    static final class Attempted {
-        private final long atNs;
-        /** An earlier ID of its chain, or null if it is a new. A search moves it towards the first. */
-        @Nullable
-        ClientId named;
-
-        /** Counts the notes. */
-        final long number;
-
-        private final @Nullable ClientId given;
-        /** The number of the first in a row that gave its ID this meaning. */
-        private long since;
-        /** What the ID meant before, for the requests from that time. It has no such note itself. */
-        private @Nullable Attempted former;
-
-        private Attempted(@Nullable ClientId named, long atNs, long number) {
-            this.named = named;
-            this.atNs = atNs;
-            this.number = number;
-            given = named;
-            since = number;
-        }
-
-        private void succeed(Attempted earlier) {
-            boolean isResent = Objects.equals(given, earlier.given);
-            since = isResent ? earlier.since : since;
-            former = isResent ? earlier.former : earlier;
-            earlier.former = null;
-        }
+        Attempted meaningOf(Action action);
     }
 
     private final long seed;
@@ -80,8 +50,8 @@ public final class ChainResolver {
         }
     };
 
+    private final ArrayDeque<Attempted> outdated = new ArrayDeque<>();
     private int attemptCount;
-    private long lastNumber;
 
     /** The seed must be secret. */
     public ChainResolver(long seed) {
@@ -95,8 +65,33 @@ public final class ChainResolver {
 
     /** The same for a request that reached no session. */
     public void note(GatewayCore core, int firm, Action action) {
+        note(core, firm, action, action.refId, meaningOf(core, firm, action, Aliases.NONE));
+    }
+
+    /** The same where the client gave the reference {@code given}, which the caller may have resolved since, or bound to {@code via}. */
+    public void note(GatewayCore core, int firm, Action action, ClientId given, @Nullable Attempted via) {
         if (!action.clientId.isEmpty() && !(action.hasRef() && action.refId.isEmpty())) {
-            remember(core, firm, action);
+            remember(core, firm, action, given, via);
+        }
+    }
+
+    /** A note for the caller to keep as an alias, and to {@link #release} in the end. */
+    public static Attempted alias(ClientId named, @Nullable Attempted via) {
+        var alias = new Attempted();
+        alias.pointTo(named.copy(), via);
+        return alias;
+    }
+
+    /** If its ID is used again, the references that were made until now keep their meaning. */
+    public void release(Attempted note, boolean idIsUsedAgain) {
+        if (!idIsUsedAgain) {
+            note.drop();
+            return;
+        }
+        note.outdate();
+        outdated.add(note);
+        if (outdated.size() > MAX_OUTDATED) {
+            outdated.remove().drop();
         }
     }
 
@@ -105,27 +100,28 @@ public final class ChainResolver {
      * inside the core, if the search ends after this call.
      */
     public OrderSearch follow(GatewayCore core, Session session, Action amendment, Runnable onOver) {
-        return follow(core, session, amendment, action -> null, onOver);
+        return follow(core, session, amendment, Aliases.NONE, onOver);
     }
 
     public OrderSearch follow(GatewayCore core, Session session, Action amendment, Aliases aliases, Runnable onOver) {
-        Attempted own = remember(core, session.firmId(), amendment);
-        return new OrderSearch(this, core, session, amendment, own, aliases, onOver).start();
+        Attempted via = meaningOf(core, session.firmId(), amendment, aliases);
+        Attempted own = remember(core, session.firmId(), amendment, amendment.refId, via);
+        return new OrderSearch(this, core, session, amendment, own, aliases, onOver).start(via);
     }
 
     /** The same for a question about an order. It is never sent to the primary, so it must look a new's ID up too. */
     public OrderSearch seek(GatewayCore core, Session session, Action question, Aliases aliases, Runnable onOver) {
-        return new OrderSearch(this, core, session, question, null, aliases, onOver).start();
+        return new OrderSearch(this, core, session, question, null, aliases, onOver).start(null);
     }
 
-    /** Takes back the note of an action that will not be sent. */
-    public void forget(Session session, Action action) {
-        forget(session.firmId(), action);
+    /** Takes back the note with an action's ID: it will not be sent, or another request has taken that ID. */
+    public void forget(Session session, Action action, boolean idIsUsedAgain) {
+        forget(session.firmId(), nameOf(action, action.clientId), idIsUsedAgain);
     }
 
     public void onAck(GatewayCore core, EventReader event) {
         Action action = event.action;
-        forget(SessionKey.firm(action.session), action);
+        forget(SessionKey.firm(action.session), nameOf(action, action.clientId), false);
         if (action.kind != ActionKind.CANCEL && event.result.orderId != 0) {
             learn(core, action, action.clientId, action.hasRef() ? action.refId : action.clientId);
         }
@@ -142,49 +138,53 @@ public final class ChainResolver {
         return fact == null || fact.era != eraOf(core, action) ? null : fact.firstId;
     }
 
-    /** The number of the latest note. */
-    long lastNumber() {
-        return lastNumber;
+    /** The note to bind a reference to that the action makes now. Null if there is none, or the ID is a fact. */
+    public @Nullable Attempted meaningOf(GatewayCore core, int firm, Action action, Aliases aliases) {
+        if (!action.hasRef() || firstIdOf(core, action) != null) {
+            return null;
+        }
+        return noteNamedBy(core, firm, action, aliases);
     }
 
-    /** What the ID that the action names meant at the note with that number. A failed request's ID may be used again. */
+    /** The note that the action's reference is bound to, if that still holds, and else the one that its ID has now. */
     @Nullable
-    Attempted attemptNamedBy(Session session, Action action, long asOf) {
-        Attempted latest = attemptsOf(session.firmId()).get(nameOf(action, action.refId));
-        return latest != null && latest.since > asOf && latest.former != null ? latest.former : latest;
+    Attempted noteFor(GatewayCore core, int firm, Action action, @Nullable Attempted bound, Aliases aliases) {
+        return bound == null || bound.isVoid() ? noteNamedBy(core, firm, action, aliases) : bound;
     }
 
-    /** Whether another request with its ID and another meaning may yet be sequenced, or it in that one's place. */
-    static boolean isContested(GatewayCore core, Attempted attempt) {
-        return attempt.former != null && nowNs(core) - attempt.former.atNs < IN_FLIGHT_NS;
+    private @Nullable Attempted noteNamedBy(GatewayCore core, int firm, Action action, Aliases aliases) {
+        Attempted noted = attemptsOf(firm).get(nameOf(action, action.refId));
+        Attempted alias = aliases.meaningOf(action);
+        return alias == null || (noted != null && noted.isNewInFlight(nowNs(core))) ? noted : alias;
     }
 
-    boolean namesNewInFlight(GatewayCore core, Session session, Action action, long asOf) {
-        Attempted attempt = attemptNamedBy(session, action, asOf);
-        return attempt != null && attempt.named == null && nowNs(core) - attempt.atNs < IN_FLIGHT_NS;
-    }
-
-    private Attempted remember(GatewayCore core, int firm, Action action) {
+    private Attempted remember(GatewayCore core, int firm, Action action, ClientId given, @Nullable Attempted via) {
+        ClientId named = action.hasRef() ? action.refId.copy() : null;
+        ClientId spelling = named == null || named.equals(given) ? named : given.copy();
         Map<Name, Attempted> attempts = attemptsOf(firm);
         Name name = nameOf(action, action.clientId.copy());
-        var attempt = new Attempted(action.hasRef() ? action.refId.copy() : null, nowNs(core), ++lastNumber);
         Attempted earlier = attempts.remove(name);
+        Attempted attempt = earlier != null && earlier.agreesWith(spelling, named) ? earlier : new Attempted();
         if (earlier == null) {
             attemptCount++;
-        } else {
+        } else if (!attempt.equals(earlier)) {
             attempt.succeed(earlier);
+            release(earlier, true);
         }
+        attempt.onSent(spelling, nowNs(core));
+        attempt.pointTo(named, via);
         attempts.put(name, attempt);
         if (attemptCount > MAX_ATTEMPTS && attempts.size() > FIRM_ATTEMPTS) {
-            attempts.remove(attempts.keySet().iterator().next());
-            attemptCount--;
+            forget(firm, attempts.keySet().iterator().next(), false);
         }
         return attempt;
     }
 
-    private void forget(int firm, Action action) {
-        if (attemptsOf(firm).remove(nameOf(action, action.clientId)) != null) {
+    private void forget(int firm, Name name, boolean idIsUsedAgain) {
+        Attempted note = attemptsOf(firm).remove(name);
+        if (note != null) {
             attemptCount--;
+            release(note, idIsUsedAgain);
         }
     }
 
@@ -201,7 +201,7 @@ public final class ChainResolver {
         return core.era(Sharding.shardOf(scope.instrument, core.shards.length));
     }
 
-    private static long nowNs(GatewayCore core) {
+    static long nowNs(GatewayCore core) {
         return core.context.loop().recentNanoTime();
     }
 }

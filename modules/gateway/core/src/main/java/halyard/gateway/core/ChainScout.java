@@ -1,12 +1,12 @@
 package halyard.gateway.core;
 
 import halyard.events.EventReader;
-import halyard.gateway.core.ChainResolver.Attempted;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up a run of unacked amendments ahead of one {@link OrderSearch}, all at once. An overload leaves long runs, and a
@@ -15,13 +15,18 @@ import java.util.Set;
 final class ChainScout {
     private static final int IDS_AT_ONCE = 128;
 
-    private final ChainResolver resolver;
+    interface NoteFinder {
+        @Nullable
+        Attempted noteFor(Action naming, @Nullable Attempted bound);
+    }
+
+    private final NoteFinder notes;
     private final Session session;
     private final Set<String> asked = new HashSet<>();
     private final Set<String> missed = new HashSet<>();
 
-    ChainScout(ChainResolver resolver, Session session) {
-        this.resolver = resolver;
+    ChainScout(Session session, NoteFinder notes) {
+        this.notes = notes;
         this.session = session;
     }
 
@@ -31,13 +36,17 @@ final class ChainScout {
     }
 
     /** Asks about the IDs that come before the one that the action names, unless it has. */
-    void lookBehind(Action action, long asOf) {
-        Attempted attempt = resolver.attemptNamedBy(session, action, asOf);
-        for (int i = 0; i < IDS_AT_ONCE && attempt != null && attempt.named != null; i++) {
-            String id = attempt.named.toString();
-            Action probe = Lookup.probe(action, attempt.named);
-            attempt = resolver.attemptNamedBy(session, probe, asOf);
-            if (attempt == null || attempt.named == null || !asked.add(id)) {
+    void lookBehind(Action action, @Nullable Attempted note) {
+        Attempted attempt = note;
+        for (int i = 0; i < IDS_AT_ONCE && attempt != null; i++) {
+            ClientId earlier = attempt.named();
+            if (earlier == null) {
+                return;
+            }
+            String id = earlier.toString();
+            Action probe = Lookup.probe(action, earlier);
+            attempt = notes.noteFor(probe, attempt.via());
+            if (attempt == null || attempt.named() == null || !asked.add(id)) {
                 return;
             }
             ask(probe, id);

@@ -1,18 +1,18 @@
 package halyard.gateway.core;
 
 import halyard.events.EventReader;
-import halyard.gateway.core.ChainResolver.Attempted;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Walks an action's {@code refId} back to the ID of its order's new. It believes acks and the history first, and an
- * unacked amendment only once the primary has missed its ID. A miss may be stale by the time that the action is
+ * unacked amendment only once the primary has missed its ID, or a later request has taken it. A miss may be stale by the time that the action is
  * sequenced, and a new in flight may be a repeat, so either leaves the action {@link Action#guessesRef guessing}.
  */
 public final class OrderSearch implements Lookup {
@@ -25,13 +25,13 @@ public final class OrderSearch implements Lookup {
 
     private final ChainResolver.Aliases aliases;
     private final Runnable onOver;
-    /** The IDs that it has left behind, since a client's may form a ring. */
-    private @Nullable Set<String> passed;
+    /** The IDs and outdated notes that it has left behind, since a client's may form a ring. */
+    private @Nullable Set<Object> passed;
     /** The first that it went through. Moving that on lets a retry start where this search has got to. */
     private @Nullable Attempted through;
 
-    /** The note of the request whose reference it is following. */
-    private long asOf;
+    /** The note that the reference which it is following is bound to. */
+    private @Nullable Attempted bound;
 
     private @Nullable ChainScout scout;
     private @Nullable RejectCause failure;
@@ -58,7 +58,6 @@ public final class OrderSearch implements Lookup {
         this.own = own;
         this.aliases = aliases;
         this.onOver = onOver;
-        asOf = resolver.lastNumber();
     }
 
     public boolean isOver() {
@@ -101,13 +100,13 @@ public final class OrderSearch implements Lookup {
 
     @Override
     public void onFound(EventReader event) {
-        if (over) {
+        if (over || followOutdated()) {
             return;
         }
         if (givesFirstId(event)) {
             onFirstId(event.action.hasRef() ? event.action.refId : action.refId);
         } else {
-            stepTo(event.action.refId);
+            stepTo(event.action.refId, null);
         }
     }
 
@@ -123,21 +122,18 @@ public final class OrderSearch implements Lookup {
         }
         unproven = true;
         advancing = true;
-        Attempted attempt = resolver.attemptNamedBy(session, action, asOf);
-        ClientId earlier = aliases.earlierId(action);
-        if (earlier != null) {
-            stepTo(earlier);
-        } else if (attempt == null || attempt.named == null) {
+        Attempted attempt = note();
+        if (attempt == null || attempt.named() == null) {
             end(true);
-        } else if (ChainResolver.isContested(core, attempt)) {
+        } else if (attempt.isContested(ChainResolver.nowNs(core))) {
             failure = RejectCause.OVERLOAD; // The primary will soon know which of the two the ID names.
         } else {
             through = through == null ? attempt : through;
-            asOf = Math.min(asOf, attempt.number);
             if (scout == null && action.kind.isUrgent()) {
-                scout = new ChainScout(resolver, session);
+                scout = new ChainScout(session, this::noteFor);
             }
-            stepTo(attempt.named);
+            Attempted last = attempt.outranksTheVenue() ? attempt.lastOutdated() : attempt;
+            stepTo(Objects.requireNonNull(last.named()), last.via());
         }
     }
 
@@ -148,7 +144,8 @@ public final class OrderSearch implements Lookup {
         shed = asking && cause == RejectCause.OVERLOAD;
     }
 
-    OrderSearch start() {
+    OrderSearch start(@Nullable Attempted meaning) {
+        bound = meaning;
         asking = true;
         walk();
         asking = false;
@@ -159,23 +156,48 @@ public final class OrderSearch implements Lookup {
     }
 
     private void walk() {
+        if (followOutdated()) {
+            return;
+        }
         ClientId firstId = resolver.firstIdOf(core, action);
         if (firstId != null) {
-            pointTo(firstId);
+            pointTo(firstId, null);
             end(false);
         } else if (Notes.areTouchedBy(action)) {
             end(false);
-        } else if (mayGuess() && resolver.namesNewInFlight(core, session, action, asOf)) {
+        } else if (mayGuess() && namesNewInFlight()) {
             unproven = true;
             end(true);
         } else if (scout != null && scout.hasMissed(action.refId)) {
             onMissing();
         } else {
             if (scout != null) {
-                scout.lookBehind(action, asOf);
+                scout.lookBehind(action, note());
             }
             session.lookUpOrder(Lookup.probe(action, action.refId), () -> onFirstId(action.refId), this);
         }
+    }
+
+    /** What the venue knows of an ID that has been used again is not about this reference. */
+    private boolean followOutdated() {
+        boolean outdated = bound != null && bound.outranksTheVenue();
+        if (outdated) {
+            onMissing();
+        }
+        return outdated;
+    }
+
+    private @Nullable Attempted note() {
+        return noteFor(action, bound);
+    }
+
+    private @Nullable Attempted noteFor(Action naming, @Nullable Attempted meaning) {
+        return resolver.noteFor(core, session.firmId(), naming, meaning, aliases);
+    }
+
+    private boolean namesNewInFlight() {
+        Attempted attempt = note();
+        return attempt != null && attempt.isNewInFlight(ChainResolver.nowNs(core));
     }
 
     /** A wrong guess is rejected. A cancel is then sent again, but a reduce would have lost its place and be shed. */
@@ -184,32 +206,37 @@ public final class OrderSearch implements Lookup {
     }
 
     private void onFirstId(ClientId firstId) {
-        if (!over) {
+        if (!over && !followOutdated()) {
             resolver.learn(core, action, action.refId, firstId);
-            pointTo(firstId);
+            pointTo(firstId, null);
             end(false);
         }
     }
 
-    private void stepTo(ClientId earlier) {
+    private void stepTo(ClientId earlier, @Nullable Attempted meaning) {
         passed = passed == null ? new HashSet<>() : passed;
-        passed.add(action.refId.toString());
-        if (passed.contains(earlier.toString())) {
+        passed.add(placeOf(action.refId, bound));
+        if (passed.contains(placeOf(earlier, meaning))) {
             end(false);
         } else {
-            pointTo(earlier);
+            pointTo(earlier, meaning);
             walk();
         }
     }
 
-    private void pointTo(ClientId id) {
+    private static Object placeOf(ClientId id, @Nullable Attempted meaning) {
+        return meaning != null && meaning.outranksTheVenue() ? meaning : id.toString();
+    }
+
+    private void pointTo(ClientId id, @Nullable Attempted meaning) {
         ClientId copy = id.copy();
         action.refId.set(copy);
+        bound = meaning;
         if (own != null) {
-            own.named = copy;
+            own.pointTo(copy, meaning);
         }
         if (through != null) {
-            through.named = copy;
+            through.pointTo(copy, meaning);
         }
     }
 
