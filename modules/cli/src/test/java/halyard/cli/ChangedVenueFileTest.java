@@ -171,6 +171,19 @@ class ChangedVenueFileTest {
         assertThat(run("instrument show LEAD").succeeds()).containsPattern("LEAD +9 +0 +0.01");
     }
 
+    @Test
+    @Order(7)
+    void anInstrumentThatCanNotBeListedKeepsNoOtherFromItsHalt() throws IOException {
+        order("LEAD", "rests", 1, "buy", "1.00");
+        Path operatorsFile = Files.writeString(
+                folder.resolve("operator.toml"),
+                original.replace(TIN, TIN + TIN.replace("id = 2", "id = 7").replace("TIN", "LOW")));
+
+        Run.of("instrument", "halt", "LOW", "GOLD", "--venue", operatorsFile).failsWith("may have used the ID of LOW");
+
+        assertThat(run("instrument show GOLD").succeeds()).contains("halted");
+    }
+
     private static void assertRefusedAtStart(String node, String cause) {
         run("fault kill " + node).succeeds();
         int before = log(node).length();

@@ -85,6 +85,9 @@ class JournalCommandTest {
         DivergenceMark.putIn(west.resolve("shard-0"));
         assertThat(journal("trades", west).status()).isEqualTo(3);
         assertThat(journal("book", west, "--instrument", "I0001").status()).isEqualTo(3);
+        assertThat(journal("book", west, "--instrument", "I0001", "--sequence", 1)
+                        .status())
+                .isEqualTo(3);
         assertThat(journal("trades", west, "--as-is").err()).contains("divergence alarm");
         assertThat(journal("trades", "--dir", cluster).succeeds()).hasLineCount(2);
 
@@ -117,6 +120,7 @@ class JournalCommandTest {
         assertStale("is behind", "verify", west);
         assertStale("is behind", "backup", west, "--to", folder.resolve("backup"));
         assertStale("is behind", "book", west, "--instrument", "I0001");
+        assertStale("is behind", "book", west, "--instrument", "I0001", "--sequence", 1);
         assertThat(folder.resolve("backup")).doesNotExist();
         assertThat(journal("trades", west, "--as-is").succeeds()).hasLineCount(2);
         Path keptAmongData = cluster.resolve("data/backup-of-west");

@@ -105,6 +105,12 @@ public final class Definitions {
                 : 0;
     }
 
+    /** The name that a firm's ID has, if any. */
+    public @Nullable String nameOf(int firm) {
+        List<Setting.Accounts> own = accountsByFirm.get(firm);
+        return own == null ? null : own.get(0).name();
+    }
+
     /** For reading only. */
     public AccessHistory access() {
         return access;

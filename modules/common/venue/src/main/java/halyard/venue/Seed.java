@@ -23,11 +23,10 @@ public record Seed(Venue venue) {
     }
 
     /** The firms' accounts that a shard lacks. */
-    public List<Setting.Definition> accountsMissingFrom(Definitions journal) {
+    public List<Setting.Accounts> accountsMissingFrom(Definitions journal) {
         return venue.firms().stream()
                 .map(Firm::toAccounts)
                 .filter(range -> !journal.covers(range))
-                .map(Setting.Definition.class::cast)
                 .toList();
     }
 

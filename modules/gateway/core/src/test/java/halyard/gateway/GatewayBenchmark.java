@@ -116,7 +116,7 @@ final class GatewayBenchmark implements Loop {
                         .silenceNs(0)
                         .note("")
                         .limit());
-        var seed = new ArrayList<>(new Seed(venue).accountsMissingFrom(new Definitions()));
+        var seed = new ArrayList<Setting.Definition>(new Seed(venue).accountsMissingFrom(new Definitions()));
         seed.addAll(new Seed(venue).listingsMissingFrom(new Definitions(), 0));
         byte[] definitions = Setting.encode(seed);
         primary.hear(

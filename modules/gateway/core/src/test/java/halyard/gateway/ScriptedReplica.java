@@ -146,6 +146,11 @@ final class ScriptedReplica implements Duty {
         wake();
     }
 
+    void publishRules() {
+        peers.stream().filter(peer -> peer.following >= 0).forEach(Peer::sendRules);
+        wake();
+    }
+
     void wake() {
         loop.wake();
     }
@@ -204,12 +209,7 @@ final class ScriptedReplica implements Duty {
                 case DefineDecoder.TEMPLATE_ID -> {
                     Setting.readAll(bytesAt(frame, MessageHeaderDecoder.ENCODED_LENGTH))
                             .forEach(shard.books.rules()::apply);
-                    for (ScriptedReplica replica : shard.replicas) {
-                        replica.peers.stream()
-                                .filter(peer -> peer.following >= 0)
-                                .forEach(Peer::sendRules);
-                        replica.wake();
-                    }
+                    shard.replicas.forEach(ScriptedReplica::publishRules);
                 }
                 case UnfollowDecoder.TEMPLATE_ID -> following = -1;
                 case FilterDecoder.TEMPLATE_ID -> {

@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -199,16 +200,33 @@ public final class VenueOperator {
         change(byShard.keySet(), (shard, rules) -> byShard.getOrDefault(shard, List.of()));
     }
 
-    /** Gives instruments one setting each, and first lists any that only the file has. Returns all that was journaled. */
+    /**
+     * Gives instruments one setting each, and first lists any that only the file has. Returns all that was journaled. If
+     * one can't be listed, it throws once the others obey.
+     */
     List<Setting> changeEach(List<Instrument> instruments, BiFunction<Instrument, Rules, Setting> settingFor) {
         Map<Integer, List<Instrument>> byShard =
                 instruments.stream().distinct().collect(Collectors.groupingBy(each -> shardOf(each.id())));
-        return change(
-                byShard.keySet(),
-                (shard, rules) -> byShard.getOrDefault(shard, List.of()).stream()
-                        .flatMap(each ->
-                                Stream.concat(listingIfDue(each, rules), Stream.of(settingFor.apply(each, rules))))
-                        .toList());
+        var unlistable = new ConcurrentSkipListMap<String, String>();
+        List<Setting> journaled = change(byShard.keySet(), (shard, rules) -> {
+            var settings = new ArrayList<Setting>();
+            for (Instrument each : byShard.getOrDefault(shard, List.of())) {
+                try {
+                    listingIfDue(each, rules).forEach(settings::add);
+                    unlistable.remove(each.symbol());
+                } catch (ClusterException e) {
+                    unlistable.put(each.symbol(), String.valueOf(e.getMessage()));
+                    continue;
+                }
+                settings.add(settingFor.apply(each, rules));
+            }
+            return settings;
+        });
+        if (!unlistable.isEmpty()) {
+            throw new ClusterException(unlistable.firstEntry().getValue() + " (not listed or changed: "
+                    + String.join(", ", unlistable.keySet()) + "; any other instruments obey)");
+        }
+        return journaled;
     }
 
     /** Gives every instrument one setting, but for those that only the file has. Returns the settings. */

@@ -28,13 +28,15 @@ public final class GatewayCore implements Duty {
     private static final int SESSION_TICKS_PER_TURN = 16;
 
     private static final String INTERNAL_ERROR = "the gateway had an internal error; log on again with the cursors";
+    private static final String UNKNOWN_FIRM =
+            "the journal doesn't have the firm as this gateway's venue file does; log on again, at another if need be";
 
     final Context context;
     final Shard[] shards;
     final Presence presence;
     final Repeats repeats;
+    final Seeding seeding;
 
-    private final Seeding seeding;
     private Logins logins;
     private final Instruments instruments;
     private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
@@ -233,7 +235,7 @@ public final class GatewayCore implements Duty {
             while (!failed.isEmpty()) {
                 Session session = failed.remove();
                 if (session.isOpen()) {
-                    session.end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
+                    session.end(EndCause.UNAVAILABLE, session.client.hasMissedReport() ? UNKNOWN_FIRM : INTERNAL_ERROR);
                 }
             }
             return dueNs;
@@ -350,12 +352,16 @@ public final class GatewayCore implements Duty {
         failed.add(session);
     }
 
+    /** The same for a report that the session may not hear. */
+    void onReportWithheld(Session session) {
+        failed.add(session);
+    }
+
     private void endUnlessAllowed(Session session) {
         Login now = logins.renew(session.login);
         if (now == null) {
             session.end(EndCause.REVOKED, "the session's key was revoked");
-        } else if (now.firm().firstAccount() != session.login.firm().firstAccount()
-                || now.firm().lastAccount() != session.login.firm().lastAccount()) {
+        } else if (!now.firm().toAccounts().equals(session.login.firm().toAccounts())) {
             session.end(EndCause.UNAVAILABLE, "the firm's accounts have changed; log on again with the cursors");
         }
     }
@@ -427,7 +433,9 @@ public final class GatewayCore implements Duty {
                 return true;
             }
             byNextTick.remove();
-            if (session.isOpen()) {
+            if (session.isOpen() && seeding.isContradicted() && seeding.misnames(session.login.firm())) {
+                session.end(EndCause.UNAVAILABLE, UNKNOWN_FIRM);
+            } else if (session.isOpen()) {
                 scheduleTick(session);
                 session.tick();
             }

@@ -10,6 +10,7 @@ import halyard.orders.Site;
 import halyard.orders.StatusChange;
 import halyard.venue.Instrument;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +21,23 @@ import org.jspecify.annotations.Nullable;
 final class GuardedClient implements Client {
     private final Client client;
     private final Consumer<RuntimeException> onFailure;
+    private final BooleanSupplier admitsReport;
     private boolean failed;
+    private boolean missedReport;
 
-    GuardedClient(Client client, Consumer<RuntimeException> onFailure) {
+    /** @param admitsReport has the session ended if it says no */
+    GuardedClient(Client client, Consumer<RuntimeException> onFailure, BooleanSupplier admitsReport) {
+        this.admitsReport = admitsReport;
         this.client = client;
         this.onFailure = onFailure;
     }
 
     boolean hasFailed() {
         return failed;
+    }
+
+    boolean hasMissedReport() {
+        return missedReport;
     }
 
     @Override
@@ -70,7 +79,7 @@ final class GuardedClient implements Client {
     @Override
     public void onAck(EventReader event, boolean repeat) {
         try {
-            if (!failed) {
+            if (hearsReport()) {
                 client.onAck(event, repeat);
             }
         } catch (RuntimeException failure) {
@@ -81,7 +90,7 @@ final class GuardedClient implements Client {
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
         try {
-            if (!failed) {
+            if (hearsReport()) {
                 client.onFill(event, own, repeat);
             }
         } catch (RuntimeException failure) {
@@ -114,7 +123,7 @@ final class GuardedClient implements Client {
     @Override
     public void onEarlierAck(EventReader event) {
         try {
-            if (!failed) {
+            if (hearsReport()) {
                 client.onEarlierAck(event);
             }
         } catch (RuntimeException failure) {
@@ -212,6 +221,14 @@ final class GuardedClient implements Client {
         } catch (RuntimeException failure) {
             fail(failure);
         }
+    }
+
+    private boolean hearsReport() {
+        if (!failed && !admitsReport.getAsBoolean()) {
+            failed = true;
+            missedReport = true;
+        }
+        return !failed;
     }
 
     private void tell(Runnable call) {

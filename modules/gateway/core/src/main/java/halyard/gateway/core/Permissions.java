@@ -13,6 +13,7 @@ final class Permissions {
     private final Session session;
     private final Firm firm;
     private boolean firmConfirmed;
+    private boolean idConfirmed;
 
     Permissions(GatewayCore core, Session session, Firm firm) {
         this.core = core;
@@ -41,6 +42,12 @@ final class Permissions {
         return firmConfirmed;
     }
 
+    /** Whether the firm's ID may be taken for its own. Reports, guards, notes and mass cancels go by that alone. */
+    boolean ownsItsId() {
+        idConfirmed = idConfirmed || core.seeding.names(firm);
+        return idConfirmed || !core.seeding.hasHeardOfASeed();
+    }
+
     boolean admitInstrument(long request, int instrument) {
         if (core.isListed(instrument)) {
             return true;
@@ -54,6 +61,10 @@ final class Permissions {
     }
 
     boolean admitMassCancel(long request, MassCancel cancel) {
+        if (!ownsItsId()) {
+            session.reject(request, core.absenceCause(0), null);
+            return false;
+        }
         return (cancel.scope() != MassCancel.Scope.ACCOUNT || admitAccount(request, cancel.target()))
                 && (cancel.instrument() == 0 || admitInstrument(request, cancel.instrument()));
     }

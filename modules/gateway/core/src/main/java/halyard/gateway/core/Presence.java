@@ -33,7 +33,7 @@ final class Presence {
         }
         dueNs = context.clock().busyNs() + INTERVAL_NS;
         List<Session> present = guarded.stream()
-                .filter(session -> !session.input.hasEnded() && session.client.isResponsive())
+                .filter(session -> !session.input.hasEnded() && session.ownsItsId() && session.client.isResponsive())
                 .toList();
         for (Shard shard : shards) {
             ReplicaLink primary = shard.replicas.primary();

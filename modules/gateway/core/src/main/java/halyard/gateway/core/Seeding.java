@@ -31,7 +31,7 @@ final class Seeding {
         int comparedCount;
         boolean hasAgreed;
         boolean awaitsListings;
-        List<Setting.Definition> missingAccounts = List.of();
+        List<Setting.Accounts> missingAccounts = List.of();
         List<Setting.Definition> missingListings = List.of();
         List<Setting.Access> missingChanges = List.of();
         /** Each file is told once an era, or two processes under one name would contradict each other for ever. */
@@ -91,7 +91,7 @@ final class Seeding {
 
     /** Whether a client that is told the instruments now would miss none but those of a shard that is away. */
     boolean hasListingsToTell() {
-        return Arrays.stream(shards).anyMatch(shard -> shard.rules.definitions.isSeeded())
+        return hasHeardOfASeed()
                 && Arrays.stream(shards)
                         .allMatch(shard -> shard.rules.definitions.isSeeded()
                                 || (shard.replicas.primary() == null && hasWaited()));
@@ -101,6 +101,32 @@ final class Seeding {
     boolean confirms(Setting.Accounts range) {
         return Arrays.stream(shards).anyMatch(shard -> shard.rules.definitions.covers(range))
                 && Arrays.stream(shards).allMatch(shard -> shard.rules.definitions.rivalOf(range) == null);
+    }
+
+    /** Whether a journal has the firm's ID under its name. */
+    boolean names(Firm firm) {
+        return !misnames(firm)
+                && Arrays.stream(shards).anyMatch(shard -> shard.rules.definitions.nameOf(firm.id()) != null);
+    }
+
+    /** Whether a journal has its ID as another firm's. The file may have been read before this gateway heard of that. */
+    boolean misnames(Firm firm) {
+        for (Shard shard : shards) {
+            String name = shard.rules.definitions.nameOf(firm.id());
+            if (name != null && !name.equals(firm.name())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isContradicted() {
+        return contradicts;
+    }
+
+    /** Until then the file is all that there is. */
+    boolean hasHeardOfASeed() {
+        return Arrays.stream(shards).anyMatch(shard -> shard.rules.definitions.isSeeded());
     }
 
     /** The accounts that the file gives the firm, and those that a newer file has given it as far as the shard knows. */
@@ -190,7 +216,9 @@ final class Seeding {
         Standing standing = standings[shard.index];
         List<Setting.Definition> missing = Stream.of(
                         standing.missingChanges,
-                        standing.missingAccounts,
+                        standing.missingAccounts.stream()
+                                .filter(range -> mayOffer(range, shard))
+                                .toList(),
                         mayList ? standing.missingListings : List.<Setting.Definition>of())
                 .<Setting.Definition>flatMap(List::stream)
                 .limit(DEFINITIONS_AN_OFFER)
@@ -199,6 +227,11 @@ final class Seeding {
             primary.requests.define(Setting.encode(missing));
             offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
         }
+    }
+
+    /** The first shard decides between two files' words on a firm, and the others copy it. */
+    private boolean mayOffer(Setting.Accounts range, Shard shard) {
+        return shard.index == 0 || !shard.rules.definitions.isSeeded() || confirms(range);
     }
 
     /** Listings that waited for a shard go one shard after another, or two files' IDs for one symbol would both land. */

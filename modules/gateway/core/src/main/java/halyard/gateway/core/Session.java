@@ -63,7 +63,7 @@ public final class Session {
         this.login = login;
         this.firm = login.firm();
         this.key = key;
-        this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure));
+        this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure), this::admitReport);
         outflow = new Outflow(core, this.client, firm.id());
         permissions = new Permissions(core, this, firm);
         queries = new SessionQueries(core, this, permissions);
@@ -253,7 +253,11 @@ public final class Session {
      * can keep a note of its own as a cancel of nothing.
      */
     public void keep(Action action, Lookup listener) {
-        core.shardOf(action.instrument).lookups.sequence(unreported(action), listener);
+        if (ownsItsId()) {
+            core.shardOf(action.instrument).lookups.sequence(unreported(action), listener);
+        } else {
+            listener.onFailed(core.absenceCause(0));
+        }
     }
 
     /** Finds a position that none of its reports on a shard lie before or at. It is 0 if it has had any, or is a drop copy. */
@@ -363,6 +367,10 @@ public final class Session {
         return firm.id();
     }
 
+    boolean ownsItsId() {
+        return permissions.ownsItsId();
+    }
+
     boolean isOpen() {
         return open;
     }
@@ -435,6 +443,13 @@ public final class Session {
     void end(EndCause cause, String reason) {
         close();
         client.onEnded(cause, reason);
+    }
+
+    private boolean admitReport() {
+        if (!ownsItsId()) {
+            core.onReportWithheld(this);
+        }
+        return ownsItsId();
     }
 
     private Action unreported(Action action) {

@@ -28,10 +28,9 @@ final class JournalBookCommand extends JournalSubcommand {
         Names names = source.names(replicas);
         Instrument instrument = names.instrument(symbol);
         Replica replica = replicas.best(names.shardOf(instrument));
-        if (sequence == PastBook.LATEST) {
-            refuseIfDiverged(List.of(replica));
-            refuseIfBehind(List.of(replica));
-        }
+        // A past book too: a resume may have given its sequence numbers to other actions.
+        refuseIfDiverged(List.of(replica));
+        refuseIfBehind(List.of(replica));
         var book = new PastBook(replica, instrument, sequence, this::note);
         book.write(names, out());
         note(book.toString());
