@@ -73,7 +73,7 @@ final class Desk extends QuietClient {
         reportedIds = new ReportedIds(seat);
         openRequests = new OpenRequests(seat.server().memory);
         reader = new RequestReader(seat);
-        firstIds = new FirstIds(seat, session, orders, reader);
+        firstIds = new FirstIds(seat, session, orders, openRequests, reader);
         requests =
                 new Requests(seat, session, orders, openRequests, firstIds, marks, refusals, queries, this::addInvalid);
         invalidRequests = new InvalidRequests(seat, session, requests, refusals);

@@ -21,12 +21,14 @@ final class FirstIds {
     private final Seat seat;
     private final Session session;
     private final Orders orders;
+    private final OpenRequests open;
     private final ChainResolver chains;
     private final RequestReader reader;
     private final InvalidIds invalidIds;
     private final InvalidIds unplacedIds;
 
-    FirstIds(Seat seat, Session session, Orders orders, RequestReader reader) {
+    FirstIds(Seat seat, Session session, Orders orders, OpenRequests open, RequestReader reader) {
+        this.open = open;
         this.reader = reader;
         this.seat = seat;
         this.session = session;
@@ -40,7 +42,7 @@ final class FirstIds {
     void note(Request request) {
         Action action = request.action;
         if (request.flaw != null && action.hasRef()) {
-            invalidIds.add(inScopeOf(action, action.clientId), action.refId, meaningOfRef(action));
+            addAlias(invalidIds, inScopeOf(action, action.clientId), action.refId, meaningOfRef(action));
         } else if (request.isAction()) {
             ClientId given = Objects.requireNonNullElse(request.namedId, action.refId);
             chains.note(
@@ -73,11 +75,24 @@ final class FirstIds {
             Attempted via = action == null
                     ? aliasOf(new ScopedId(own.account(), own.symbol(), named))
                     : meaningOfRef(Lookup.probe(action, named));
-            (awaitsListing ? unplacedIds : invalidIds).add(own, named, via);
+            addAlias(awaitsListing ? unplacedIds : invalidIds, own, named, via);
         } else if (action != null) {
             // A rejected amendment with this ID would otherwise still lead to its order.
             chains.forget(session, action, true);
         }
+    }
+
+    /** {@code via} is what the named ID means now. */
+    private void addAlias(InvalidIds aliases, ScopedId own, ClientId named, @Nullable Attempted via) {
+        if (own.id().isEmpty() || named.isEmpty()) {
+            return;
+        }
+        Attempted alias = ChainResolver.alias(named, via);
+        Action action = actionWith(own);
+        if (open.hasOrderWithId(own.id()) || (action != null && open.newest(action, own.id()) != null)) {
+            alias.contest(seat.core());
+        }
+        aliases.add(own, alias);
     }
 
     /** Null if its symbol is not listed. */

@@ -1,7 +1,6 @@
 package halyard.fix;
 
 import halyard.gateway.core.Attempted;
-import halyard.gateway.core.ChainResolver;
 import halyard.orders.ClientId;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -54,16 +53,12 @@ final class InvalidIds {
         return namedIds.isEmpty();
     }
 
-    /** {@code via} is what the named ID means now. */
-    void add(ScopedId own, ClientId named, @Nullable Attempted via) {
-        if (own.id.isEmpty() || named.isEmpty()) {
-            return;
-        }
+    void add(ScopedId own, Attempted meaning) {
         forget(own);
         if (namedIds.size() >= MIN_KEPT && memory.hasTooManyInvalidIds()) {
             remove(namedIds.keySet().iterator().next(), false);
         }
-        namedIds.put(own.key(), new Note(ChainResolver.alias(named, via), ++lastNumber));
+        namedIds.put(own.key(), new Note(meaning, ++lastNumber));
         memory.addInvalidIds(1);
     }
 

@@ -65,6 +65,30 @@ class ChainsTest extends SharedVenue {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"5.01", "1e2"})
+    void anInvalidDuplicateOfAWaitingReplaceDoesNotTurnACancelToItsOrder(String badPrice) {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(SOUTH)) {
+            owner.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            owner.ask(order("z", 1, symbol, "buy", "1", "5")).has("150=0");
+            owner.ask(replace("p", "a", symbol, "6")).has("150=5");
+
+            sendTogether(
+                    other,
+                    replace("r", "p", symbol, "7"),
+                    replace("r", "z", symbol, badPrice),
+                    cancel("c", "r", symbol));
+
+            Received report = other.next();
+            while (!report.get(11).equals("c")) {
+                report = other.next();
+            }
+            report.has("150=4|20010=a");
+        }
+    }
+
     @Test
     void theIdOfAnInvalidReplaceStillNamesItsOrder() {
         String symbol = venue().newSymbol();

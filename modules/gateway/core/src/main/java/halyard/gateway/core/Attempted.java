@@ -55,6 +55,11 @@ public final class Attempted {
         rivalAtNs = rival.atNs;
     }
 
+    /** For an alias whose ID is also that of a request under way. */
+    public void contest(GatewayCore core) {
+        rivalAtNs = ChainResolver.nowNs(core);
+    }
+
     /** Its ID has been given to another request. */
     void outdate() {
         outdated = true;
