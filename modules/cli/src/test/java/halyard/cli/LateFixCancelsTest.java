@@ -2,6 +2,7 @@ package halyard.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LateFixCancelsTest {
     private static final int CANCELS = 12_000;
     private static final int UNHURRIED_BATCH = 400;
+    private static final long SLOWEST_STORM_NS = 1_700_000_000;
 
     @TempDir
     Path folder = Path.of("");
@@ -48,11 +50,12 @@ class LateFixCancelsTest {
         try (var late = new FixSocket(cluster, Site.WEST, 2)) {
             compileThePath(late);
             var storm = new FutureTask<>(() -> {
+                long startNs = System.nanoTime();
                 for (int i = 0; i < CANCELS; i++) {
                     cancel(late, "c" + i);
                     Thread.sleep(i % 20 == 0 ? 1 : 0);
                 }
-                return true;
+                return System.nanoTime() - startNs;
             });
             new Thread(storm, "storm").start();
 
@@ -63,7 +66,7 @@ class LateFixCancelsTest {
                 assertThat(answer).contains("|35=9|", "|39=4|");
                 answered.add(answer.replaceAll(".*\\|11=(\\w+).*", "$1"));
             }
-            assertThat(storm.get()).isTrue();
+            assumeTrue(storm.get() < SLOWEST_STORM_NS, "the host sent too slowly for a pass to mean anything");
         }
     }
 

@@ -166,9 +166,7 @@ class ResumeTest extends SharedVenue {
         var away = venue().trader(NORTH);
         missFills(away, 1000);
         try (var first = logOnBehindAGap(away)) {
-            first.countFills(1000);
-            first.send("35=0|112=" + nextReceiptId(first));
-            first.confirms = false;
+            confirmFillsOnly(first, 1000);
             first.ask("35=2|16=0|7=" + first.ask("35=2|7=5|16=0").get(36)).says("no longer kept");
         }
 
@@ -182,16 +180,12 @@ class ResumeTest extends SharedVenue {
         var away = venue().trader(NORTH);
         missFills(away, 1);
         try (var first = logOnBehindAGap(away)) {
-            first.countFills(1);
-            first.send("35=0|112=" + nextReceiptId(first));
-            first.confirms = false;
+            confirmFillsOnly(first, 1);
             RawClient.pause(300); // The receipt's mark is journaled.
             first.sendBytes(Stream.generate(() -> first.frame("35=2|7=5|16=0"))
                     .limit(40)
                     .collect(Collectors.joining()));
-            while (!first.nextUnchecked().get(35).equals("5")) {
-                // It never takes in what is sent again.
-            }
+            ignoreAllUntilLogout(first);
         }
 
         try (var again = logOnAgain(away, SOUTH)) {
@@ -204,16 +198,12 @@ class ResumeTest extends SharedVenue {
         var away = venue().trader(NORTH);
         missFills(away, 1);
         try (var first = logOnBehindAGap(away)) {
-            first.countFills(1);
-            first.send("35=0|112=" + nextReceiptId(first));
-            first.confirms = false;
+            confirmFillsOnly(first, 1);
             RawClient.pause(2000); // The receipt's mark is journaled.
             String resendRequest = first.frame("35=2|7=5|16=0");
             first.number--;
             first.sendBytes(resendRequest + first.frame("35=0"));
-            while (!first.nextUnchecked().get(35).equals("5")) {
-                // It never takes in what is sent again.
-            }
+            ignoreAllUntilLogout(first);
             RawClient.pause(2000); // So is the earlier one.
         }
 
@@ -250,6 +240,18 @@ class ResumeTest extends SharedVenue {
         client.logOn(ACME_KEY, "553=any").has("35=A");
         client.send("35=4|36=" + (client.number + 1));
         return client;
+    }
+
+    private static void ignoreAllUntilLogout(RawClient client) {
+        while (!client.nextUnchecked().get(35).equals("5")) {
+            // It never takes in what is sent again.
+        }
+    }
+
+    private static void confirmFillsOnly(RawClient client, int fills) {
+        client.countFills(fills);
+        client.send("35=0|112=" + nextReceiptId(client));
+        client.confirms = false;
     }
 
     private static String nextReceiptId(RawClient client) {
