@@ -361,7 +361,9 @@ public final class GatewayCore implements Duty {
         Login now = logins.renew(session.login);
         if (now == null) {
             session.end(EndCause.REVOKED, "the session's key was revoked");
-        } else if (!now.firm().toAccounts().equals(session.login.firm().toAccounts())) {
+        } else if (!now.firm().name().equals(session.login.firm().name())
+                || now.firm().firstAccount() != session.login.firm().firstAccount()
+                || now.firm().lastAccount() != session.login.firm().lastAccount()) {
             session.end(EndCause.UNAVAILABLE, "the firm's accounts have changed; log on again with the cursors");
         }
     }
