@@ -37,6 +37,8 @@ final class ScriptedShard {
     int length;
     long position;
     int epoch;
+    /** An event's time is this and its position. */
+    long timeMicros;
 
     private final EventWriter writer = new EventWriter(this::append);
     private final Map<Key, Group> groups = new HashMap<>();
@@ -52,7 +54,7 @@ final class ScriptedShard {
         do {
             epoch++;
         } while (Site.owning(epoch) != site);
-        writer.begin(++position, epoch, position);
+        writer.begin(++position, epoch, timeMicros + position);
         writer.epochStart();
         writer.flush();
         for (ScriptedReplica replica : replicas) {
@@ -82,7 +84,7 @@ final class ScriptedShard {
         var out = new ByteWriter().wrap(fills, 0);
         books.apply(action, result, fill -> fill.write(out));
         int first = length;
-        writer.begin(++position, epoch, position);
+        writer.begin(++position, epoch, timeMicros + position);
         writer.action(action, result, nextReport(action.session));
         var fill = new Fill();
         for (var in = new ByteReader().wrap(fills, 0, out.offset()); in.hasMore(); ) {
@@ -112,7 +114,7 @@ final class ScriptedShard {
     }
 
     void set(Setting setting) {
-        writer.begin(++position, epoch, position);
+        writer.begin(++position, epoch, timeMicros + position);
         writer.control(setting);
         writer.flush();
         replicas.forEach(ScriptedReplica::wake);
@@ -123,7 +125,7 @@ final class ScriptedShard {
         cancel.session = session;
         var result = new Result();
         books.apply(cancel, result, fill -> {});
-        writer.begin(++position, epoch, position);
+        writer.begin(++position, epoch, timeMicros + position);
         writer.venueCancel(CancelCause.END_OF_DAY, cancel, result, nextReport(session));
         writer.flush();
         replicas.forEach(ScriptedReplica::wake);

@@ -115,6 +115,7 @@ final class Connection extends ByteToMessageDecoder {
     void startAgain(FIXMessage message, Logon logon, GatewayCore core) {
         Objects.requireNonNull(session).onClosed();
         session = null;
+        sender().retire();
         logonSinceNs = inputSinceNs();
         sender = Logon.senderTo(message, server, outbox);
         open(logon, core);

@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.Notes;
 import halyard.orders.Site;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -75,6 +78,28 @@ class LogonTest extends SharedVenue {
             client.next().has("34=2|97=Y|17=" + ack.get(17));
             client.ask("35=F|11=c|41=a|1=1|55=" + symbol).has("150=4|38=1.0");
             client.ask("35=A|98=0|108=30").has("35=5").says("ResetSeqNumFlag");
+        }
+    }
+
+    @Test
+    void nothingWithTheOldNumbersFollowsAReset(@TempDir Path folder) throws InterruptedException {
+        try (var venue = new TestVenue(folder);
+                var other = venue.trader(NORTH);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            other.ask(order("showsTheListing", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.confirms = false;
+            CompletableFuture<Boolean> thaw = venue.freezeEngines();
+            try {
+                String awaitsLookup = client.frame(order("offTick", 1, symbol, "buy", "1", "5.01"));
+                client.number = 1;
+                client.sendBytes(awaitsLookup + client.frame("35=A|98=0|108=30|141=Y"));
+
+                // The lookup fails first, and then the logon.
+                client.next().has("35=5|34=1");
+            } finally {
+                thaw.complete(true);
+            }
         }
     }
 

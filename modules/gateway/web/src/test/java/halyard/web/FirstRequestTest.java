@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
 import halyard.orders.Site;
+import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,22 @@ class FirstRequestTest extends VenueTest {
     void aFirstQueryIsAnswered(String query) {
         assertThat(new Caller(venue.newServer(Site.SOUTH), "key-1").get(query).status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aLogonWithAGracePeriodDoesNotWaitAsLongForShardsThatAreAway() {
+        Address idle = venue.newServer(Site.SOUTH);
+        venue.freeze(Site.values());
+        try (var plain = new Stream(idle);
+                var guarded = new Stream(idle)) {
+            plain.send("{'type':'logon','key':'key-1','session':1}");
+            guarded.send("{'type':'logon','key':'key-1','session':2,'cancel_on_disconnect_ms':1000}");
+
+            assertThat(acceptedNs(guarded)).isLessThan(acceptedNs(plain));
+        } finally {
+            venue.thaw();
+            venue.awaitPrimaries();
+        }
     }
 
     @Test
@@ -44,5 +61,11 @@ class FirstRequestTest extends VenueTest {
 
             assertThat(ready.join()).isTrue();
         }
+    }
+
+    private static long acceptedNs(Stream stream) {
+        return stream.await(message -> message.path("type").asText().equals("logon_accepted"))
+                .get("clock_ns")
+                .asLong();
     }
 }

@@ -220,6 +220,11 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
+    public boolean keepsCursors() {
+        return true;
+    }
+
+    @Override
     public boolean heedsEarlier() {
         return Objects.requireNonNull(logon).startedMicros() != 0;
     }

@@ -49,6 +49,11 @@ public interface Client {
         return false;
     }
 
+    /** Whether its client is promised every report from its logon on, and resumes them by cursors of its own. */
+    default boolean keepsCursors() {
+        return false;
+    }
+
     /** One party's side of {@code event.fill}. */
     void onFill(EventReader event, OwnFill own, boolean repeat);
 

@@ -1,6 +1,8 @@
 package halyard.gateway.core;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,9 @@ final class CursorCheck {
     /** Those that need another look. */
     private final Set<Claim> claims = new LinkedHashSet<>();
 
+    /** Readers with no cursor that came before the stream had started. */
+    private final List<Reader> early = new ArrayList<>();
+
     private long nextLookNs;
 
     CursorCheck(Context context, Shard shard, Queries queries) {
@@ -54,12 +59,26 @@ final class CursorCheck {
         survey = new EraSurvey(clock, queries);
     }
 
+    /** Has a reader with no cursor start from this moment, however much later it is admitted or the shard is heard. */
+    void markNow(Reader reader, long wallMicros) {
+        shard.streams.expect(reader);
+        if (shard.streams.isStarted()) {
+            reader.place = shard.streams.now();
+        } else {
+            reader.sinceMicros = wallMicros;
+        }
+    }
+
     /** With no cursor, the reader starts from now. The client hears nothing during this call. */
     void admit(Reader reader, @Nullable Cursor cursor) {
         shard.streams.expect(reader);
         reader.doubted = true;
         if (cursor == null) {
-            start(reader);
+            if (reader.sinceMicros == 0) {
+                start(reader);
+            } else {
+                early.add(reader);
+            }
             return;
         }
         reader.seen = cursor.seen();
@@ -77,11 +96,22 @@ final class CursorCheck {
 
     /** Returns how long it can wait for its next turn. */
     long work() {
+        if (!early.isEmpty()) {
+            early.removeIf(reader -> reader.ended || searchForStart(reader));
+        }
         if (!claims.isEmpty() && clock.nowNs() >= nextLookNs) {
             nextLookNs = clock.nowNs() + Streams.POLL_NS;
             claims.removeIf(claim -> claim.reader.ended || (shard.streams.isStarted() && settle(claim)));
         }
         return claims.isEmpty() || !shard.streams.isStarted() ? Long.MAX_VALUE : Streams.POLL_NS;
+    }
+
+    /** Returns false if it must wait for the stream. */
+    private boolean searchForStart(Reader reader) {
+        if (shard.streams.isStarted()) {
+            StartSearch.start(clock, shard.queries, reader, shard.streams.position(), () -> start(reader));
+        }
+        return shard.streams.isStarted();
     }
 
     /** Returns whether nothing is left to find out for now. */

@@ -25,6 +25,9 @@ final class Reader {
     @Nullable
     Place place;
 
+    /** With no place, the time of day that it must start from, or 0 if any "now" will do. */
+    long sinceMicros;
+
     long reportNumber;
     /** Its cursor's report number, until a report has been sent. */
     CursorCheck.@Nullable Claim claim;

@@ -77,6 +77,9 @@ public final class Session {
         for (int shard = 0; shard < reports.length; shard++) {
             Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;
             reports[shard] = Reader.ofReports(this, shard, cursor);
+            if (isNamed() && cursor == null && client.keepsCursors()) {
+                core.shards[shard].cursors.markNow(reports[shard], core.wallMicros());
+            }
         }
     }
 

@@ -114,9 +114,14 @@ final class Streams {
         return interests.onEcho(version, live);
     }
 
+    /** Where a reader starts that wants nothing from before. The stream must have started. */
+    Place now() {
+        return Place.after(live.position() + (live.isInsideGroup() ? 1 : 0));
+    }
+
     void add(Reader reader) {
         if (isStarted() && reader.place == null) {
-            reader.place = Place.after(live.position() + (live.isInsideGroup() ? 1 : 0));
+            reader.place = now();
         }
         if (!isStarted() || !tryToGoLive(reader)) {
             fallBehind(reader);

@@ -21,6 +21,7 @@ public final class Sender {
     private final FIXConnection engine;
     private @Nullable SentLog log;
     private char begunType;
+    private boolean retired;
 
     public Sender(Loop loop, Draft draft, Outbox outbox, String senderCompId, String targetCompId, long firstNumber) {
         this.loop = loop;
@@ -50,7 +51,15 @@ public final class Sender {
         return draft;
     }
 
+    /** The connection has new numbers, so what the old session still has to say is dropped. */
+    public void retire() {
+        retired = true;
+    }
+
     public void send() {
+        if (retired) {
+            return;
+        }
         try {
             engine.send(draft.message);
         } catch (IOException e) {

@@ -78,7 +78,7 @@ final class SharedSession extends QuietClient {
         this.key = key;
         receipts = new ArrayList<>(Collections.nCopies(sessions.shardCount + 1, List.of()));
         session = core.open(login, SessionKey.number(key), List.of(), this);
-        // Every waiter has a limit of its own, so a late cancel needs no other.
+        // Every waiter has a limit of its own, so a late action needs no other.
         actions = new ChainFollower(
                 sessions.chains,
                 core,
@@ -86,7 +86,7 @@ final class SharedSession extends QuietClient {
                 session,
                 this,
                 sessions.shardCount,
-                (request, cancel, sinceNs) -> request);
+                (request, action, sinceNs) -> request);
     }
 
     void submit(Exchange exchange, Requests.Attempt attempt) {

@@ -9,6 +9,7 @@ import halyard.gateway.core.OrderSearch;
 import halyard.gateway.core.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.web.json.Requests;
@@ -32,7 +33,7 @@ public final class ChainFollower {
     private static final long WAIT_LIMIT_NS = 350_000_000;
     /** As long as the core holds a cancel. */
     private static final long CANCEL_WAIT_LIMIT_NS = 1_500_000_000;
-    /** Of a cancel's wait before it came here, so much counts. After a pause of the gateway it must still get its chance. */
+    /** Of a request's wait before it came here, so much counts. After a pause of the gateway it must still get its chance. */
     private static final long MAX_COUNTED_WAIT_NS = 450_000_000;
     /** Between tries while there is no primary, when only a hit can end a search. */
     private static final long HOPELESS_PAUSE_NS = 100_000_000;
@@ -40,10 +41,10 @@ public final class ChainFollower {
     private static final int MAX_WAITING = 16_384;
     private static final int RETRY_MS = 20;
 
-    /** Hears of a cancel that has waited so long that the core's limit would no longer bring its answer in time. */
+    /** Hears of an action that has waited so long that the core's limit would no longer bring its answer in time. */
     public interface Lateness {
         /** Returns the number that the core is to know it by. */
-        long adopt(long request, Action cancel, long sinceNs);
+        long adopt(long request, Action action, long sinceNs);
     }
 
     private interface Step {
@@ -115,15 +116,15 @@ public final class ChainFollower {
         chains.resolver.onAck(core, event);
     }
 
-    /** For a mass cancel, which must not overtake the orders so far. */
-    public void afterOrders(Runnable task) {
+    /** It must not overtake the orders so far. {@code waitedNs} is as for {@link #submit}. */
+    public void massCancel(long request, MassCancel cancel, long waitedNs) {
         long number = ++lastNumber;
         long sinceNs = core.awakeNs();
         add(() -> {
             boolean ready =
                     IntStream.range(0, heldCancels.size()).noneMatch(shard -> yieldsToCancel(shard, number, sinceNs));
             if (ready) {
-                task.run();
+                session.massCancel(request, cancel, core.awakeNs() - sinceNs + Math.min(waitedNs, MAX_COUNTED_WAIT_NS));
             }
             return ready;
         });
@@ -194,7 +195,11 @@ public final class ChainFollower {
         private final Action action;
         private final int shard;
         private final long expiresNs;
+        /** When it reached the gateway, as far as that counts. */
+        private final long cameNs;
+        /** When its wait here began. */
         private final long sinceNs;
+
         private @Nullable OrderSearch search;
         /** The waiting action whose ID it names. */
         private @Nullable Submission named;
@@ -202,6 +207,7 @@ public final class ChainFollower {
         private @Nullable List<Submission> followers;
 
         private long triedNs = core.awakeNs();
+        /** It has waited here, and no longer does. */
         private boolean gone;
 
         Submission(long request, Requests.Attempt attempt, long expiresNs, long waitedNs) {
@@ -210,7 +216,8 @@ public final class ChainFollower {
             this.expiresNs = expiresNs;
             action = attempt.action();
             shard = Sharding.shardOf(action.instrument, heldCancels.size());
-            sinceNs = core.awakeNs() - (isCancel() ? Math.min(waitedNs, MAX_COUNTED_WAIT_NS) : 0);
+            cameNs = core.awakeNs() - Math.min(waitedNs, MAX_COUNTED_WAIT_NS);
+            sinceNs = isCancel() ? cameNs : core.awakeNs();
         }
 
         boolean isCancel() {
@@ -257,8 +264,8 @@ public final class ChainFollower {
         }
 
         void send() {
-            boolean late = isCancel() && core.awakeNs() - sinceNs > WAIT_LIMIT_NS;
-            long known = late ? lateness.adopt(request, action, sinceNs) : request;
+            boolean late = (isCancel() || gone) && core.awakeNs() - cameNs > WAIT_LIMIT_NS;
+            long known = late ? lateness.adopt(request, action, cameNs) : request;
             session.submit(known, action, attempt.resubmission(), expiresNs);
         }
 

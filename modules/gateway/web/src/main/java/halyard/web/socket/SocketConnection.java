@@ -214,7 +214,11 @@ final class SocketConnection implements Peer.Protocol {
         } else {
             accepted = logon;
             logonSinceNs = peer.inputSinceNs();
-            server.cores.usePatiently(this::finishLogon);
+            if (logon.graceMs() == 0) {
+                server.cores.usePatiently(this::finishLogon);
+            } else {
+                server.cores.use(this::finishLogon); // Its grace period is running on the shards that are in reach.
+            }
         }
     }
 

@@ -56,7 +56,7 @@ final class SocketSession implements Client {
     private final Login login;
     private final boolean saysItsStart;
     private final ChainFollower actions;
-    private final LateCancels lateCancels = new LateCancels();
+    private final LateActions lateActions = new LateActions();
     /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
     private final Map<Long, StatusQuery> statusQueries = new HashMap<>();
 
@@ -73,7 +73,7 @@ final class SocketSession implements Client {
         this.login = login;
         saysItsStart = logon.startedMicros() != 0;
         session = core.open(login, logon.session(), logon.cursors(), this);
-        actions = new ChainFollower(server.chains, core, login, session, this, server.shardCount, lateCancels::add);
+        actions = new ChainFollower(server.chains, core, login, session, this, server.shardCount, lateActions::add);
         if (logon.graceMs() != 0) {
             session.cancelOnDisconnect(logon.graceMs());
         }
@@ -109,7 +109,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onTick() {
-        lateCancels.forEachOverdue(core.awakeNs(), this::onUnknown);
+        lateActions.forEachOverdue(core.awakeNs(), this::onUnknown);
         connection.send(FeedMessages.heartbeat(
                 session, core, server.shardCount, connection.peer.silenceNs(), connection.peer.clockNs()));
     }
@@ -130,12 +130,17 @@ final class SocketSession implements Client {
     }
 
     @Override
+    public boolean keepsCursors() {
+        return true;
+    }
+
+    @Override
     public boolean heedsEarlier() {
         return saysItsStart;
     }
 
     private void onAck(EventReader event, boolean repeat, @Nullable String flag) {
-        lateCancels.onAck(event.action);
+        lateActions.onAck(event.action);
         actions.onAck(event);
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
@@ -266,7 +271,7 @@ final class SocketSession implements Client {
             case "mass_cancel" -> {
                 MassCancel cancel = Requests.massCancel(fields, core);
                 fields.requireAllRead();
-                actions.afterOrders(() -> session.massCancel(request, cancel));
+                actions.massCancel(request, cancel, Expiry.ageOfInput(expiresNs, connection.peer.clockNs()));
             }
             case "order_status" -> {
                 Requests.OrderName name = Requests.orderName(fields, core);
@@ -326,8 +331,8 @@ final class SocketSession implements Client {
     }
 
     private void answer(long number, JsonOut message) {
-        if (LateCancels.owns(number)) {
-            Long request = lateCancels.take(number);
+        if (LateActions.owns(number)) {
+            Long request = lateActions.take(number);
             if (request != null) {
                 answer(request, message);
             }

@@ -7,10 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LateCancelsTest {
+class LateActionsTest {
     @Test
     void onlyWhatHasNoAnswerIsOverdueAndItIsAnsweredOnce() {
-        var late = new LateCancels();
+        var late = new LateActions();
         late.add(7, cancel("acked"), 0);
         long silent = late.add(7, cancel("silent"), 0);
         late.add(8, cancel("young"), 1_000_000_000);
@@ -19,7 +19,7 @@ class LateCancelsTest {
         List<Long> overdue = new ArrayList<>();
         late.forEachOverdue(1_900_000_000, overdue::add);
 
-        assertThat(overdue).containsExactly(silent).allMatch(LateCancels::owns);
+        assertThat(overdue).containsExactly(silent).allMatch(LateActions::owns);
         assertThat(late.take(silent)).isEqualTo(7);
         assertThat(late.take(silent)).isNull();
     }

@@ -10,16 +10,16 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cancels that spent much of their 2 seconds waiting for a lookup, so that the core's own limit comes too late. They go
+ * Actions that spent much of their 2 seconds waiting for a logon or a lookup, so that the core's own limit comes too late. They go
  * by numbers of our own, since a client's need not be unique and each must get only one answer.
  */
-final class LateCancels {
+final class LateActions {
     /** It is checked every 100 ms. */
     private static final long ANSWER_LIMIT_NS = 1_650_000_000;
 
-    private record Cancel(long request, ScopedId id, long sinceNs) {}
+    private record Late(long request, ScopedId id, long sinceNs) {}
 
-    private final Map<Long, Cancel> byNumber = new HashMap<>();
+    private final Map<Long, Late> byNumber = new HashMap<>();
     private final Map<ScopedId, ArrayDeque<Long>> numbersById = new HashMap<>();
     private long nextNumber = Long.MIN_VALUE;
 
@@ -27,9 +27,9 @@ final class LateCancels {
         return number < Long.MIN_VALUE / 2;
     }
 
-    long add(long request, Action cancel, long sinceNs) {
-        ScopedId id = ScopedId.of(cancel);
-        byNumber.put(nextNumber, new Cancel(request, id, sinceNs));
+    long add(long request, Action action, long sinceNs) {
+        ScopedId id = ScopedId.of(action);
+        byNumber.put(nextNumber, new Late(request, id, sinceNs));
         numbersById.computeIfAbsent(id, absent -> new ArrayDeque<>(1)).add(nextNumber);
         return nextNumber++;
     }
@@ -37,12 +37,12 @@ final class LateCancels {
     /** The client's number for one that is being answered, or null if it has been already. */
     @Nullable
     Long take(long number) {
-        Cancel cancel = byNumber.remove(number);
-        if (cancel == null) {
+        Late late = byNumber.remove(number);
+        if (late == null) {
             return null;
         }
-        numbersById.computeIfPresent(cancel.id, (id, all) -> all.remove(number) && all.isEmpty() ? null : all);
-        return cancel.request;
+        numbersById.computeIfPresent(late.id, (id, all) -> all.remove(number) && all.isEmpty() ? null : all);
+        return late.request;
     }
 
     void onAck(Action acked) {

@@ -1,0 +1,51 @@
+package halyard.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.SessionKey;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A session with no cursor gets every report from its logon on, though they can't start at once. */
+class FromNowTest {
+    private final TestVenue venue = new TestVenue(Site.NORTH, GatewaySettings.DEFAULT, 1);
+
+    @ParameterizedTest
+    @CsvSource({"0, 3", "1, 1", "5000, 0", "5000, 3", "3, 5000", "5000, 700"})
+    void onAShardThatTheGatewayHasYetToHear(int before, int after) {
+        venue.restElsewhere(1, "before", before);
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
+        venue.restartGateway();
+        venue.run(1000);
+
+        RawClient client = venue.logOn(1);
+        venue.shard.timeMicros = venue.gateway.wallMicros();
+        venue.restElsewhere(1, "after", after);
+        venue.run(1000);
+        venue.shard.lead(Site.NORTH);
+        venue.run(1000);
+        venue.restElsewhere(1, "afterwards", 1);
+        venue.run(100);
+
+        assertThat(client.answers).hasSize(after + 1).allMatch(answer -> answer.contains("after"));
+    }
+
+    @Test
+    void whileItsNumberIsBeingClaimed() {
+        int number = 64_001;
+        assertThat(SessionKey.mayBeGivenToAName(number)).isTrue();
+        venue.shard.in(Site.NORTH).swallowing = true;
+        RawClient client = venue.logOn(number);
+        venue.run(100);
+
+        venue.restElsewhere(number, "after", 3);
+        venue.run(100);
+        venue.shard.in(Site.NORTH).swallowing = false;
+        venue.run(3000);
+
+        assertThat(client.answers).hasSize(3).allMatch(answer -> answer.contains("after"));
+    }
+}
