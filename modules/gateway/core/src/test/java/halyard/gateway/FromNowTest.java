@@ -17,7 +17,7 @@ class FromNowTest {
     @CsvSource({"0, 3", "1, 1", "5000, 0", "5000, 3", "3, 5000", "5000, 700"})
     void onAShardThatTheGatewayHasYetToHear(int before, int after) {
         venue.restElsewhere(1, "before", before);
-        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
         venue.restartGateway();
         venue.run(1000);
 

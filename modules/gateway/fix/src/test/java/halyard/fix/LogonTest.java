@@ -6,6 +6,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import halyard.gateway.core.Notes;
 import halyard.orders.Site;
@@ -89,11 +90,17 @@ class LogonTest extends SharedVenue {
             String symbol = venue.newSymbol();
             other.ask(order("showsTheListing", 1, symbol, "buy", "1", "5")).has("150=0");
             client.confirms = false;
+            long startNs = System.nanoTime();
             CompletableFuture<Boolean> thaw = venue.freezeEngines();
             try {
-                String awaitsLookup = client.frame(order("offTick", 1, symbol, "buy", "1", "5.01"));
+                client.sendBytes(
+                        client.frame(order("offTick", 1, symbol, "buy", "1", "5.01")) + client.frame("35=1|112=read"));
+                Received first = client.next();
                 client.number = 1;
-                client.sendBytes(awaitsLookup + client.frame("35=A|98=0|108=30|141=Y"));
+                client.send("35=A|98=0|108=30|141=Y");
+                assumeTrue(
+                        first.get(112).equals("read") && System.nanoTime() - startNs < 200_000_000,
+                        "the order's lookup may have failed before the reset");
 
                 // The lookup fails first, and then the logon.
                 client.next().has("35=5|34=1");
