@@ -64,7 +64,7 @@ public final class ControlExport {
         if (control instanceof Control.Signature signature) {
             operator = signature.operator();
             signedSettings = signature.settings();
-        } else if (control instanceof Setting setting && !(setting instanceof Setting.Guard)) {
+        } else if (control instanceof Setting setting && !comesFromAGateway(setting)) {
             boolean signed = signedSettings > 0;
             signedSettings -= signed ? 1 : 0;
             // A venue file's definitions are unsigned, and begin with its firms. So was all that 0.1.0's operators
@@ -74,6 +74,11 @@ public final class ControlExport {
                 writeRow(signed ? operator : "", describe(setting), shard);
             }
         }
+    }
+
+    /** These are journaled at once, even in the middle of a command. */
+    private static boolean comesFromAGateway(Setting setting) {
+        return setting instanceof Setting.Guard || setting instanceof Setting.Access;
     }
 
     private void writeRow(String who, Change change, int shard) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,6 +48,23 @@ class ControlsTest {
         assertThat(new PastBook(replica, zinc, PastBook.LATEST, note -> {}).sorted())
                 .isEmpty();
         assertThat(Verifier.verify(replica).findings()).isEmpty();
+    }
+
+    @Test
+    void aGatewaysChangeOfAccountsIsNoPartOfTheCommandAroundIt() throws IOException {
+        List<Setting> halts = IntStream.rangeClosed(1, 2400)
+                .<Setting>mapToObj(id -> new Setting.Trading(id, TradingState.HALTED))
+                .toList();
+        Setting.Accounts firm = TradingShard.VENUE.firms().get(0).toAccounts();
+        Replica replica = new TradingShard(root)
+                .define(firm, TradingShard.GOLD.toListing(), new Setting.Seeded(1))
+                .changeBeside(halts, new Setting.Access(firm.firm(), "gateway", 1, firm.first(), firm.first()))
+                .replica(Site.SOUTH);
+
+        var rows = new StringWriter();
+        new ControlExport(TradingShard.names(replica), rows, note -> {}).write(replica, 0, Long.MAX_VALUE);
+
+        assertThat(rows.toString()).hasLineCount(1 + halts.size()).doesNotContain(",other,");
     }
 
     @Test

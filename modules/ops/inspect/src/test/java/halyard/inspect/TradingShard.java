@@ -172,23 +172,40 @@ final class TradingShard implements LinkHandler {
     /** As an operator would. */
     TradingShard change(Setting setting) {
         trade(List.of());
-        byte[] bytes = Setting.encode(List.of(setting));
+        sendChange(List.of(setting));
+        return rest();
+    }
+
+    /** A gateway's definition comes while the primary is journaling a long command. */
+    TradingShard changeBeside(List<Setting> settings, Setting definition) {
+        trade(List.of());
+        sendChange(settings);
+        world.runFor(MS);
+        sendDefinitions(definition);
+        return rest();
+    }
+
+    private void sendChange(List<Setting> settings) {
+        byte[] bytes = Setting.encode(settings);
         link().commit(new ChangeRulesEncoder()
-                .wrapAndApplyHeader(link().claim(256), 0, header)
+                .wrapAndApplyHeader(link().claim(256 + bytes.length), 0, header)
                 .putSettings(bytes, 0, bytes.length)
                 .limit());
-        return rest();
     }
 
     /** As a gateway would, and as release 0.1.0 stored an operator's listing: with no signature. */
     TradingShard define(Setting... definitions) {
         trade(List.of());
+        sendDefinitions(definitions);
+        return rest();
+    }
+
+    private void sendDefinitions(Setting... definitions) {
         byte[] bytes = Setting.encode(List.of(definitions));
         link().commit(new DefineEncoder()
                 .wrapAndApplyHeader(link().claim(256), 0, header)
                 .putDefinitions(bytes, 0, bytes.length)
                 .limit());
-        return rest();
     }
 
     /** Stops a site, and overrides the halt as an operator would. */

@@ -61,6 +61,11 @@ final class GuardedClient implements Client {
     }
 
     @Override
+    public boolean keepsCursors() {
+        return client.keepsCursors();
+    }
+
+    @Override
     public boolean heedsEarlier() {
         return client.heedsEarlier();
     }

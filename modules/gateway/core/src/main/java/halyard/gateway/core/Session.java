@@ -77,7 +77,7 @@ public final class Session {
         for (int shard = 0; shard < reports.length; shard++) {
             Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;
             reports[shard] = Reader.ofReports(this, shard, cursor);
-            if (isNamed() && cursor == null && client.keepsCursors()) {
+            if (isNamed() && cursor == null && this.client.keepsCursors()) {
                 core.shards[shard].cursors.markNow(reports[shard], core.wallMicros());
             }
         }
