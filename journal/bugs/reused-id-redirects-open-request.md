@@ -13,11 +13,11 @@
 **Fix.** Two attempts fixed the likelier cases: [one reuse](gateway-search-follows-reused-id.md), and [two requests under way](cancel-follows-duplicate-of-waiting-replace.md).
 Numbering the notes could keep only one earlier meaning, and the primary's word still overruled it.
 
-Now a reference is bound to the note that its ID has when the request comes (`Attempted`), and so are FIX's invalid amendments. If a later request takes that ID, the note is *outdated*, and a search follows it without asking the venue.
-That replaces the numbers. We had feared that links would let a client fill the memory, so a port keeps the links of 32,768 outdated notes, and a search shortens a row of them as it goes.
+Now a reference is bound to the note that its ID has when the request comes (`Attempted`), and so are FIX's invalid amendments. If a later request takes that ID, the note is *outdated*, and keeps the shard's position at that moment.
+A search still asks the venue, but what it has behind that position is the later request, so the note counts instead. That replaces the numbers. We had feared that links would let a client fill the memory, so a port keeps the links of 32,768 outdated notes.
 
-Comparing positions was weighed and not built: an invalid request may have no shard. It would matter only if the outdated request had an ID that was in use already, and the reference then goes to the order that the client gave that ID last.
+The first form of this kept no position, and followed an outdated note without asking. That [overruled IDs that were really in use](outdated-duplicate-overrules-venue.md). What is left is [a reuse at another port](id-reused-elsewhere-redirects-request.md).
 
-**Cost.** About 30 bytes more for each note.
+**Cost.** About 40 bytes more for each note.
 
 **Test.** `LongChainTest`, from `anIdThatIsUsedTwiceMoreKeepsItsMeaningToo` on, and `ChainsTest.anInvalidReplaceKeepsItsOrderThoughTheIdThatItNamedIsUsedAgain`.

@@ -58,8 +58,10 @@ final class FirstIds {
     void forgetEarlierUse(FIXMessage message) {
         ScopedId own = invalidIds.isEmpty() && unplacedIds.isEmpty() ? null : reader.ownId(message);
         if (own != null) {
-            invalidIds.forget(own);
-            unplacedIds.forget(own);
+            Action action = actionWith(own);
+            long position = action == null ? Attempted.NO_POSITION : ChainResolver.positionOf(seat.core(), action);
+            invalidIds.forget(own, position);
+            unplacedIds.forget(own, position);
         }
     }
 
@@ -78,7 +80,7 @@ final class FirstIds {
             addAlias(awaitsListing ? unplacedIds : invalidIds, own, named, via);
         } else if (action != null) {
             // A rejected amendment with this ID would otherwise still lead to its order.
-            chains.forget(session, action, true);
+            chains.onIdTaken(seat.core(), session, action);
         }
     }
 
@@ -87,9 +89,12 @@ final class FirstIds {
         if (own.id().isEmpty() || named.isEmpty()) {
             return;
         }
-        Attempted alias = ChainResolver.alias(named, via);
+        Attempted alias = ChainResolver.alias(seat.core(), named, via);
         Action action = actionWith(own);
-        if (open.hasOrderWithId(own.id()) || (action != null && open.newest(action, own.id()) != null)) {
+        boolean isUnderWay = action == null || own.account() == ScopedId.ANY_ACCOUNT
+                ? open.hasOrderWithId(own.id())
+                : open.newest(action, own.id()) != null;
+        if (isUnderWay) {
             alias.contest(seat.core());
         }
         aliases.add(own, alias);
@@ -114,7 +119,7 @@ final class FirstIds {
 
     /** For an amendment that was noted, and has turned out to be invalid. */
     void withdraw(Request request) {
-        chains.forget(session, request.action, false);
+        chains.forget(session, request.action);
     }
 
     /** Returns whether the reports have shown the order, so that no search is needed. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +55,9 @@ final class InvalidIds {
     }
 
     void add(ScopedId own, Attempted meaning) {
-        forget(own);
+        forget(own, Attempted.NO_POSITION);
         if (namedIds.size() >= MIN_KEPT && memory.hasTooManyInvalidIds()) {
-            remove(namedIds.keySet().iterator().next(), false);
+            remove(namedIds.keySet().iterator().next(), Attempted::drop);
         }
         namedIds.put(own.key(), new Note(meaning, ++lastNumber));
         memory.addInvalidIds(1);
@@ -75,23 +76,23 @@ final class InvalidIds {
                 .orElse(null);
     }
 
-    /** For an ID that is used again. */
-    void forget(ScopedId id) {
+    /** For an ID that is used again, when its shard is at this position. */
+    void forget(ScopedId id, long position) {
         if (!isEmpty()) {
-            id.withWiderScopes().forEach(kept -> remove(kept.key(), true));
+            id.withWiderScopes().forEach(kept -> remove(kept.key(), note -> memory.chains.outdate(note, position)));
         }
     }
 
     void clear() {
         memory.addInvalidIds(-namedIds.size());
-        namedIds.values().forEach(note -> memory.chains.release(note.meaning, false));
+        namedIds.values().forEach(note -> note.meaning.drop());
         namedIds.clear();
     }
 
-    private void remove(String key, boolean idIsUsedAgain) {
+    private void remove(String key, Consumer<Attempted> end) {
         Note note = namedIds.remove(key);
         if (note != null) {
-            memory.chains.release(note.meaning, idIsUsedAgain);
+            end.accept(note.meaning);
             memory.addInvalidIds(-1);
         }
     }

@@ -81,11 +81,22 @@ class ChainsTest extends SharedVenue {
                     replace("r", "z", symbol, badPrice),
                     cancel("c", "r", symbol));
 
-            Received report = other.next();
-            while (!report.get(11).equals("c")) {
-                report = other.next();
-            }
-            report.has("150=4|20010=a");
+            answerTo("c", other).has("150=4|20010=a");
+        }
+    }
+
+    @Test
+    void theSameIdUnderAnotherSymbolDoesNotHoldACancelUp() {
+        String symbol = venue().newSymbol();
+        String other = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            client.ask(order("b", 1, other, "buy", "1", "5")).has("150=0");
+
+            sendTogether(
+                    client, replace("r", "b", other, "6"), replace("r", "a", symbol, "5.01"), cancel("c", "r", symbol));
+
+            answerTo("c", client).has("150=4|20010=a");
         }
     }
 
@@ -296,6 +307,14 @@ class ChainsTest extends SharedVenue {
 
     static String status(String id, String symbol) {
         return "35=H|54=1|1=1|11=%s|55=%s".formatted(id, symbol);
+    }
+
+    private static Received answerTo(String id, RawClient client) {
+        Received answer = client.next();
+        while (!answer.get(11).equals(id) && !answer.get(379).equals(id)) {
+            answer = client.next();
+        }
+        return answer;
     }
 
     private static void sendTogether(RawClient client, String... messages) {

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * the note that its ID had when it was made.
  */
 public final class Attempted {
+    /** Behind every position. */
+    public static final long NO_POSITION = Long.MAX_VALUE;
+
     /** By then an attempt has been answered. */
     private static final long IN_FLIGHT_NS = 2_000_000_000;
 
@@ -24,6 +27,9 @@ public final class Attempted {
     private @Nullable Long rivalAtNs;
 
     private boolean outdated;
+    /** What is sequenced with its ID behind this position is a later request. */
+    private long reusedAfter = NO_POSITION;
+
     private boolean dropped;
 
     @Nullable
@@ -48,7 +54,12 @@ public final class Attempted {
 
     /** Whether a reference with this spelling, or one that leads to this earlier ID, is to the same order. */
     boolean agreesWith(@Nullable ClientId spelling, @Nullable ClientId earlier) {
-        return (Objects.equals(given, spelling) || Objects.equals(named, earlier)) && (via == null || !via.outdated);
+        return Objects.equals(given, spelling) || Objects.equals(named, earlier);
+    }
+
+    /** If so, the same request would mean another order if it came now. */
+    boolean namesReusedId() {
+        return via != null && via.outdated;
     }
 
     void succeed(Attempted rival) {
@@ -60,13 +71,24 @@ public final class Attempted {
         rivalAtNs = ChainResolver.nowNs(core);
     }
 
-    /** Its ID has been given to another request. */
-    void outdate() {
+    /** Its ID has been given to another request, which will be sequenced behind this position if at all. */
+    void outdate(long position) {
         outdated = true;
+        // If it had a rival of its own, that may be what is sequenced.
+        reusedAfter = isContested(atNs) ? NO_POSITION : position;
+    }
+
+    boolean isOutdated() {
+        return outdated;
+    }
+
+    /** Whether the action that has its ID at this position says nothing about a reference that is bound to it. */
+    boolean precedes(long position) {
+        return position > reusedAfter;
     }
 
     /** Nobody counts it any longer, so it may keep no other note in memory. */
-    void drop() {
+    public void drop() {
         dropped = true;
         via = null;
     }
@@ -74,21 +96,6 @@ public final class Attempted {
     /** Whether a reference that is bound to it must be resolved afresh. */
     boolean isVoid() {
         return dropped && !outdated;
-    }
-
-    /** Whether it alone knows the order that is meant: the venue may know its ID as a later request's. */
-    boolean outranksTheVenue() {
-        return outdated && named != null;
-    }
-
-    /** The last of the outdated notes in a row that this one begins. It shortens the row, which a client may make long, or a ring. */
-    Attempted lastOutdated() {
-        Attempted at = this;
-        for (Attempted next = via; next != null && !next.equals(at) && next.outranksTheVenue(); next = at.via) {
-            at.pointTo(next.named, next.via);
-            at = next;
-        }
-        return at;
     }
 
     /** Whether another request with its ID and another meaning may yet be sequenced, or it in that one's place. */

@@ -75,24 +75,29 @@ public final class ChainResolver {
         }
     }
 
-    /** A note for the caller to keep as an alias, and to {@link #release} in the end. */
-    public static Attempted alias(ClientId named, @Nullable Attempted via) {
+    /** A note for the caller to keep as an alias, and to drop or {@link #outdate} in the end. */
+    public static Attempted alias(GatewayCore core, ClientId named, @Nullable Attempted via) {
         var alias = new Attempted();
+        alias.onSent(null, nowNs(core));
         alias.pointTo(named.copy(), via);
         return alias;
     }
 
-    /** If its ID is used again, the references that were made until now keep their meaning. */
-    public void release(Attempted note, boolean idIsUsedAgain) {
-        if (!idIsUsedAgain) {
-            note.drop();
-            return;
-        }
-        note.outdate();
+    /** Its ID is used again, with the shard at this {@link #positionOf position}. References so far keep their meaning. */
+    public void outdate(Attempted note, long position) {
+        note.outdate(position);
         outdated.add(note);
         if (outdated.size() > MAX_OUTDATED) {
             outdated.remove().drop();
         }
+    }
+
+    /** How far the action's shard is known to have come. */
+    public static long positionOf(GatewayCore core, Action action) {
+        Shard shard = core.shardOf(action.instrument);
+        return shard.streams.isStarted() && shard.replicas.isCurrent()
+                ? shard.streams.position()
+                : Attempted.NO_POSITION;
     }
 
     /**
@@ -114,14 +119,22 @@ public final class ChainResolver {
         return new OrderSearch(this, core, session, question, null, aliases, onOver).start(null);
     }
 
-    /** Takes back the note with an action's ID: it will not be sent, or another request has taken that ID. */
-    public void forget(Session session, Action action, boolean idIsUsedAgain) {
-        forget(session.firmId(), nameOf(action, action.clientId), idIsUsedAgain);
+    /** Takes back the note of an action that will not be sent. */
+    public void forget(Session session, Action action) {
+        forget(session.firmId(), nameOf(action, action.clientId));
+    }
+
+    /** For a request that has taken an ID, but of which no note can be made. */
+    public void onIdTaken(GatewayCore core, Session session, Action action) {
+        Attempted earlier = take(session.firmId(), nameOf(action, action.clientId));
+        if (earlier != null) {
+            outdate(earlier, positionOf(core, action));
+        }
     }
 
     public void onAck(GatewayCore core, EventReader event) {
         Action action = event.action;
-        forget(SessionKey.firm(action.session), nameOf(action, action.clientId), false);
+        forget(SessionKey.firm(action.session), nameOf(action, action.clientId));
         if (action.kind != ActionKind.CANCEL && event.result.orderId != 0) {
             learn(core, action, action.clientId, action.hasRef() ? action.refId : action.clientId);
         }
@@ -163,29 +176,35 @@ public final class ChainResolver {
         ClientId spelling = named == null || named.equals(given) ? named : given.copy();
         Map<Name, Attempted> attempts = attemptsOf(firm);
         Name name = nameOf(action, action.clientId.copy());
-        Attempted earlier = attempts.remove(name);
-        Attempted attempt = earlier != null && earlier.agreesWith(spelling, named) ? earlier : new Attempted();
-        if (earlier == null) {
-            attemptCount++;
-        } else if (!attempt.equals(earlier)) {
+        Attempted earlier = take(firm, name);
+        boolean agrees = earlier != null && earlier.agreesWith(spelling, named);
+        Attempted attempt = earlier != null && agrees && !earlier.namesReusedId() ? earlier : new Attempted();
+        if (earlier != null && !agrees) {
             attempt.succeed(earlier);
-            release(earlier, true);
+        }
+        if (earlier != null && !attempt.equals(earlier)) {
+            outdate(earlier, positionOf(core, action));
         }
         attempt.onSent(spelling, nowNs(core));
         attempt.pointTo(named, via);
         attempts.put(name, attempt);
-        if (attemptCount > MAX_ATTEMPTS && attempts.size() > FIRM_ATTEMPTS) {
-            forget(firm, attempts.keySet().iterator().next(), false);
+        if (++attemptCount > MAX_ATTEMPTS && attempts.size() > FIRM_ATTEMPTS) {
+            forget(firm, attempts.keySet().iterator().next());
         }
         return attempt;
     }
 
-    private void forget(int firm, Name name, boolean idIsUsedAgain) {
-        Attempted note = attemptsOf(firm).remove(name);
+    private void forget(int firm, Name name) {
+        Attempted note = take(firm, name);
         if (note != null) {
-            attemptCount--;
-            release(note, idIsUsedAgain);
+            note.drop();
         }
+    }
+
+    private @Nullable Attempted take(int firm, Name name) {
+        Attempted note = attemptsOf(firm).remove(name);
+        attemptCount -= note == null ? 0 : 1;
+        return note;
     }
 
     /** Oldest first. */

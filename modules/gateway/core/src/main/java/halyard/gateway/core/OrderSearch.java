@@ -6,14 +6,14 @@ import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Walks an action's {@code refId} back to the ID of its order's new. It believes acks and the history first, and an
- * unacked amendment only once the primary has missed its ID, or a later request has taken it. A miss may be stale by the time that the action is
- * sequenced, and a new in flight may be a repeat, so either leaves the action {@link Action#guessesRef guessing}.
+ * unacked amendment only once the primary has missed its ID, or has it as a later request's. A miss may be stale by the
+ * time that the action is sequenced, and a new in flight may be a repeat, so either leaves the action
+ * {@link Action#guessesRef guessing}.
  */
 public final class OrderSearch implements Lookup {
     private final ChainResolver resolver;
@@ -100,10 +100,12 @@ public final class OrderSearch implements Lookup {
 
     @Override
     public void onFound(EventReader event) {
-        if (over || followOutdated()) {
+        if (over) {
             return;
         }
-        if (givesFirstId(event)) {
+        if (bound != null && bound.precedes(event.position)) {
+            onMissing();
+        } else if (givesFirstId(event)) {
             onFirstId(event.action.hasRef() ? event.action.refId : action.refId);
         } else {
             stepTo(event.action.refId, null);
@@ -123,8 +125,9 @@ public final class OrderSearch implements Lookup {
         unproven = true;
         advancing = true;
         Attempted attempt = note();
-        if (attempt == null || attempt.named() == null) {
-            end(true);
+        ClientId earlier = attempt == null ? null : attempt.named();
+        if (attempt == null || earlier == null) {
+            end(!isIdReused()); // A wrong guess would lead to the later request's order.
         } else if (attempt.isContested(ChainResolver.nowNs(core))) {
             failure = RejectCause.OVERLOAD; // The primary will soon know which of the two the ID names.
         } else {
@@ -132,8 +135,7 @@ public final class OrderSearch implements Lookup {
             if (scout == null && action.kind.isUrgent()) {
                 scout = new ChainScout(session, this::noteFor);
             }
-            Attempted last = attempt.outranksTheVenue() ? attempt.lastOutdated() : attempt;
-            stepTo(Objects.requireNonNull(last.named()), last.via());
+            stepTo(earlier, attempt.via());
         }
     }
 
@@ -156,16 +158,13 @@ public final class OrderSearch implements Lookup {
     }
 
     private void walk() {
-        if (followOutdated()) {
-            return;
-        }
-        ClientId firstId = resolver.firstIdOf(core, action);
+        ClientId firstId = isIdReused() ? null : resolver.firstIdOf(core, action);
         if (firstId != null) {
             pointTo(firstId, null);
             end(false);
         } else if (Notes.areTouchedBy(action)) {
             end(false);
-        } else if (mayGuess() && namesNewInFlight()) {
+        } else if (mayGuess() && !isIdReused() && namesNewInFlight()) {
             unproven = true;
             end(true);
         } else if (scout != null && scout.hasMissed(action.refId)) {
@@ -174,17 +173,31 @@ public final class OrderSearch implements Lookup {
             if (scout != null) {
                 scout.lookBehind(action, note());
             }
-            session.lookUpOrder(Lookup.probe(action, action.refId), () -> onFirstId(action.refId), this);
+            lookUp();
         }
     }
 
-    /** What the venue knows of an ID that has been used again is not about this reference. */
-    private boolean followOutdated() {
-        boolean outdated = bound != null && bound.outranksTheVenue();
-        if (outdated) {
-            onMissing();
+    /** Only a whole lookup gives the position, which tells the uses of an ID apart. */
+    private void lookUp() {
+        Action probe = Lookup.probe(action, action.refId);
+        if (isIdReused()) {
+            session.lookUp(probe, this);
+        } else {
+            session.lookUpOrder(probe, this::onIdOfANew, this);
         }
-        return outdated;
+    }
+
+    private void onIdOfANew() {
+        if (!over && isIdReused()) {
+            lookUp();
+        } else {
+            onFirstId(action.refId);
+        }
+    }
+
+    /** Since the reference that it is following was made. */
+    private boolean isIdReused() {
+        return bound != null && bound.isOutdated();
     }
 
     private @Nullable Attempted note() {
@@ -206,7 +219,7 @@ public final class OrderSearch implements Lookup {
     }
 
     private void onFirstId(ClientId firstId) {
-        if (!over && !followOutdated()) {
+        if (!over) {
             resolver.learn(core, action, action.refId, firstId);
             pointTo(firstId, null);
             end(false);
@@ -225,7 +238,7 @@ public final class OrderSearch implements Lookup {
     }
 
     private static Object placeOf(ClientId id, @Nullable Attempted meaning) {
-        return meaning != null && meaning.outranksTheVenue() ? meaning : id.toString();
+        return meaning != null && meaning.isOutdated() ? meaning : id.toString();
     }
 
     private void pointTo(ClientId id, @Nullable Attempted meaning) {
