@@ -7,7 +7,8 @@
 **Cause.** The resend outdated the invalid request's note, and a search followed an outdated note without asking the venue.
 
 **Fix.** It asks, and prefers the note only to an action that was sequenced after the reuse came. If the note had a rival under way, or the gateway was not in touch with the shard, the venue's word stands.
+Positions alone still failed in West, whose gateway had yet to hear of an ID's first use. So the action must also be stamped later than the note was made.
 
 **Cost.** A lookup for each reused ID in a chain.
 
-**Test.** `LongChainTest.anIdThatWasInUseAllAlongNamesItsOrderWhateverElseHadIt` and `soDoesOneWhoseFirstUseIsStillUnderWay`.
+**Test.** `LongChainTest.anIdThatWasInUseAllAlongNamesItsOrderWhateverElseHadIt` and the two after it.

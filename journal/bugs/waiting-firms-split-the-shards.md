@@ -6,7 +6,7 @@
 
 **Cause.** A gateway offered a firm to every shard at once, so each decided by itself.
 
-**Fix.** Shard 0 decides. A seeded shard is offered a firm or its accounts only once another has them. [Turns](waiting-listings-land-on-two-shards.md) would have left a race.
+**Fix.** Shard 0 decides. A seeded shard is offered a firm or its accounts only once shard 0 has them. [Turns](waiting-listings-land-on-two-shards.md) would have left a race.
 
 **Cost.** While shard 0 has no primary, a new firm or new accounts get retryable rejects on every shard.
 

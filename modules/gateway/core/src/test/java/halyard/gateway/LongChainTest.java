@@ -165,6 +165,21 @@ class LongChainTest {
     }
 
     @Test
+    void soDoesOneWhoseUseTheGatewayHasYetToHearOf() {
+        venue.shard.in(WEST).holdingEvents = true;
+        sequenceUnheard(sell("live", 1, 100));
+        venue.run(5);
+        note("live", "r0");
+        cancel.refId.setText("live");
+        resolver.follow(core, session, cancel, () -> {});
+        resolver.note(core, session, sell("live", 1, 100));
+        venue.shard.in(WEST).holdingEvents = false;
+        venue.run(400);
+
+        assertThat(cancel.refId).hasToString("live");
+    }
+
+    @Test
     void soDoesOneWhoseFirstUseIsStillUnderWay() {
         sequence(sell("other", 1, 100));
         note("twice", "r0");
@@ -249,8 +264,13 @@ class LongChainTest {
     }
 
     private void sequence(Action order) {
-        order.session = SessionKey.of(1, 2);
-        venue.shard.sequence(order);
+        sequenceUnheard(order);
         venue.run(100);
+    }
+
+    private void sequenceUnheard(Action order) {
+        order.session = SessionKey.of(1, 2);
+        venue.shard.timeMicros = core.wallMicros() - venue.shard.position;
+        venue.shard.sequence(order);
     }
 }

@@ -39,7 +39,7 @@ class RivalFirmsTest {
         venue.shard.sequence(order);
         venue.run(100);
 
-        logOnAsAlpha(new Cursor(0, 0, 0));
+        logOnAsAlpha(alphas, new Cursor(0, 0, 0));
         venue.run(500);
 
         assertThat(heardByAlpha).containsExactly("onEnded");
@@ -49,13 +49,43 @@ class RivalFirmsTest {
     void norDoesItCancelItsOrders() {
         letBetaWin();
 
-        Session session = logOnAsAlpha();
+        Session session = logOnAsAlpha(alphas);
         session.cancelOnDisconnect(1000);
         session.massCancel(1, MassCancel.ofFirm(0, sell("all", 1, 1).clientId));
         venue.run(500);
 
         assertThat(heardByAlpha).containsExactly("onReject", "onEnded");
         assertThat(venue.shard.in(Site.NORTH).presences).isZero();
+    }
+
+    @Test
+    void notEvenThroughACoreThatHasYetToHearAShard() {
+        letBetaWin();
+        setPhases(Phase.RECOVERING);
+        GatewayCore cold = venue.startCore();
+        cold.update(venue.withFirms(ALPHA));
+
+        logOnAsAlpha(cold).massCancel(1, MassCancel.ofFirm(0, sell("all", 1, 1).clientId));
+
+        assertThat(heardByAlpha).containsExactly("onReject");
+    }
+
+    @Test
+    void aFirmWhoseNewAccountsMustWaitKeepsItsOldOnes() {
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
+        venue.run(100);
+        alphas.update(venue.withFirms(new Firm(2, "second", TestVenue.OTHER_ACCOUNT, 300, ALPHA.keyDigests())));
+        Session session = logOnAsAlpha(alphas);
+        Action order = sell("a", 1, 100);
+        order.instrument = 2;
+
+        for (int account : List.of(300, 200)) {
+            order.account = account;
+            session.submit(account, order, false, Long.MAX_VALUE);
+            venue.run(500);
+        }
+
+        assertThat(heardByAlpha).containsExactly("onReject", "onAck");
     }
 
     @Test
@@ -83,12 +113,18 @@ class RivalFirmsTest {
         venue.run(100);
     }
 
+    private void setPhases(Phase phase) {
+        for (ScriptedShard shard : List.of(venue.shard, venue.secondShard)) {
+            shard.replicas.forEach(replica -> replica.become(phase, shard.epoch));
+        }
+    }
+
     private void tellOfRules() {
         venue.shard.replicas.forEach(ScriptedReplica::publishRules);
         venue.run(1000);
     }
 
-    private Session logOnAsAlpha(Cursor... cursors) {
+    private Session logOnAsAlpha(GatewayCore core, Cursor... cursors) {
         Client deaf = LookupsTest.deafClient();
         Client client = (Client) Proxy.newProxyInstance(
                 Client.class.getClassLoader(), new Class<?>[] {Client.class}, (proxy, method, arguments) -> {
@@ -97,6 +133,6 @@ class RivalFirmsTest {
                     }
                     return method.invoke(deaf, arguments);
                 });
-        return alphas.open(Objects.requireNonNull(alphas.authenticate("alpha's key")), 1, List.of(cursors), client);
+        return core.open(Objects.requireNonNull(core.authenticate("alpha's key")), 1, List.of(cursors), client);
     }
 }

@@ -330,7 +330,7 @@ final class ScriptedReplica implements Duty {
                             .attempt(number)
                             .position(group.position())
                             .epoch(group.epoch())
-                            .timeMicros(group.position())
+                            .timeMicros(group.timeMicros())
                             .putEvents(part, 0, part.length)
                             .limit());
                 }

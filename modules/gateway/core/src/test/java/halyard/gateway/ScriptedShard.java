@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** A shard without replication: real books and one history, which its three scripted replicas share. */
 final class ScriptedShard {
     /** One action's events, for repeats. */
-    record Group(long position, int epoch, List<byte[]> parts) {}
+    record Group(long position, int epoch, long timeMicros, List<byte[]> parts) {}
 
     private record Key(int account, int instrument, ClientId id) {}
 
@@ -99,7 +99,8 @@ final class ScriptedShard {
             parts.add(part);
         }
         groups.put(
-                new Key(action.account, action.instrument, action.clientId.copy()), new Group(position, epoch, parts));
+                new Key(action.account, action.instrument, action.clientId.copy()),
+                new Group(position, epoch, timeMicros + position, parts));
         replicas.forEach(ScriptedReplica::wake);
     }
 

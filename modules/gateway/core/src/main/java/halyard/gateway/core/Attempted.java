@@ -1,5 +1,6 @@
 package halyard.gateway.core;
 
+import halyard.events.EventReader;
 import halyard.orders.ClientId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ public final class Attempted {
 
     /** By then an attempt has been answered. */
     private static final long IN_FLIGHT_NS = 2_000_000_000;
+
+    /** The time of day of its first sending. */
+    private final long madeMicros;
 
     /** An earlier ID of its chain, or null if it is a new. A search moves it towards the first. */
     private @Nullable ClientId named;
@@ -31,6 +35,10 @@ public final class Attempted {
     private long reusedAfter = NO_POSITION;
 
     private boolean dropped;
+
+    Attempted(long madeMicros) {
+        this.madeMicros = madeMicros;
+    }
 
     @Nullable
     ClientId named() {
@@ -82,9 +90,12 @@ public final class Attempted {
         return outdated;
     }
 
-    /** Whether the action that has its ID at this position says nothing about a reference that is bound to it. */
-    boolean precedes(long position) {
-        return position > reusedAfter;
+    /**
+     * Whether the action that has its ID says nothing about a reference that is bound to it. A gateway's positions lag and
+     * its clock may be off, so both must say so.
+     */
+    boolean precedes(EventReader event) {
+        return event.position > reusedAfter && event.timeMicros >= madeMicros;
     }
 
     /** Nobody counts it any longer, so it may keep no other note in memory. */

@@ -77,7 +77,7 @@ public final class ChainResolver {
 
     /** A note for the caller to keep as an alias, and to drop or {@link #outdate} in the end. */
     public static Attempted alias(GatewayCore core, ClientId named, @Nullable Attempted via) {
-        var alias = new Attempted();
+        var alias = new Attempted(core.wallMicros());
         alias.onSent(null, nowNs(core));
         alias.pointTo(named.copy(), via);
         return alias;
@@ -178,7 +178,8 @@ public final class ChainResolver {
         Name name = nameOf(action, action.clientId.copy());
         Attempted earlier = take(firm, name);
         boolean agrees = earlier != null && earlier.agreesWith(spelling, named);
-        Attempted attempt = earlier != null && agrees && !earlier.namesReusedId() ? earlier : new Attempted();
+        Attempted attempt =
+                earlier != null && agrees && !earlier.namesReusedId() ? earlier : new Attempted(core.wallMicros());
         if (earlier != null && !agrees) {
             attempt.succeed(earlier);
         }

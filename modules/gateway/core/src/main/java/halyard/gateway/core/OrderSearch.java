@@ -103,7 +103,7 @@ public final class OrderSearch implements Lookup {
         if (over) {
             return;
         }
-        if (bound != null && bound.precedes(event.position)) {
+        if (bound != null && bound.precedes(event)) {
             onMissing();
         } else if (givesFirstId(event)) {
             onFirstId(event.action.hasRef() ? event.action.refId : action.refId);

@@ -2,6 +2,7 @@ package halyard.gateway.core;
 
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
+import halyard.orders.Setting;
 import halyard.venue.Firm;
 
 /** Which accounts and instruments one session may name. A request that isn't admitted has been answered. */
@@ -23,7 +24,7 @@ final class Permissions {
 
     boolean admitAccount(long request, int account) {
         if (firm.owns(account)) {
-            return admitFirm(request);
+            return admitIf(isConfirmed(account), request);
         }
         if (core.belongsTo(firm, account)) {
             session.reject(request, RejectCause.UNREACHABLE, null);
@@ -33,19 +34,15 @@ final class Permissions {
         return false;
     }
 
-    /** The venue file's word on a firm's accounts counts only once a journal has it. */
+    /** For what covers all of the firm's accounts, and goes by its ID. */
     boolean admitFirm(long request) {
-        firmConfirmed = firmConfirmed || core.confirms(firm);
-        if (!firmConfirmed) {
-            session.reject(request, core.absenceCause(0), null);
-        }
-        return firmConfirmed;
+        return admitIf(ownsItsId(), request);
     }
 
     /** Whether the firm's ID may be taken for its own. Reports, guards, notes and mass cancels go by that alone. */
     boolean ownsItsId() {
         idConfirmed = idConfirmed || core.seeding.names(firm);
-        return idConfirmed || !core.seeding.hasHeardOfASeed();
+        return idConfirmed || core.seeding.awaitsFirstSeed();
     }
 
     boolean admitInstrument(long request, int instrument) {
@@ -61,16 +58,26 @@ final class Permissions {
     }
 
     boolean admitMassCancel(long request, MassCancel cancel) {
-        if (!ownsItsId()) {
-            session.reject(request, core.absenceCause(0), null);
-            return false;
-        }
-        return (cancel.scope() != MassCancel.Scope.ACCOUNT || admitAccount(request, cancel.target()))
+        return admitFirm(request)
+                && (cancel.scope() != MassCancel.Scope.ACCOUNT || admitAccount(request, cancel.target()))
                 && (cancel.instrument() == 0 || admitInstrument(request, cancel.instrument()));
     }
 
     /** The orders of accounts that the firm has lost must rest. */
     MassCancel narrowed(MassCancel cancel) {
         return core.hasAllItsAccounts(firm) ? cancel : cancel.within(firm.firstAccount(), firm.lastAccount());
+    }
+
+    /** The venue file's word on an account counts only once a journal has it. Its others may have to wait for that. */
+    private boolean isConfirmed(int account) {
+        firmConfirmed = firmConfirmed || core.confirms(firm);
+        return firmConfirmed || core.seeding.confirms(new Setting.Accounts(firm.id(), firm.name(), account, account));
+    }
+
+    private boolean admitIf(boolean confirmed, long request) {
+        if (!confirmed) {
+            session.reject(request, core.absenceCause(0), null);
+        }
+        return confirmed;
     }
 }

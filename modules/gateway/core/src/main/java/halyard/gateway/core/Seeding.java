@@ -124,8 +124,12 @@ final class Seeding {
         return contradicts;
     }
 
-    /** Until then the file is all that there is. */
-    boolean hasHeardOfASeed() {
+    /** Until then the file is all that there is. A core that has heard no shard can't tell. */
+    boolean awaitsFirstSeed() {
+        return !hasHeardOfASeed() && Arrays.stream(shards).anyMatch(shard -> shard.rules.isKnown());
+    }
+
+    private boolean hasHeardOfASeed() {
         return Arrays.stream(shards).anyMatch(shard -> shard.rules.definitions.isSeeded());
     }
 
@@ -170,6 +174,7 @@ final class Seeding {
         }
         inTouchSinceNs = isInTouch ? Math.min(inTouchSinceNs, context.clock().nowNs()) : OUT_OF_TOUCH;
         if (lacking && !contradicts && context.clock().nowNs() >= offerNs) {
+            offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
             Arrays.stream(shards).forEach(this::offer);
         }
     }
@@ -177,6 +182,7 @@ final class Seeding {
     private void compare(int shard, Standing standing, Definitions journal) {
         firstHeardNs = heardAny ? firstHeardNs : context.clock().nowNs();
         heardAny = true;
+        offerNs = standing.compared == null ? 0 : offerNs;
         standing.compared = journal;
         standing.comparedCount = journal.all().size();
         standing.missingAccounts = seed.accountsMissingFrom(journal);
@@ -225,13 +231,12 @@ final class Seeding {
                 .toList();
         if (!missing.isEmpty() && (mayList || shard.rules.definitions.isSeeded())) {
             primary.requests.define(Setting.encode(missing));
-            offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
         }
     }
 
     /** The first shard decides between two files' words on a firm, and the others copy it. */
     private boolean mayOffer(Setting.Accounts range, Shard shard) {
-        return shard.index == 0 || !shard.rules.definitions.isSeeded() || confirms(range);
+        return shard.index == 0 || !shard.rules.definitions.isSeeded() || shards[0].rules.definitions.covers(range);
     }
 
     /** Listings that waited for a shard go one shard after another, or two files' IDs for one symbol would both land. */

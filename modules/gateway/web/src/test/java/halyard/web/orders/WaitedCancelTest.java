@@ -124,6 +124,7 @@ class WaitedCancelTest {
                 Map.of(),
                 Tuning.DEFAULT);
         var core = new GatewayCore(venue, Site.NORTH, loop, GatewaySettings.TINY);
+        core.definitionsOf(0).add(venue.firms().get(0).toAccounts());
         loop.start(started -> core);
         Login login = Objects.requireNonNull(core.authenticate("key"));
         var client = (Client) Proxy.newProxyInstance(
