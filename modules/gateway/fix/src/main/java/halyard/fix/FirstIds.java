@@ -91,7 +91,7 @@ final class FirstIds {
         }
         Attempted alias = ChainResolver.alias(seat.core(), named, via);
         Action action = actionWith(own);
-        boolean isUnderWay = action == null || own.account() == ScopedId.ANY_ACCOUNT
+        boolean isUnderWay = (action == null || own.account() == ScopedId.ANY_ACCOUNT)
                 ? open.hasOrderWithId(own.id())
                 : open.newest(action, own.id()) != null;
         if (isUnderWay) {
