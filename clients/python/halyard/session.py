@@ -266,6 +266,7 @@ class Session:
         if self._socket:
             self._lost_at = time.monotonic()
         self._socket = self._clock_offset_ns = None
+        self.reports.on_disconnected()
         if self._held:
             self._held.clear()  # The cursors don't cover them, so they come again.
         for attempt in self._attempts.values():

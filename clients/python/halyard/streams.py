@@ -51,12 +51,21 @@ class Reports:
 
     def save(self) -> Json:
         """A shard that has yet to be heard may be at work before a restart, which replays it from the first logon."""
-        unheard = {shard: since for shard, since in self._first_logon_micros.items() if shard not in self.cursors}
+        unheard = self._unheard()
         cursors = self.cursors.to_json() + [asdict(Cursor(shard)) for shard in unheard]
         return {"cursors": cursors, "since_micros": self._since_micros | unheard}
 
     def on_accepted(self, shard_count: int, time_micros: int) -> None:
         self._first_logon_micros = self._first_logon_micros or dict.fromkeys(range(shard_count), time_micros)
+
+    def on_disconnected(self) -> None:
+        """The next logon would start an unheard shard from a later now, so it is replayed as after a restart."""
+        for shard, since in self._unheard().items():
+            self.cursors[shard] = Cursor(shard)
+            self._since_micros[shard] = since
+
+    def _unheard(self) -> dict[int, int]:
+        return {shard: since for shard, since in self._first_logon_micros.items() if shard not in self.cursors}
 
     def on_heartbeat(self, shard: Json) -> None:
         self.cursors.advance(shard, int(shard["report_position"]))

@@ -67,6 +67,20 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual([report.time_micros for report in heard], [500])
 
+    async def test_so_does_a_second_logon_before_it_was_heard(self) -> None:
+        self.north.reachable = [True]
+        heard: list[Ack | Fill] = []
+        await self.connect([self.north.url], on_report=heard.append)
+
+        self.north.drop()
+        await until(lambda: len(self.north.sessions) == 2)
+
+        self.assertEqual([(each["shard"], each["position"]) for each in self.north.cursors], [(0, 0), (1, 0)])
+        for time_micros in (499, 500):
+            self.north.report("fill", shard=1, maker=True, time_micros=str(time_micros))
+        await until(lambda: heard)
+        self.assertEqual([report.time_micros for report in heard], [500])
+
     async def test_the_gateways_of_a_silent_site_are_not_waited_for_in_turn(self) -> None:
         await self.connect()
         for gateway in self.gateways[:3]:

@@ -58,6 +58,11 @@ final class ReportStream {
         nextIsEarlier = false;
         for (Shard shard : shards) {
             shard.repeated.clear();
+            if (shard.position == NONE && firstLogonMicros != 0) {
+                // "From now" would be later at the next logon.
+                shard.position = 0;
+                shard.sinceMicros = firstLogonMicros;
+            }
         }
     }
 
@@ -135,7 +140,7 @@ final class ReportStream {
         return shard < shards.length ? shards[shard].position : NONE;
     }
 
-    /** A shard that has yet to be heard is left out, and so starts from now. */
+    /** At the first logon, a shard that has no cursor is left out, and so starts from now. */
     Cursors cursorsForLogon() {
         return cursors(false);
     }

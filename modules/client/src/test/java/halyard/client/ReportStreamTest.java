@@ -91,7 +91,7 @@ class ReportStreamTest {
     }
 
     @Test
-    void cursorsThatWereSavedBeforeAShardWasHeardResumeItFromTheFirstLogon() {
+    void aSecondLogonBeforeAShardWasHeardResumesItFromTheFirst() {
         north.positions[0] = -1;
         north.timeMicros = 500;
         scene.start();
@@ -99,7 +99,24 @@ class ReportStreamTest {
         south.positions[0] = -1;
         south.timeMicros = 700;
         scene.run(10);
-        assertThat(south.logons).containsExactly(List.of("1:0:0"));
+        assertThat(south.logons).containsExactly(List.of("0:0:0", "1:0:0"));
+        assertThat(scene.client.reportCursors().shards().get(0).sinceMicros()).isEqualTo(500);
+
+        south.positions[0] = 1;
+        south.timeMicros = 499;
+        south.fill("old", 1, true, false);
+        south.timeMicros = 500;
+        south.fill("missed", 2, true, false);
+        scene.run(1);
+
+        assertThat(scene.reports).containsExactly("missed@2");
+    }
+
+    @Test
+    void cursorsThatWereSavedBeforeAShardWasHeardResumeItFromTheFirstLogon() {
+        north.positions[0] = -1;
+        north.timeMicros = 500;
+        scene.start();
 
         Scene second = restartFrom(scene);
         assertThat(second.north.logons).containsExactly(List.of("0:0:0", "1:0:0"));

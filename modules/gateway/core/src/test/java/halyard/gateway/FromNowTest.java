@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +33,30 @@ class FromNowTest {
         venue.run(100);
 
         assertThat(client.answers).hasSize(after + 1).allMatch(answer -> answer.contains("after"));
+    }
+
+    @Test
+    void aCrowdSharesOneSearchAndEachGetsOnlyItsOwn() {
+        venue.restElsewhere(1, "before", 5000);
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
+        venue.restartGateway();
+        venue.run(1000);
+        List<RawClient> crowd = new ArrayList<>();
+        for (int session = 1; session <= 200; session++) {
+            venue.restElsewhere(session, "before-" + session + "-", 1);
+            venue.run(10);
+            crowd.add(venue.logOn(session));
+            venue.shard.timeMicros = venue.gateway.wallMicros() - venue.shard.position;
+            venue.restElsewhere(session, "after-" + session + "-", 1);
+        }
+
+        venue.shard.lead(Site.NORTH);
+        venue.run(1000);
+
+        assertThat(crowd)
+                .allSatisfy(client ->
+                        assertThat(client.answers).singleElement().asString().contains("after"));
+        assertThat(venue.shard.in(Site.NORTH).pagesRead).isLessThan(50);
     }
 
     @Test

@@ -1,8 +1,6 @@
 package halyard.gateway.core;
 
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +43,9 @@ final class CursorCheck {
     private final AwakeClock clock;
     private final Shard shard;
     private final EraSurvey survey;
+    private final StartSearch startSearch;
     /** Those that need another look. */
     private final Set<Claim> claims = new LinkedHashSet<>();
-
-    /** Readers with no cursor that came before the stream had started. */
-    private final List<Reader> early = new ArrayList<>();
 
     private long nextLookNs;
 
@@ -57,6 +53,7 @@ final class CursorCheck {
         this.clock = context.clock();
         this.shard = shard;
         survey = new EraSurvey(clock, queries);
+        startSearch = new StartSearch(clock, queries, this::start);
     }
 
     /** Has a reader with no cursor start from this moment, however much later it is admitted or the shard is heard. */
@@ -77,7 +74,7 @@ final class CursorCheck {
             if (reader.sinceMicros == 0) {
                 start(reader);
             } else {
-                early.add(reader);
+                startSearch.add(reader);
             }
             return;
         }
@@ -96,22 +93,12 @@ final class CursorCheck {
 
     /** Returns how long it can wait for its next turn. */
     long work() {
-        if (!early.isEmpty()) {
-            early.removeIf(reader -> reader.ended || searchForStart(reader));
-        }
+        startSearch.work(shard.streams.position());
         if (!claims.isEmpty() && clock.nowNs() >= nextLookNs) {
             nextLookNs = clock.nowNs() + Streams.POLL_NS;
             claims.removeIf(claim -> claim.reader.ended || (shard.streams.isStarted() && settle(claim)));
         }
         return claims.isEmpty() || !shard.streams.isStarted() ? Long.MAX_VALUE : Streams.POLL_NS;
-    }
-
-    /** Returns false if it must wait for the stream. */
-    private boolean searchForStart(Reader reader) {
-        if (shard.streams.isStarted()) {
-            StartSearch.start(clock, shard.queries, reader, shard.streams.position(), () -> start(reader));
-        }
-        return shard.streams.isStarted();
     }
 
     /** Returns whether nothing is left to find out for now. */

@@ -27,6 +27,8 @@ final class Reader {
 
     /** With no place, the time of day that it must start from, or 0 if any "now" will do. */
     long sinceMicros;
+    /** Up to this position, its place may lie before that time. */
+    long skipsUpTo;
 
     long reportNumber;
     /** Its cursor's report number, until a report has been sent. */
@@ -111,6 +113,10 @@ final class Reader {
 
     boolean lacks(long position, long blockOffset) {
         return position > place().position() && blockOffset >= place().offset();
+    }
+
+    boolean isFromBeforeItsLogon(EventReader event) {
+        return event.position <= skipsUpTo && event.timeMicros < sinceMicros && reportNumber == 0;
     }
 
     /** Whether the history that it lacks next has failed to come. */

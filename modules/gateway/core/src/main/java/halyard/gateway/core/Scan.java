@@ -186,7 +186,7 @@ final class Scan {
     }
 
     private boolean takes(Reader reader, long reportNumber) {
-        if (!reader.lacks(event.position, offset)) {
+        if (!reader.lacks(event.position, offset) || reader.isFromBeforeItsLogon(event)) {
             return false;
         }
         if (reportNumber <= reader.reportNumber) {

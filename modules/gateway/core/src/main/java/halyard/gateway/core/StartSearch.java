@@ -2,83 +2,111 @@ package halyard.gateway.core;
 
 import halyard.events.EventBlock;
 import halyard.orders.RejectCause;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
-/** Finds where a shard's history stood at a reader's logon, which came before the gateway had heard of the shard. */
-final class StartSearch extends Query {
+/**
+ * Finds where a shard's history stood at the logons that came before the gateway had heard of the shard. One search, for
+ * the earliest, serves all that wait, and each reader then skips what is from before its own.
+ */
+final class StartSearch {
     private final AwakeClock clock;
     private final Queries queries;
-    private final Reader reader;
-    private final Runnable onFound;
-    /** The place lies between these two positions. */
-    private final long low;
+    private final Consumer<Reader> onPlaced;
+    private final List<Reader> waiting = new ArrayList<>();
+    private final List<Reader> served = new ArrayList<>();
 
-    private final long high;
+    private long sinceMicros;
+    /** The place lies between this position and {@link #high}. */
+    private long low;
+
+    private long high;
     /** How far back from {@link #high} it looks. The place is likely near, and older history may be archived. */
-    private final long step;
+    private long step;
 
-    private StartSearch(
-            AwakeClock clock, Queries queries, Reader reader, Runnable onFound, long low, long high, long step) {
+    StartSearch(AwakeClock clock, Queries queries, Consumer<Reader> onPlaced) {
         this.clock = clock;
         this.queries = queries;
-        this.reader = reader;
-        this.onFound = onFound;
-        this.low = low;
-        this.high = high;
-        this.step = step;
+        this.onPlaced = onPlaced;
     }
 
-    /** Sets the reader's place, at or before {@code end}, and then calls back. */
-    static void start(AwakeClock clock, Queries queries, Reader reader, long end, Runnable onFound) {
-        new StartSearch(clock, queries, reader, onFound, 0, end, 1).go();
+    void add(Reader reader) {
+        waiting.add(reader);
     }
 
-    @Override
-    boolean isAbandoned() {
-        return reader.ended;
-    }
-
-    @Override
-    void ask(ReplicaRequests replica, long id) {
-        replica.readHistory(id, probe(), Place.NO_OFFSET);
-    }
-
-    @Override
-    void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {
-        long before = low;
-        long upTo = high;
-        for (int block = first; block < end; block += EventBlock.length(buffer, block)) {
-            long start = EventBlock.position(buffer, block);
-            if (EventBlock.timeMicros(buffer, block) >= reader.sinceMicros) {
-                upTo = Math.min(upTo, start - 1);
-                break;
-            }
-            before = Math.max(before, Math.max(start, EventBlock.lastCompletePosition(buffer, block)));
+    /** {@code end} is the live stream's position, or {@link Session#NO_POSITION}. */
+    void work(long end) {
+        if (waiting.isEmpty()) {
+            return;
         }
-        if (before == low && upTo == high) {
-            retryLater();
-        } else {
-            finish();
-            new StartSearch(clock, queries, reader, onFound, before, upTo, Math.min(step * 16, high)).go();
+        waiting.removeIf(reader -> reader.ended);
+        if (end != Session.NO_POSITION && served.isEmpty() && !waiting.isEmpty()) {
+            served.addAll(waiting);
+            waiting.clear();
+            served.forEach(reader -> reader.skipsUpTo = end);
+            sinceMicros = served.stream()
+                    .mapToLong(reader -> reader.sinceMicros)
+                    .min()
+                    .orElseThrow();
+            low = 0;
+            high = end;
+            step = 1;
+            goOn();
         }
     }
 
-    @Override
-    void onFailed(RejectCause cause) {
-        retryLater();
-        reader.onUnreadable(probe(), clock.nowNs());
-    }
-
-    private void go() {
-        if (low < high) {
-            queries.start(this);
-        } else {
+    private void goOn() {
+        served.removeIf(reader -> reader.ended);
+        if (low < high && !served.isEmpty()) {
+            queries.start(new Probe());
+            return;
+        }
+        for (Reader reader : served) {
             reader.place = Place.after(high);
-            onFound.run();
+            onPlaced.accept(reader);
         }
+        served.clear();
     }
 
-    private long probe() {
-        return Math.max(high - step + 1, (low + high + 1) / 2);
+    private final class Probe extends Query {
+        private final long position = Math.max(high - step + 1, (low + high + 1) / 2);
+
+        @Override
+        void ask(ReplicaRequests replica, long id) {
+            replica.readHistory(id, position, Place.NO_OFFSET);
+        }
+
+        @Override
+        void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {
+            long span = high - low;
+            for (int block = first; block < end; block += EventBlock.length(buffer, block)) {
+                long start = EventBlock.position(buffer, block);
+                if (EventBlock.timeMicros(buffer, block) >= sinceMicros) {
+                    high = Math.min(high, start - 1);
+                    break;
+                }
+                low = Math.max(low, Math.max(start, EventBlock.lastCompletePosition(buffer, block)));
+            }
+            if (high - low == span) {
+                retryLater();
+            } else {
+                step = Math.min(step * 16, span);
+                finish();
+                goOn();
+            }
+        }
+
+        @Override
+        void onFailed(RejectCause cause) {
+            served.forEach(reader -> reader.onUnreadable(position, clock.nowNs()));
+            served.removeIf(reader -> reader.ended);
+            if (served.isEmpty()) {
+                finish();
+            } else {
+                retryLater();
+            }
+        }
     }
 }
