@@ -13,7 +13,7 @@ second sending of a mass cancel. Each has its own fence. None is journaled, so t
   "Later" is by the time that the socket was last found empty, so a paused gateway isn't fooled.
 - A new link is told the fences of the last 10 s. For the time before that, or before the epoch, the gateway waits for its stream, and takes any action or mass cancel of the session that it didn't send for a rival's.
   Input that comes after the epoch opened doesn't wait for its start to be final: that delayed a takeover's first orders by a round trip to West. So bytes that the network
-  releases in those 70 ms escape, if the rival's first action was among the old primary's last and its fence was lost with it.
+  releases in those 70 ms escape, if the rival's first action was among the old primary's last and its fence was lost with it. So input that ends a silence of 0.35 s [does wait](bugs/held-bytes-pass-at-takeover.md).
 
 The first design stamped each attempt with the number of the primary's last status. It fenced only what had reached a gateway, and the recorded case is bytes that the
 network delivers late. Telling the gateways lets the one that sees the connection hold such bytes until the close behind them shows.

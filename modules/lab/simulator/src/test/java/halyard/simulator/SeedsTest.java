@@ -13,7 +13,7 @@ final class SeedsTest {
     void aFixedSetOfSeedsPassesAndReachesEveryMilestone() {
         var totals = new Tally();
 
-        LongStream.concat(LongStream.rangeClosed(1, 1000), LongStream.of(15_832, 48_503, 64_258))
+        LongStream.concat(LongStream.rangeClosed(1, 1000), LongStream.of(15_832, 19_418, 48_503, 64_258))
                 .parallel()
                 .forEach(seed -> {
                     try {

@@ -19,6 +19,9 @@ final class Rivals {
     /** Longer than a fence takes to reach any gateway. */
     private static final long TRIP_NS = 100_000_000;
 
+    /** The libraries' longest pause between pings, and the time that it takes to prove one. */
+    private static final long SILENCE_NS = 350_000_000;
+
     private static final long NEVER = Long.MIN_VALUE;
 
     enum Verdict {
@@ -149,7 +152,8 @@ final class Rivals {
             return Verdict.GO;
         }
         // Fresh input doesn't wait for a new epoch's start to be final, or every takeover would take longer.
-        boolean isFresh = input.latestNs() > primary.fencesSinceNs;
+        // After a silence it must: the network may have held it, and a rival's action may lie just before that start.
+        boolean isFresh = input.latestNs() > primary.fencesSinceNs && input.latestNs() - input.provenNs() < SILENCE_NS;
         if (shard.streams.position() < primary.fencesPosition
                 || !(isFresh || shard.replicas.hasStreamed(primary.epoch))) {
             return Verdict.WAIT;
