@@ -2,11 +2,17 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
+import halyard.gateway.core.Client;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Session;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +66,25 @@ class FromNowTest {
     }
 
     @Test
+    @KnownBug("shared-start-gives-early-cursor")
+    void noneOfACrowdIsGivenACursorFromBeforeItsLogon() {
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
+        GatewayCore core = venue.startCore();
+        open(core, 1);
+        venue.shard.timeMicros = core.wallMicros();
+        venue.restElsewhere(2, "before", 5000);
+        long atLogon = venue.shard.position;
+        venue.run(1000);
+        Session later = open(core, 2);
+
+        venue.shard.lead(Site.NORTH);
+        assertThat(venue.world.runUntil(() -> later.reportPosition(0) != Session.NO_POSITION, 1000 * TestVenue.MS))
+                .isTrue();
+
+        assertThat(later.reportPosition(0)).isGreaterThanOrEqualTo(atLogon);
+    }
+
+    @Test
     void whileItsNumberIsBeingClaimed() {
         int number = 64_001;
         assertThat(SessionKey.mayBeGivenToAName(number)).isTrue();
@@ -73,5 +98,15 @@ class FromNowTest {
         venue.run(3000);
 
         assertThat(client.answers).hasSize(3).allMatch(answer -> answer.contains("after"));
+    }
+
+    private static Session open(GatewayCore core, int number) {
+        Client deaf = LookupsTest.deafClient();
+        var client = (Client) Proxy.newProxyInstance(
+                Client.class.getClassLoader(),
+                new Class<?>[] {Client.class},
+                (proxy, method, arguments) ->
+                        method.getName().equals("keepsCursors") ? true : method.invoke(deaf, arguments));
+        return core.open(Objects.requireNonNull(core.authenticate(TestVenue.KEY)), number, List.of(), client);
     }
 }

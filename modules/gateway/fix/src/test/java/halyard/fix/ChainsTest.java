@@ -6,6 +6,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Setting;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -97,6 +98,17 @@ class ChainsTest extends SharedVenue {
                     client, replace("r", "b", other, "6"), replace("r", "a", symbol, "5.01"), cancel("c", "r", symbol));
 
             answerTo("c", client).has("150=4|20010=a");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "self-naming-invalid-skips-repeat", race = true)
+    void anInvalidReplaceThatNamesItsOwnUsedIdGetsTheFirstReport() {
+        String symbol = venue().newSymbol();
+        try (var client = venue().trader(NORTH)) {
+            client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+
+            client.ask(replace("a", "a", symbol, "5.01")).has("35=8|150=0");
         }
     }
 
