@@ -15,3 +15,6 @@ The first such excuse forgave all that was owed before the pause too, so a clien
 A pipeline with no new order or replace in it is [never closed](known-29-cancels-not-always-first.md).
 
 **Test.** `UnboundedPipelineTest`, `SocketQueueTest`, and `OverrunTest` in the web and FIX modules.
+
+**Partly open.** On b85b30ca the finder's script failed twice: with a slowest answer of 2.7 s on a busy machine, and of 3.1 s on an idle one, where the script itself stalled for 0.9 s.
+One run on 6ff5b363 passed, with 2.3 s and a stall of 0.5 s. Whether the host or a change between them is the cause is not known, and no test shows it.
