@@ -1,5 +1,6 @@
 package halyard.venue;
 
+import halyard.runtime.Drafts;
 import halyard.runtime.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,13 +14,16 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Where a venue's keys and certificates lie, beside its file. A machine holds only those that it needs. */
 public record VenueFolder(Path root) {
     private static final Set<PosixFilePermission> PRIVATE = PosixFilePermissions.fromString("rw-------");
     private static final Set<PosixFilePermission> PUBLIC = PosixFilePermissions.fromString("rw-r--r--");
+    private static final Set<PosixFilePermission> OTHERS = PosixFilePermissions.fromString("------rwx");
 
     public static VenueFolder beside(Path venueFile) {
         return new VenueFolder(Objects.requireNonNull(venueFile.toAbsolutePath().getParent()));
@@ -61,18 +65,14 @@ public record VenueFolder(Path root) {
         return root.resolve("operator.key");
     }
 
-    /** Only the owner can read it, from its first byte on. */
+    /** A new file is its owner's alone. One that was there keeps who may use it, unless that is everybody. */
     public static void writeSecret(Path file, String text) {
-        replace(file, text, PRIVATE);
+        replace(file, text, PRIVATE, former -> Collections.disjoint(former, OTHERS));
     }
 
-    /** A file that was there keeps its permissions, owner and group. */
+    /** A file that was there keeps its permissions, ACL, owner and group. */
     static void writePublic(Path file, String text) {
-        try {
-            replace(file, text, Files.exists(file) ? Files.getPosixFilePermissions(file) : PUBLIC);
-        } catch (IOException e) {
-            throw new UncheckedIOException("can't write " + file, e);
-        }
+        replace(file, text, PUBLIC, former -> true);
     }
 
     static String readSecret(Path file) {
@@ -87,22 +87,24 @@ public record VenueFolder(Path root) {
     }
 
     /** In one step, so that nobody reads half of it, and durably. */
-    private static void replace(Path file, String text, Set<PosixFilePermission> permissions) {
+    private static void replace(
+            Path file, String text, Set<PosixFilePermission> ifNew, Predicate<Set<PosixFilePermission>> mayKeep) {
         try {
-            Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+            boolean exists = Files.exists(file);
+            Path target = exists ? file.toRealPath() : file.toAbsolutePath();
             Path folder = FileDisk.createFolders(Objects.requireNonNull(target.getParent()));
-            Path draft = Files.createTempFile(folder, ".halyard-", ".new");
-            try {
-                Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-                if (Files.exists(target)) {
+            boolean keepsAccess = exists && mayKeep.test(Files.getPosixFilePermissions(target));
+            try (var drafts = new Drafts(folder)) {
+                Path draft = keepsAccess ? drafts.copyOf(target) : drafts.blank();
+                Files.setPosixFilePermissions(draft, PRIVATE); // The original may be read-only.
+                Files.writeString(draft, text, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+                if (exists) {
                     keepOwner(target, draft);
                 }
-                Files.setPosixFilePermissions(draft, permissions);
+                Files.setPosixFilePermissions(draft, keepsAccess ? Files.getPosixFilePermissions(target) : ifNew);
                 Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
                 // Or a power cut could bring back a file that lists a revoked key.
                 new FileDisk(folder).syncFolder();
-            } finally {
-                Files.deleteIfExists(draft);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("can't write " + file, e);
