@@ -22,6 +22,8 @@ final class ControlCodec {
     private static final int DAY_END = FIRST_TAG + 15;
     private static final int SIGNATURE = FIRST_TAG + 16;
     private static final int ACCESS = FIRST_TAG + 17;
+    private static final int DIRECTORY_CHANGE = FIRST_TAG + 24;
+    private static final int REVOCATION = FIRST_TAG + 25;
     private static final TradingState[] STATES = TradingState.values();
 
     private ControlCodec() {}
@@ -54,8 +56,10 @@ final class ControlCodec {
         int tag = in.readByte();
         try {
             return switch (tag) {
-                case LISTING -> new Setting.Listing(in.readVarInt(), readText(in), readText(in), readText(in));
-                case ACCOUNTS -> new Setting.Accounts(in.readVarInt(), readText(in), in.readVarInt(), in.readVarInt());
+                case LISTING -> readListing(in);
+                case ACCOUNTS -> readAccounts(in);
+                case DIRECTORY_CHANGE -> DirectoryChange.readFields(in);
+                case REVOCATION -> new Revocation(in.readWord(Long.BYTES));
                 case ACCESS ->
                     new Setting.Access(
                             in.readVarInt(), readText(in), in.readVarInt(), in.readVarInt(), in.readVarInt());
@@ -96,15 +100,17 @@ final class ControlCodec {
 
     private static void writeSetting(Setting setting, ByteWriter out) {
         if (setting instanceof Setting.Listing listing) {
-            write(out, LISTING, listing.instrument());
-            writeText(listing.symbol(), out);
-            writeText(listing.tick(), out);
-            writeText(listing.lot(), out);
+            out.writeByte(LISTING);
+            writeListing(listing, out);
         } else if (setting instanceof Setting.Accounts accounts) {
-            write(out, ACCOUNTS, accounts.firm());
-            writeText(accounts.name(), out);
-            out.writeVarLong(accounts.first());
-            out.writeVarLong(accounts.last());
+            out.writeByte(ACCOUNTS);
+            writeAccounts(accounts, out);
+        } else if (setting instanceof DirectoryChange change) {
+            out.writeByte(DIRECTORY_CHANGE);
+            change.writeFields(out);
+        } else if (setting instanceof Revocation revocation) {
+            out.writeByte(REVOCATION);
+            out.writeWord(revocation.digestStart(), Long.BYTES);
         } else if (setting instanceof Setting.Access access) {
             write(out, ACCESS, access.firm());
             writeText(access.gateway(), out);
@@ -129,7 +135,29 @@ final class ControlCodec {
         }
     }
 
-    private static void write(ByteWriter out, int tag, long... numbers) {
+    static void writeListing(Setting.Listing listing, ByteWriter out) {
+        out.writeVarLong(listing.instrument());
+        writeText(listing.symbol(), out);
+        writeText(listing.tick(), out);
+        writeText(listing.lot(), out);
+    }
+
+    static Setting.Listing readListing(ByteReader in) {
+        return new Setting.Listing(in.readVarInt(), readText(in), readText(in), readText(in));
+    }
+
+    static void writeAccounts(Setting.Accounts accounts, ByteWriter out) {
+        out.writeVarLong(accounts.firm());
+        writeText(accounts.name(), out);
+        out.writeVarLong(accounts.first());
+        out.writeVarLong(accounts.last());
+    }
+
+    static Setting.Accounts readAccounts(ByteReader in) {
+        return new Setting.Accounts(in.readVarInt(), readText(in), in.readVarInt(), in.readVarInt());
+    }
+
+    static void write(ByteWriter out, int tag, long... numbers) {
         out.writeByte(tag);
         for (long number : numbers) {
             out.writeVarLong(number);

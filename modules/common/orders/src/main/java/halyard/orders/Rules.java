@@ -176,7 +176,7 @@ public final class Rules {
         return setting instanceof Setting.Block ? blocks : rates;
     }
 
-    private static long hashOf(@Nullable Setting setting) {
+    static long hashOf(@Nullable Setting setting) {
         if (setting == null || setting.isDefault()) {
             return 0;
         }

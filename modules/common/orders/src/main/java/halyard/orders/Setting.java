@@ -30,7 +30,7 @@ public sealed interface Setting extends Control {
     }
 
     /** Gives stored numbers their meaning, and so is for good: see {@link Definitions}. */
-    sealed interface Definition extends Setting {
+    sealed interface Definition extends Setting permits Listing, Accounts, Access, Seeded, DirectoryChange, Revocation {
         @Override
         default boolean isDefault() {
             return false;

@@ -50,6 +50,7 @@ public final class NewVenue {
                 routes,
                 tuning,
                 List.of(Firm.digestOf(operatorKey)),
+                List.of(),
                 Credentials.NONE,
                 Source.NONE);
     }

@@ -1,6 +1,9 @@
 package halyard.venue;
 
+import halyard.orders.AccountRanges;
+import halyard.orders.Catalogue;
 import halyard.orders.Definitions;
+import halyard.orders.Directory;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import java.util.ArrayList;
@@ -12,13 +15,16 @@ import java.util.stream.Stream;
 /** A venue file's instruments and firms, held against what the journals define. The file may add, but never change. */
 public record Seed(Venue venue) {
     /**
-     * Throws {@link InvalidVenueException}, with the line, if the file contradicts a shard. To leave something out is no
-     * contradiction: it stays as the journal has it.
+     * Throws {@link InvalidVenueException}, with the line, if the file contradicts a journal. To leave something out is no
+     * contradiction.
      */
-    public void requireAgreesWith(Definitions journal) {
+    public void requireAgreesWith(Catalogue journal) {
         venue.instruments().forEach(instrument -> requireAgrees(instrument, journal));
         for (int i = 0; i < venue.firms().size(); i++) {
-            requireAgrees(venue.firms().get(i), new Spot("firm", i + 1, ""), journal);
+            Firm firm = venue.firms().get(i);
+            for (AccountRanges.Range range : firm.accounts().ranges()) {
+                requireAgrees(firm, range, new Spot("firm", i + 1, ""), journal);
+            }
         }
     }
 
@@ -56,6 +62,36 @@ public record Seed(Venue venue) {
         return missing;
     }
 
+    /** What a shard lacks of a directory: revocations, changes, and then the listings that trade on it. */
+    public List<Setting> missingFrom(Definitions journal, int shard, Directory directory) {
+        Directory copy = journal.directory();
+        var missing = new ArrayList<Setting>(directory.revocations());
+        missing.removeAll(copy.revocations());
+        if (!directory.isInForce() || !directory.beginsWith(copy)) {
+            return missing;
+        }
+        missing.addAll(directory.changesAfter(copy.number()));
+        // Not with the changes, which may yet lose to another writer's.
+        if (copy.number() == directory.number()) {
+            directory.listingsOn(shard).filter(journal::admits).forEach(missing::add);
+            Stream.of(new Setting.Seeded(firstInstrument(directory, shard)))
+                    .filter(journal::admits)
+                    .forEach(missing::add);
+        }
+        return missing;
+    }
+
+    /** Release 0.1.0 kept its notes on the file's lowest instrument, or else on the lowest that was listed. */
+    private int firstInstrument(Directory directory, int shard) {
+        int lowest =
+                directory.listingsOn(shard).mapToInt(Setting::subject).min().orElse(0);
+        return instrumentsOf(shard)
+                .mapToInt(Instrument::id)
+                .filter(id -> directory.listingOf(id) != null)
+                .min()
+                .orElse(lowest);
+    }
+
     /** A shard's instruments by ID: the journal's, and those that the file has yet to give it. Throws if they disagree. */
     public List<Instrument> instrumentsWith(Definitions journal, int shard) {
         requireAgreesWith(journal);
@@ -71,7 +107,7 @@ public record Seed(Venue venue) {
                 .filter(instrument -> Sharding.shardOf(instrument.id(), venue.shardCount()) == shard);
     }
 
-    private void requireAgrees(Instrument instrument, Definitions journal) {
+    private void requireAgrees(Instrument instrument, Catalogue journal) {
         Setting.Listing sameId = journal.listingOf(instrument.id());
         if (sameId != null && !sameId.equals(instrument.toListing())) {
             Instrument listed = Instrument.of(sameId);
@@ -95,8 +131,8 @@ public record Seed(Venue venue) {
         }
     }
 
-    private void requireAgrees(Firm firm, Spot spot, Definitions journal) {
-        Setting.Accounts rival = journal.rivalOf(firm.toAccounts());
+    private void requireAgrees(Firm firm, AccountRanges.Range range, Spot spot, Catalogue journal) {
+        Setting.Accounts rival = journal.rivalOf(firm.toAccounts(range));
         if (rival == null) {
             return;
         }
@@ -105,10 +141,10 @@ public record Seed(Venue venue) {
                     .formatted(firm.id(), firm.name(), rival.firm(), rival.name());
             throw venue.source().problem(spot.atKey(rival.firm() == firm.id() ? "name" : "id"), cause);
         }
-        int account = Math.max(firm.firstAccount(), rival.first());
+        int account = Math.max(range.first(), rival.first());
         String cause = "account %d is %s's here, but %s's in the journal; an account never passes to another firm"
                 .formatted(account, firm.name(), rival.name());
-        String key = account == firm.firstAccount() ? "first_account" : "last_account";
+        String key = account == range.first() ? "first_account" : "last_account";
         throw venue.source().problem(spot.atKey(key), cause);
     }
 }

@@ -1,8 +1,10 @@
 package halyard.venue;
 
+import halyard.orders.Revocation;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * What the venue file says. Only {@code id} and {@code shardCount} are fixed for the venue's life. Its instruments and
- * its firms' names and accounts are only a {@link Seed}: the journals have the last word.
+ * firms take effect only through the journals' directory: see {@link DirectoryPlan}.
  *
  * @param id random; it tells this venue's nodes and data from any other's, and seeds its hashes
  * @param routes for each site, the addresses that it must reach through another (a link relay)
@@ -25,6 +27,7 @@ public record Venue(
         Map<Site, Map<Address, Address>> routes,
         Tuning tuning,
         List<String> operatorKeyDigests,
+        List<Revocation> revokedKeys,
         Credentials credentials,
         Source source) {
 
@@ -51,6 +54,7 @@ public record Venue(
                 routes,
                 tuning,
                 List.of(),
+                List.of(),
                 Credentials.NONE,
                 Source.NONE);
     }
@@ -66,6 +70,7 @@ public record Venue(
                 routes,
                 other,
                 operatorKeyDigests,
+                revokedKeys,
                 credentials,
                 source);
     }
@@ -81,6 +86,7 @@ public record Venue(
                 routes,
                 tuning,
                 operatorKeyDigests,
+                revokedKeys,
                 credentials,
                 source);
     }
@@ -91,6 +97,11 @@ public record Venue(
                         engines.stream().map(EngineNode::name),
                         gateways.stream().map(GatewayNode::name))
                 .toList();
+    }
+
+    /** The same for two files that say the same, whatever their comments and layout. */
+    public long fingerprint() {
+        return HexFormat.fromHexDigitsToLong(Firm.digestOf(VenueText.of(this)), 0, 2 * Long.BYTES);
     }
 
     /** Whether the key opens the console's private pages. */
@@ -162,6 +173,7 @@ public record Venue(
                 routes,
                 tuning,
                 operatorKeyDigests,
+                revokedKeys,
                 listed,
                 source);
     }
@@ -177,6 +189,7 @@ public record Venue(
                 other.routes,
                 tuning,
                 operatorKeyDigests,
+                revokedKeys,
                 other.credentials,
                 source);
     }

@@ -1,5 +1,7 @@
 package halyard.venue;
 
+import halyard.orders.KeyRole;
+import halyard.orders.Revocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -16,17 +18,14 @@ import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Changes digests in a venue file, and leaves the rest as its owner wrote it, comments included. */
 final class VenueEdit {
     private static final String LINE_START = "(?im)^[ \\t]*";
     private static final Pattern CREDENTIALS = Pattern.compile(LINE_START + "\\[[ \\t]*credentials[ \\t]*][^\\r\\n]*");
     private static final Pattern ANY_TABLE = Pattern.compile(LINE_START + "\\[");
-    private static final Pattern KEY_DIGESTS =
-            Pattern.compile(LINE_START + "key_digests[ \\t]*=[ \\t]*\\[(" + DigestList.TEXT + ")]");
-
-    private static final Pattern OPERATOR_DIGESTS =
-            Pattern.compile(LINE_START + "operator_key_digests[ \\t]*=[ \\t]*\\[(" + DigestList.TEXT + ")]");
+    private static final Pattern FIRM = Pattern.compile(LINE_START + "\\[\\[[ \\t]*firm[ \\t]*]]");
 
     private final Path file;
     private final String newline;
@@ -113,20 +112,54 @@ final class VenueEdit {
         adopt(next, read -> digest.equals(read.credentials().digests().get(name)));
     }
 
-    void setKeys(Firm firm, List<String> digests) {
+    void setKeys(Firm firm, KeyRole role, List<String> digests) {
         int index = venue.firms().indexOf(firm);
-        List<MatchResult> lists = KEY_DIGESTS.matcher(text).results().toList();
-        String next = lists.size() == venue.firms().size() ? withDigests(lists.get(index), digests) : text;
-        adopt(next, read -> read.firms().get(index).keyDigests().equals(digests));
+        int start = FIRM.matcher(text)
+                .results()
+                .skip(index)
+                .findFirst()
+                .map(MatchResult::end)
+                .orElse(text.length());
+        Matcher nextTable = ANY_TABLE.matcher(text);
+        int end = nextTable.find(start) ? nextTable.start() : text.length();
+        Matcher old = listNamed(VenueText.keyOf(role)).region(start, end);
+        Matcher trading = listNamed(VenueText.keyOf(KeyRole.TRADING)).region(start, end);
+        String next = text;
+        if (old.find()) {
+            next = withDigests(old, digests);
+        } else if (trading.find()) {
+            next = splice(
+                    trading.end(), trading.end(), newline + VenueText.keyOf(role) + " = " + VenueText.literal(digests));
+        }
+        adopt(next, read -> read.firms().get(index).keyDigests(role).equals(digests));
     }
 
     void setOperatorKeys(List<String> digests) {
-        String list = VenueText.literal(digests);
-        Matcher old = OPERATOR_DIGESTS.matcher(text);
-        String next = old.find()
+        adopt(
+                withTopList("operator_key_digests", digests),
+                read -> read.operatorKeyDigests().equals(digests));
+    }
+
+    void addRevokedKey(Revocation revocation) {
+        List<String> all = Stream.concat(venue.revokedKeys().stream(), Stream.of(revocation))
+                .distinct()
+                .map(Revocation::toString)
+                .toList();
+        adopt(withTopList("revoked_keys", all), read -> read.revokedKeys().contains(revocation));
+    }
+
+    private String withTopList(String key, List<String> digests) {
+        Matcher old = listNamed(key);
+        return old.find()
                 ? withDigests(old, digests)
-                : splice(endOfTopLevel(), endOfTopLevel(), "operator_key_digests = " + list + newline + newline);
-        adopt(next, read -> read.operatorKeyDigests().equals(digests));
+                : splice(
+                        endOfTopLevel(), endOfTopLevel(), key + " = " + VenueText.literal(digests) + newline + newline);
+    }
+
+    /** Up to the end of its last line. The first group is what lies between its brackets. */
+    private Matcher listNamed(String key) {
+        return Pattern.compile(LINE_START + key + "[ \\t]*=[ \\t]*\\[(" + DigestList.TEXT + ")][^\\r\\n]*")
+                .matcher(text);
     }
 
     private String withDigests(MatchResult list, List<String> digests) {

@@ -1,8 +1,12 @@
 package halyard.venue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import halyard.orders.AccountRanges;
 import halyard.orders.Action;
+import halyard.orders.KeyRole;
+import halyard.orders.Revocation;
 import halyard.orders.SessionKey;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import java.nio.file.Path;
@@ -19,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Turns a venue file's tables into a {@link Venue}, checking each value and that they fit together. */
@@ -30,6 +35,8 @@ final class VenueParser {
     private static final Pattern ANY_HOST = Pattern.compile("[0.:]+");
     private static final Pattern ID = Pattern.compile("\\p{XDigit}{16}");
     private static final Pattern DIGEST = Pattern.compile("\\p{XDigit}{64}");
+    private static final Pattern RANGE = Pattern.compile(" *([0-9]{1,10}) *(?:- *([0-9]{1,10}) *)?");
+    private static final int MAX_RANGES = 1000;
 
     private final Table root;
     private final Source source;
@@ -45,6 +52,7 @@ final class VenueParser {
                         "id",
                         "shards",
                         "operator_key_digests",
+                        "revoked_keys",
                         "credentials",
                         "tuning",
                         "engine",
@@ -67,6 +75,7 @@ final class VenueParser {
                 routes(),
                 tuning(),
                 root.keys().contains("operator_key_digests") ? digests(root, "operator_key_digests") : List.of(),
+                revokedKeys(),
                 Credentials.NONE,
                 source);
         return venue.withCredentials(credentials(), folder);
@@ -211,38 +220,86 @@ final class VenueParser {
         List<Firm> firms = new ArrayList<>();
         var byId = new HashMap<Integer, Firm>();
         var byName = new HashMap<String, Firm>();
-        var byFirstAccount = new TreeMap<Integer, Firm>();
+        var byFirstAccount = new TreeMap<Integer, Setting.Accounts>();
         for (Table table : root.tables("firm")) {
             Firm firm = firm(table);
             Firm twin = byId.getOrDefault(firm.id(), byName.get(firm.name()));
             if (twin != null) {
                 throw table.problem("its id or name is already that of " + twin.name());
             }
-            Map.Entry<Integer, Firm> below = byFirstAccount.floorEntry(firm.lastAccount());
-            if (below != null && below.getValue().lastAccount() >= firm.firstAccount()) {
-                throw table.problem(
-                        "its accounts overlap those of " + below.getValue().name());
+            for (AccountRanges.Range range : firm.accounts().ranges()) {
+                Map.Entry<Integer, Setting.Accounts> below = byFirstAccount.floorEntry(range.last());
+                if (below != null && below.getValue().last() >= range.first()) {
+                    throw table.problem(
+                            "its accounts overlap those of " + below.getValue().name());
+                }
+                byFirstAccount.put(range.first(), firm.toAccounts(range));
             }
             byId.put(firm.id(), firm);
             byName.put(firm.name(), firm);
-            byFirstAccount.put(firm.firstAccount(), firm);
             firms.add(firm);
         }
         return List.copyOf(firms);
     }
 
     private Firm firm(Table table) {
-        table.allowing("id", "name", "first_account", "last_account", "key_digests");
-        int firstAccount = table.integer("first_account", 1, Integer.MAX_VALUE);
+        table.allowing(
+                "id",
+                "name",
+                "accounts",
+                "first_account",
+                "last_account",
+                "key_digests",
+                "read_only_key_digests",
+                "market_data_key_digests",
+                "clearing_key_digests");
+        AccountRanges accounts = accounts(table);
         if (name(table).equals(Credentials.OPERATOR)) {
             throw table.problem("name", "is kept for operators");
         }
-        return new Firm(
-                table.integer("id", 1, SessionKey.MAX_FIRM),
-                name(table),
-                firstAccount,
-                table.integer("last_account", firstAccount, Integer.MAX_VALUE),
-                digests(table, "key_digests"));
+        var keys = new EnumMap<KeyRole, List<String>>(KeyRole.class);
+        for (KeyRole role : KeyRole.values()) {
+            if (role.trades() || table.keys().contains(VenueText.keyOf(role))) {
+                keys.put(role, digests(table, VenueText.keyOf(role)));
+            }
+        }
+        return new Firm(table.integer("id", 1, SessionKey.MAX_FIRM), name(table), accounts, keys);
+    }
+
+    private static AccountRanges accounts(Table table) {
+        if (!table.keys().contains("accounts")) {
+            int first = table.integer("first_account", 1, Integer.MAX_VALUE);
+            return AccountRanges.of(first, table.integer("last_account", first, Integer.MAX_VALUE));
+        }
+        if (table.keys().contains("first_account") || table.keys().contains("last_account")) {
+            throw table.problem("accounts", "takes the place of 'first_account' and 'last_account'; remove those");
+        }
+        List<AccountRanges.Range> ranges = table.texts("accounts", VenueParser::range);
+        if (ranges.isEmpty() || ranges.size() > MAX_RANGES) {
+            throw table.problem("accounts", "must have 1 to " + MAX_RANGES + " ranges");
+        }
+        return AccountRanges.of(ranges);
+    }
+
+    private static AccountRanges.Range range(String text) {
+        Matcher ends = RANGE.matcher(text);
+        if (ends.matches()) {
+            long first = Long.parseLong(ends.group(1));
+            long last = ends.group(2) == null ? first : Long.parseLong(ends.group(2));
+            if (first >= 1 && first <= last && last <= Integer.MAX_VALUE) {
+                return new AccountRanges.Range((int) first, (int) last);
+            }
+        }
+        throw new IllegalArgumentException(
+                "'" + text + "' must be an account or a rising range such as 1-500, within 1-" + Integer.MAX_VALUE);
+    }
+
+    private List<Revocation> revokedKeys() {
+        return root.keys().contains("revoked_keys")
+                ? root.texts(
+                        "revoked_keys",
+                        matching(ID, "the first 16 digits of a key's digest").andThen(Revocation::of))
+                : List.of();
     }
 
     private List<String> digests(Table table, String key) {

@@ -1,6 +1,7 @@
 package halyard.venue;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import halyard.orders.KeyRole;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import java.util.Comparator;
@@ -21,6 +22,9 @@ final class VenueText {
         out.text.append("# A Halyard venue. Never change 'id' or 'shards': the nodes' data belongs to them.\n");
         out.put("id", HexFormat.of().toHexDigits(venue.id())).put("shards", venue.shardCount());
         out.put("operator_key_digests", venue.operatorKeyDigests());
+        if (!venue.revokedKeys().isEmpty()) {
+            out.put("revoked_keys", venue.revokedKeys());
+        }
         if (!venue.credentials().isEmpty()) {
             out.table("[credentials]");
             venue.credentials()
@@ -47,20 +51,32 @@ final class VenueText {
             out.node("[[gateway]]", gateway.name(), gateway.site(), gateway.address(), gateway.services());
         }
         out.instruments(venue.instruments());
-        for (Firm firm : venue.firms()) {
-            out.table("[[firm]]")
-                    .put("id", firm.id())
-                    .put("name", firm.name())
-                    .put("first_account", firm.firstAccount())
-                    .put("last_account", firm.lastAccount())
-                    .put("key_digests", firm.keyDigests());
-        }
+        venue.firms().forEach(out::firm);
         new TreeMap<>(venue.routes()).forEach(out::routes);
         return out.text.toString();
     }
 
     static String credentialsLine(String name, String digest) {
         return (name.contains(".") ? literal(name) : name) + " = " + literal(digest);
+    }
+
+    /** The key of a firm's table that lists the digests of a role. */
+    static String keyOf(KeyRole role) {
+        return (role.trades() ? "" : role.toString().replace('-', '_') + "_") + "key_digests";
+    }
+
+    private void firm(Firm firm) {
+        table("[[firm]]").put("id", firm.id()).put("name", firm.name());
+        if (firm.accounts().ranges().size() == 1) {
+            put("first_account", firm.firstAccount()).put("last_account", firm.lastAccount());
+        } else {
+            put("accounts", firm.accounts().ranges());
+        }
+        for (KeyRole role : KeyRole.values()) {
+            if (role.trades() || !firm.keyDigests(role).isEmpty()) {
+                put(keyOf(role), firm.keyDigests(role));
+            }
+        }
     }
 
     private VenueText node(String header, String name, Site site, Address address, Map<Service, Address> services) {

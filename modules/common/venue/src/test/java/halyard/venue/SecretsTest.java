@@ -72,6 +72,8 @@ class SecretsTest {
         assertThat(Firm.digestOf(Files.readString(keyFile).strip())).isEqualTo(digest);
         assertThat(files.read().firms().get(1).keyDigests()).hasSize(2).endsWith(digest);
         AccessKeys.revoke(files.file, "firm-2", digest.substring(0, 8));
+        before = before.replace(
+                "[credentials]", "revoked_keys = [\"" + digest.substring(0, 16) + "\"]\r\n\r\n[credentials]");
         assertThat(Files.readString(files.file)).isEqualTo(before);
 
         Authority.renew(files.file, List.of("operator-ann"));

@@ -1,0 +1,170 @@
+package halyard.venue;
+
+import halyard.orders.AccountRanges;
+import halyard.orders.Definitions;
+import halyard.orders.Directory;
+import halyard.orders.DirectoryChange;
+import halyard.orders.DirectoryChange.AddKey;
+import halyard.orders.DirectoryChange.Complete;
+import halyard.orders.DirectoryChange.Grant;
+import halyard.orders.DirectoryChange.Listed;
+import halyard.orders.DirectoryChange.RemoveKey;
+import halyard.orders.DirectoryChange.Withdraw;
+import halyard.orders.KeyRole;
+import halyard.orders.Revocation;
+import halyard.orders.Setting;
+import halyard.orders.Sharding;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that bring the directory to what a venue file says. A file that can't be obeyed throws {@link InvalidVenueException}. */
+public final class DirectoryPlan {
+    private final Venue venue;
+    private final Directory draft;
+    private final int firstNumber;
+
+    public DirectoryPlan(Venue venue, Directory present) {
+        this.venue = venue;
+        draft = present.draft();
+        firstNumber = present.number();
+        venue.revokedKeys().forEach(draft::add);
+    }
+
+    /** The directory of a new venue. */
+    public static Directory of(Venue venue) {
+        return new DirectoryPlan(venue, new Directory())
+                .begin(List.of(), id -> false, 0)
+                .result();
+    }
+
+    public Directory result() {
+        return draft;
+    }
+
+    public List<DirectoryChange> changes() {
+        return List.copyOf(draft.changesAfter(firstNumber));
+    }
+
+    /**
+     * Puts the directory in force, with all that earlier releases journaled and then the file.
+     *
+     * @param mayBeRetired whether an instrument that release 0.1.0 delisted may have had this ID; it is then left out
+     */
+    public DirectoryPlan begin(List<Definitions> shards, IntPredicate mayBeRetired, int era) {
+        for (Definitions shard : shards) {
+            for (Setting.Accounts accounts : shard.accounts()) {
+                if (!draft.covers(accounts)) {
+                    draft.append(new Grant(accounts));
+                }
+            }
+            shard.listings().forEach(this::list);
+        }
+        return follow(mayBeRetired).complete(era);
+    }
+
+    /** Says that no shard has changes that this lacks. */
+    public DirectoryPlan complete(int era) {
+        if (!draft.isCompleteIn(era)) {
+            draft.append(new Complete(era));
+        }
+        return this;
+    }
+
+    /** Makes the firms' accounts and keys just those of the file, and lists its instruments. */
+    public DirectoryPlan follow() {
+        return follow(id -> false);
+    }
+
+    /** A file with a key that was taken away is likely an old copy, which would undo later changes too. */
+    public DirectoryPlan requireNoOldKeys(boolean allowsRemoved) {
+        forEachKey((key, spot) -> {
+            String old = "the key " + Revocation.of(key.digest());
+            if (draft.isRevoked(key.digest())) {
+                throw venue.source()
+                        .problem(spot, old + " was revoked for good; use the latest venue file, or take it out");
+            }
+            if (draft.isRemoved(key.digest()) && !allowsRemoved) {
+                throw venue.source().problem(spot, old + " was removed; use the latest venue file, or --restore-keys");
+            }
+        });
+        return this;
+    }
+
+    /** Adds one key, and its firm if that is new. */
+    public DirectoryPlan addKey(Firm firm, String digest, KeyRole role) {
+        new Seed(venue).requireAgreesWith(draft);
+        if (draft.nameOf(firm.id()) == null) {
+            grant(firm);
+        }
+        add(new AddKey(firm.id(), digest, role));
+        return this;
+    }
+
+    /** It does nothing if the ID or the symbol is taken. */
+    public DirectoryPlan list(Setting.Listing listing) {
+        draft.append(new Listed(listing, Sharding.shardOf(listing.instrument(), venue.shardCount())));
+        return this;
+    }
+
+    /** Keys go first and come last, so that a plan that is cut short has opened nothing to the wrong key. */
+    private DirectoryPlan follow(IntPredicate mayBeRetired) {
+        new Seed(venue).requireAgreesWith(draft);
+        Set<String> digests = venue.firms().stream()
+                .flatMap(firm -> firm.keyDigests().stream())
+                .collect(Collectors.toSet());
+        for (AddKey key : draft.validKeys().toList()) {
+            if (!digests.contains(key.digest())) {
+                draft.append(new RemoveKey(key.digest()));
+            }
+        }
+        venue.firms().forEach(this::grant);
+        Map<Integer, AccountRanges> wanted = venue.firms().stream().collect(Collectors.toMap(Firm::id, Firm::accounts));
+        for (Firm firm : Firm.allIn(draft)) {
+            AccountRanges lost = firm.accounts().without(wanted.getOrDefault(firm.id(), AccountRanges.NONE));
+            lost.ranges().forEach(range -> draft.append(new Withdraw(firm.id(), range)));
+        }
+        forEachKey((key, spot) -> {
+            String owner = add(key);
+            if (owner != null) {
+                throw venue.source()
+                        .problem(
+                                spot,
+                                "the key " + Revocation.of(key.digest()) + " is " + owner
+                                        + "'s in the journal; make a new one");
+            }
+        });
+        venue.instruments().stream()
+                .filter(instrument -> !mayBeRetired.test(instrument.id()))
+                .forEach(instrument -> list(instrument.toListing()));
+        return this;
+    }
+
+    private void grant(Firm firm) {
+        AccountRanges gained = firm.accounts().without(draft.accountsOf(firm.id()));
+        gained.ranges().forEach(range -> draft.append(new Grant(firm.toAccounts(range))));
+    }
+
+    /** Returns the other firm that has the key, if any. */
+    private @Nullable String add(AddKey key) {
+        AddKey known = draft.keyOf(key.digest());
+        if (!key.equals(known) || draft.isRemoved(key.digest())) {
+            draft.append(key);
+        }
+        return known == null || known.firm() == key.firm() ? null : draft.nameOf(known.firm());
+    }
+
+    private void forEachKey(BiConsumer<AddKey, Spot> user) {
+        for (int i = 0; i < venue.firms().size(); i++) {
+            Firm firm = venue.firms().get(i);
+            for (KeyRole role : firm.keys().keySet()) {
+                var spot = new Spot("firm", i + 1, VenueText.keyOf(role));
+                firm.keyDigests(role).forEach(digest -> user.accept(new AddKey(firm.id(), digest, role), spot));
+            }
+        }
+    }
+}
