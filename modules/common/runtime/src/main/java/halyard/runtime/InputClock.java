@@ -15,13 +15,13 @@ public final class InputClock extends ChannelDuplexHandler {
     /** What a listener counts for each connection, so that a turn that accepts all it may is not little. */
     private static final int CONNECTION_BYTES = LITTLE_BYTES / Sockets.ACCEPTS_A_TURN;
 
-    private final NettyLoop loop;
+    private final ChannelLoop loop;
     private long emptyNs;
     private long askedInPoll;
     private long readInPoll = -1;
     private long bytesThisPoll;
 
-    InputClock(NettyLoop loop, long emptyNs) {
+    InputClock(ChannelLoop loop, long emptyNs) {
         this.loop = loop;
         this.emptyNs = emptyNs;
         askedInPoll = loop.polls();

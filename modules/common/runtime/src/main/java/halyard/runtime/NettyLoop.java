@@ -12,9 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,20 +24,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The real {@link Loop}: one thread that drives a Netty event loop by hand. */
-public final class NettyLoop implements Loop, AutoCloseable {
+public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private static final long ORIGIN_NS = Math.min(0, System.nanoTime());
-    /** Only a poll shows that a socket is empty, so two sleeps are the slack in each {@link InputClock}. */
-    private static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** A longer turn than this was a pause. */
-    private static final long MAX_TURN_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long WALL_CLOCK_REFRESH_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LIVELINESS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int LIVELY_TURNS = 50;
     private static final long LONG_TURN_NS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final long SURVIVAL_LOG_GAP_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final int MAX_COMMANDS_PER_TURN = 4096;
     private static final DateTimeFormatter LOG_TIME = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
@@ -52,7 +44,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Sockets sockets;
     private final Links links = new Links(this);
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
-    private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean woken = new AtomicBoolean();
     private final AtomicReference<Function<Loop, Duty>> factory = new AtomicReference<>();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
@@ -65,11 +56,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private boolean muted;
     private boolean logsLongTurns;
     private long beatNs;
-    private long polls;
-    private long pollNs;
     private long recentNs;
-    private long previousPollNs;
-    private long awakeAtPollNs;
     private long periodEndNs;
     private int busyTurns;
     private boolean wasLively;
@@ -118,17 +105,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     /**
-     * Runs a command on the loop's thread, in order, before the duty. Safe from any thread. The caller bounds how many
-     * it queues. A loop that has stopped drops them.
-     */
-    public void execute(Runnable command) {
-        if (running) {
-            commands.add(command);
-            wake();
-        }
-    }
-
-    /**
      * Runs the commands queued so far, finishes that turn, and closes every socket; handlers hear nothing of it.
      * Called from outside the loop and its workers, it waits until their threads have ended.
      */
@@ -163,7 +139,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
                 .resume(input);
     }
 
-    /** Stops the loop for good, as an exception from a callback does. Safe from any thread. */
+    @Override
     public void fail(Throwable cause) {
         failure.compareAndSet(null, cause);
         running = false;
@@ -180,6 +156,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return recentNs;
     }
 
+    @Override
     void noteTime() {
         recentNs = nanoTime();
     }
@@ -216,6 +193,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
     public void listenForClients(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
         sockets.listenForClients(
                 address, channel -> new NettyLink(this, links, maxFrameLength).acceptClient(channel, acceptor));
+    }
+
+    @Override
+    public void listenForText(Address address, Consumer<SocketChannel> setUp) {
+        sockets.listenForText(address, setUp);
+    }
+
+    @Override
+    public void stopListening(Address address) {
+        sockets.stopListening(address);
     }
 
     @Override
@@ -331,31 +318,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
         }
     }
 
-    boolean isRunning() {
+    @Override
+    protected boolean isRunning() {
         return running;
-    }
-
-    /** A clock that leaves out all but the start of each pause of the loop's thread. */
-    public long awakeNs() {
-        return awakeNsAt(nanoTime());
-    }
-
-    private long awakeNsAt(long nowNs) {
-        return awakeAtPollNs + Math.min(nowNs - pollNs, MAX_TURN_NS);
-    }
-
-    /** How often the loop has begun to ask which sockets have news. */
-    long polls() {
-        return polls;
-    }
-
-    /** When the latest poll began. */
-    long pollNs() {
-        return pollNs;
-    }
-
-    long previousPollNs() {
-        return previousPollNs;
     }
 
     /** Runs a callback from inside Netty, which would log its exception and carry on. */
@@ -396,10 +361,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         long spinUntilNs = 0;
         while (running && !closing) {
             long nowNs = nanoTime();
-            polls++;
-            awakeAtPollNs = awakeNsAt(nowNs);
-            previousPollNs = pollNs;
-            pollNs = nowNs;
+            beginPoll(nowNs);
             boolean hurries = nowNs >= deadlineNs || nowNs < spinUntilNs;
             int handled = hurries ? events.runNow() : events.run(Math.min(deadlineNs - nowNs, MAX_SLEEP_NS));
             boolean hasWork = (woken.get() && woken.getAndSet(false)) || handled > 0;
@@ -438,24 +400,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
         for (int i = 0; i < workers.size(); i++) {
             workers.get(i).finishJobs();
         }
-        runCommands();
-        sockets.readTurns.serveDeferred();
+        runWaitingWork();
         sockets.doorkeeper().review();
         links.announceClosed();
         long deadlineNs = running ? duty.work(nanoTime()) : 0;
         links.flush();
-        return sockets.readTurns.endTurn() ? 0 : deadlineNs;
-    }
-
-    private void runCommands() {
-        for (int i = 0; i < MAX_COMMANDS_PER_TURN; i++) {
-            Runnable command = running ? commands.poll() : null;
-            if (command == null) {
-                return;
-            }
-            command.run();
-        }
-        wake();
+        return endTurn() ? 0 : deadlineNs;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // We drive it to its end ourselves.

@@ -21,7 +21,7 @@ public final class ReadGate extends ChannelDuplexHandler {
     /** About what the system call took, which was over before the gate heard of it. */
     private static final long READ_COST_NS = 5000;
 
-    private final NettyLoop loop;
+    private final ChannelLoop loop;
     private final ReadTurns turns;
     private final SocketChannel channel;
     private final InputClock clock;
@@ -49,7 +49,7 @@ public final class ReadGate extends ChannelDuplexHandler {
     private long protocolBytes;
     private long countedBytes;
 
-    ReadGate(NettyLoop loop, ReadTurns turns, SocketChannel channel, InputClock clock) {
+    ReadGate(ChannelLoop loop, ReadTurns turns, SocketChannel channel, InputClock clock) {
         this.loop = loop;
         this.turns = turns;
         this.channel = channel;

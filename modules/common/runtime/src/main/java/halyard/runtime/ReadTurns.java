@@ -14,12 +14,12 @@ final class ReadTurns {
     /** The owner of a client's socket until it has shown a key. */
     static final int STRANGERS = -1;
 
-    private final NettyLoop loop;
+    private final ChannelLoop loop;
     private final Int2ObjectHashMap<Share> sharesByOwner = new Int2ObjectHashMap<>();
     private final List<Share> behind = new ArrayList<>();
     private final List<ArrayDeque<ReadGate>> inUse = new ArrayList<>();
 
-    ReadTurns(NettyLoop loop) {
+    ReadTurns(ChannelLoop loop) {
         this.loop = loop;
     }
 

@@ -25,13 +25,13 @@ final class Share {
     /** Oldest first. */
     private final Set<ReadGate> keepers = new LinkedHashSet<>();
 
-    private final NettyLoop loop;
+    private final ChannelLoop loop;
     private long servedRank;
     private long spentInPoll = -1;
     private long spentNs;
     private long keptBytes;
 
-    Share(NettyLoop loop) {
+    Share(ChannelLoop loop) {
         this.loop = loop;
     }
 

@@ -19,7 +19,9 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -48,21 +50,19 @@ public final class Sockets {
     private static final long ACCEPT_PAUSE_MS = 100;
     private static final long LINGER_MS = 1000;
 
-    final ReadTurns readTurns;
-
     private final NettyLoop loop;
     private final EventLoop events;
     private final Transport transport;
     private final Doorkeeper doorkeeper;
     private final Set<Address> textPorts = new HashSet<>();
     private final Set<Address> clientPorts = new HashSet<>();
+    private final Map<Address, Channel> listeners = new HashMap<>();
     private final Resolver resolver;
 
     Sockets(NettyLoop loop, EventLoop events, Transport transport) {
         this.loop = loop;
         this.events = events;
         this.transport = transport;
-        readTurns = new ReadTurns(loop);
         resolver = new Resolver(loop::execute, Resolver::askSystem);
         doorkeeper = new Doorkeeper(loop, this);
     }
@@ -98,6 +98,14 @@ public final class Sockets {
         if (cause != null) {
             server.close();
             throw new UncheckedIOException("cannot listen on " + address + ": " + cause, new IOException(cause));
+        }
+        listeners.put(address, server);
+    }
+
+    void stopListening(Address address) {
+        Channel listener = listeners.remove(address);
+        if (listener != null) {
+            listener.close();
         }
     }
 
@@ -215,15 +223,10 @@ public final class Sockets {
     void takeIn(SocketChannel channel, long emptyNs, Runnable onArrival) {
         events.register(channel).addListener(registered -> {
             if (channel.isActive()) {
-                watchInput(channel, emptyNs);
+                loop.watchInput(channel, emptyNs);
                 loop.guard(onArrival);
             }
         });
-    }
-
-    private void watchInput(SocketChannel channel, long emptyNs) {
-        var clock = new InputClock(loop, emptyNs);
-        channel.pipeline().addFirst(clock, new ReadGate(loop, readTurns, channel, clock));
     }
 
     private static InetSocketAddress resolve(Address address) {
@@ -245,7 +248,7 @@ public final class Sockets {
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             var channel = (SocketChannel) accepted;
             // Its input may have waited with it in the listener's backlog.
-            watchInput(channel, InputClock.of(context.channel()).sinceNs());
+            loop.watchInput(channel, InputClock.of(context.channel()).sinceNs());
             if (clientPorts.contains(address)) {
                 ReadGate.of(channel).setNoOwner();
             }

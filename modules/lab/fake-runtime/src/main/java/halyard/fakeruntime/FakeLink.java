@@ -214,7 +214,7 @@ final class FakeLink extends Inlet implements Link {
 
     private void knock() {
         Listener listener = network.listenerAt(address);
-        if (listener != null && listener.loop().isAlive()) {
+        if (listener != null && listener.accepts()) {
             peer = new FakeLink(listener.loop(), address, listener.maxFrameLength(), listener.acceptor());
             peer.peer = this;
             peer.out.signal(Packet.Kind.CONNECTED);

@@ -35,6 +35,8 @@ public final class FakeLoop implements Loop {
 
     int sendWindowBytes = Integer.MAX_VALUE;
     boolean socketsFilled;
+    /** False in a turn that a pause had interrupted, after its links were read. */
+    boolean hasReadLinks;
 
     /** The loop that was started first in its process, which holds what they all share. */
     private final FakeLoop first;
@@ -298,6 +300,7 @@ public final class FakeLoop implements Loop {
         int lag = !equals(first) && dice.nextInt(16) == 0 ? dice.nextInt(1, MAX_SPAWNED_LAG) : 1;
         busyUntilNs =
                 world.nowNs() + Math.max(1, (long) (dice.nextInt(MIN_TURN_NS, MAX_TURN_NS) * first.slowness * lag));
+        hasReadLinks = !dutyFirst;
         if (dutyFirst) {
             dutyFirst = false;
             wake();

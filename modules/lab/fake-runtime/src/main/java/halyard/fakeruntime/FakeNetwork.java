@@ -125,10 +125,14 @@ public final class FakeNetwork {
 
     void listen(Address address, Listener listener) {
         Listener old = listeners.get(address);
-        if (old != null && old.loop().isAlive()) {
+        if (old != null && old.accepts()) {
             throw new UncheckedIOException(new BindException(address + " is already in use"));
         }
         listeners.put(address, listener);
+    }
+
+    void stopListening(Address address) {
+        listeners.computeIfPresent(address, (same, listener) -> listener.closed());
     }
 
     void unlisten(FakeLoop loop, boolean silently) {

@@ -1,0 +1,112 @@
+package halyard.runtime;
+
+import io.netty.channel.socket.SocketChannel;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A {@link Loop} that also serves streams of bytes, as Netty channels. The text protocols are written on it, so they too
+ * run unchanged in the simulator. A subclass supplies the sockets and the clock, and takes the turns.
+ */
+public abstract class ChannelLoop implements Loop {
+    /** Only a poll shows that a socket is empty, so two sleeps are the slack in each {@link InputClock}. */
+    protected static final long MAX_SLEEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A longer turn than this was a pause. */
+    private static final long MAX_TURN_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final int MAX_COMMANDS_PER_TURN = 4096;
+
+    private final ReadTurns readTurns = new ReadTurns(this);
+    private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+    private long polls;
+    private long pollNs;
+    private long previousPollNs;
+    private long awakeAtPollNs;
+
+    /** Accepts clients who send orders as text; {@code setUp} fills each pipeline. Throws if the address can't be had. */
+    public abstract void listenForText(Address address, Consumer<SocketChannel> setUp);
+
+    /** From now on connections to the address are refused. Those that it has accepted go on. */
+    public abstract void stopListening(Address address);
+
+    /** Stops the loop for good, as an exception from a callback does. Safe from any thread. */
+    public abstract void fail(Throwable cause);
+
+    protected abstract boolean isRunning();
+
+    /**
+     * Runs a command on the loop's thread, in order, before the duty. Safe from any thread. The caller bounds how many
+     * it queues. A loop that has stopped drops them.
+     */
+    public final void execute(Runnable command) {
+        if (isRunning()) {
+            commands.add(command);
+            wake();
+        }
+    }
+
+    /** A clock that leaves out all but the start of each pause of the loop's thread. */
+    public final long awakeNs() {
+        return awakeNsAt(nanoTime());
+    }
+
+    /** The loop is about to ask which sockets have news. */
+    protected final void beginPoll(long nowNs) {
+        polls++;
+        awakeAtPollNs = awakeNsAt(nowNs);
+        previousPollNs = pollNs;
+        pollNs = nowNs;
+    }
+
+    /** Comes between a turn's reading and its duty. */
+    protected final void runWaitingWork() {
+        runCommands();
+        readTurns.serveDeferred();
+    }
+
+    /** Returns whether any socket still waits for its turn. */
+    protected final boolean endTurn() {
+        return readTurns.endTurn();
+    }
+
+    /** Puts a clock and a gate before an accepted channel's input, of which none came before {@code emptyNs}. */
+    protected final void watchInput(SocketChannel channel, long emptyNs) {
+        var clock = new InputClock(this, emptyNs);
+        channel.pipeline().addFirst(clock, new ReadGate(this, readTurns, channel, clock));
+    }
+
+    /** Brings {@link #recentNanoTime} up to date, if it is kept. */
+    void noteTime() {}
+
+    /** How often the loop has begun to ask which sockets have news. */
+    final long polls() {
+        return polls;
+    }
+
+    /** When the latest poll began. */
+    final long pollNs() {
+        return pollNs;
+    }
+
+    protected final long previousPollNs() {
+        return previousPollNs;
+    }
+
+    private long awakeNsAt(long nowNs) {
+        return awakeAtPollNs + Math.min(nowNs - pollNs, MAX_TURN_NS);
+    }
+
+    private void runCommands() {
+        for (int i = 0; i < MAX_COMMANDS_PER_TURN; i++) {
+            Runnable command = isRunning() ? commands.poll() : null;
+            if (command == null) {
+                return;
+            }
+            command.run();
+        }
+        wake();
+    }
+}
