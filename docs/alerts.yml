@@ -88,6 +88,12 @@ groups:
         annotations:
           summary: "No engine can be scraped, so the other alerts are blind."
 
+      - alert: HalyardCertificateExpires
+        expr: halyard_node_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} has {{ $value | humanizeDuration }} left."
+
       - alert: HalyardGatewayIsCutOff
         expr: halyard_gateway_shards_out_of_reach > 0
         for: 15s

@@ -134,3 +134,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="HalyardDiskIsFilling",site="north"}', value: 1}
           - {labels: '{alertname="HalyardDiskIsLow",site="west"}', value: 1}
+
+  - name: one certificate has 59 days left, and another 61
+    interval: 1m
+    input_series:
+      - {series: 'halyard_replica_phase{shard="0",site="north",phase="primary"}', values: 1x2}
+      - {series: 'halyard_replica_phase{shard="0",site="south",phase="backup"}', values: 1x2}
+      - {series: 'halyard_replica_phase{shard="0",site="west",phase="backup"}', values: 1x2}
+      - {series: 'halyard_node_certificate_expiry_timestamp_seconds{site="north"}', values: 5097600x2}
+      - {series: 'halyard_node_certificate_expiry_timestamp_seconds{site="west"}', values: 5270400x2}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="HalyardCertificateExpires",site="north"}', value: 1}

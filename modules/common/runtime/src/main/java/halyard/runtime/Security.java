@@ -7,9 +7,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,12 @@ public final class Security {
     /** At its next turn, each loop closes its links to those who are no longer listed. */
     public void update(Roster next) {
         roster.set(next);
+    }
+
+    /** When clients stop believing this member. Other members never do. */
+    public Optional<Instant> certificateExpiry() {
+        return Optional.ofNullable(identity)
+                .map(own -> own.chain().get(0).getNotAfter().toInstant());
     }
 
     boolean isMember() {

@@ -31,6 +31,11 @@ final class TlsContexts {
     /** The JDK has no switch for TLS 1.3's tickets, but sends none that would last over a week. See {@link NativeTls#around}. */
     private static final long TOO_LONG_FOR_A_TICKET_S = TimeUnit.DAYS.toSeconds(8);
 
+    static {
+        // Or in TLS 1.2 the JDK would promise a ticket and then send none, which OpenSSL's clients refuse.
+        System.setProperty("jdk.tls.server.enableSessionTicketExtension", "false");
+    }
+
     private final @Nullable Identity identity;
     private final List<X509Certificate> authorities;
     private final Predicate<String> isListed;
@@ -43,7 +48,7 @@ final class TlsContexts {
     }
 
     synchronized SslContext of(End end) {
-        return built.computeIfAbsent(end, this::build);
+        return built.computeIfAbsent(end, absent -> build(end, bestProvider()));
     }
 
     /** Shakes hands with itself, so that no loop has to load the code, which takes longer than a takeover timeout. */
@@ -52,6 +57,10 @@ final class TlsContexts {
                 new EmbeddedChannel(NativeTls.around(of(End.MEMBER_LISTENING).newEngine(Sockets.allocator())));
         var client =
                 new EmbeddedChannel(NativeTls.around(of(End.MEMBER_DIALLING).newEngine(Sockets.allocator())));
+        shakeHandsAndClose(client, server);
+    }
+
+    static void shakeHandsAndClose(EmbeddedChannel client, EmbeddedChannel server) {
         try {
             for (int flight = 0; flight < HANDSHAKE_FLIGHTS; flight++) {
                 carry(client, server);
@@ -69,8 +78,12 @@ final class TlsContexts {
         }
     }
 
-    private SslContext build(End end) {
+    private static SslProvider bestProvider() {
         Transport.configureNetty();
+        return OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+    }
+
+    SslContext build(End end, SslProvider provider) {
         SslContextBuilder builder = switch (end) {
             case MEMBER_LISTENING -> amongMembers(server().clientAuth(ClientAuth.REQUIRE));
             // The digest says who answered, so a route or a NAT needs no name in the certificate.
@@ -80,14 +93,12 @@ final class TlsContexts {
                         .endpointIdentificationAlgorithm(null));
             case SERVING_CLIENTS ->
                 server().protocols("TLSv1.3", "TLSv1.2")
-                        .sessionTimeout(OpenSsl.isAvailable() ? 0 : TOO_LONG_FOR_A_TICKET_S);
+                        .sessionTimeout(provider == SslProvider.JDK ? TOO_LONG_FOR_A_TICKET_S : 0);
             case CLIENT -> client();
         };
         try {
             // The keys pass through a store in memory, and the default kind spends 0.2 s on an empty password.
-            return builder.keyStoreType("JKS")
-                    .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
-                    .build();
+            return builder.keyStoreType("JKS").sslProvider(provider).build();
         } catch (SSLException e) {
             throw new IllegalStateException("can't set up TLS", e);
         }

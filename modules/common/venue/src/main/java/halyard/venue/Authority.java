@@ -44,6 +44,9 @@ import org.bouncycastle.util.IPAddress;
 public final class Authority {
     private static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
     private static final Duration MEMBER_LIFE = Duration.ofDays(10 * 365);
+    /** Apple's clients refuse a server's certificate that is valid for over 825 days, whoever has signed it. */
+    private static final Duration GATEWAY_LIFE = Duration.ofDays(820);
+
     private static final Duration CLOCK_SLACK = Duration.ofDays(1);
     private static final int SERIAL_BITS = 127;
 
@@ -109,7 +112,9 @@ public final class Authority {
         Map<String, String> texts = new HashMap<>();
         for (String member : members) {
             List<Address> addresses = Credentials.addressesOf(venue, member);
-            Identity made = certify(member, addresses);
+            boolean isGateway =
+                    venue.gateways().stream().anyMatch(node -> node.name().equals(member));
+            Identity made = certify(member, addresses, isGateway ? GATEWAY_LIFE : MEMBER_LIFE);
             lister.accept(member.toLowerCase(Locale.ROOT), made.digest());
             texts.put(member, Credentials.heading(member, addresses) + "\n" + made.toPem());
         }
@@ -133,12 +138,12 @@ public final class Authority {
         }
     }
 
-    private Identity certify(String member, List<Address> addresses) {
+    private Identity certify(String member, List<Address> addresses, Duration life) {
         X509Certificate own = identity.authority();
         try {
             KeyPair keys = newKeys();
             X509v3CertificateBuilder draft = draft(
-                            own.getSubjectX500Principal(), new X500Principal("CN=" + member), keys, MEMBER_LIFE)
+                            own.getSubjectX500Principal(), new X500Principal("CN=" + member), keys, life)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(

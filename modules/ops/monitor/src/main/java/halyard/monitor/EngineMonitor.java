@@ -4,6 +4,7 @@ import halyard.engine.ReplicaSettings;
 import halyard.monitor.ReplicaState.Standing;
 import halyard.monitor.ReplicaWatch.Sighting;
 import halyard.runtime.Loop;
+import halyard.runtime.Security;
 import halyard.venue.EngineNode;
 import halyard.venue.Venue;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -17,16 +18,19 @@ import java.util.function.ToDoubleFunction;
 final class EngineMonitor {
     private final EngineNode node;
     private final List<DiskWatch> disks;
+    private final Security security;
     private final long riskyLagBytes;
 
-    private EngineMonitor(Venue venue, EngineNode node, List<DiskWatch> disks) {
+    private EngineMonitor(Venue venue, EngineNode node, Security security, List<DiskWatch> disks) {
+        this.security = security;
         this.disks = disks;
         this.node = node;
         riskyLagBytes = ReplicaSettings.of(venue.tuning()).riskyLagBytes();
     }
 
-    static ReplicaWatch serve(Venue venue, EngineNode node, List<DiskWatch> disks, Loop loop, Routes routes) {
-        var monitor = new EngineMonitor(venue, node, disks);
+    static ReplicaWatch serve(
+            Venue venue, EngineNode node, Security security, List<DiskWatch> disks, Loop loop, Routes routes) {
+        var monitor = new EngineMonitor(venue, node, security, disks);
         var watch = new ReplicaWatch(venue, node.site(), node.shards(), List.of(node.site()), loop);
         routes.open("/readyz", reply -> watch.look(seen -> reply.accept(Reply.readiness(monitor.isReady(seen)))));
         routes.forOperators("/metrics", reply -> watch.look(seen -> reply.accept(monitor.metrics(seen))));
@@ -43,7 +47,7 @@ final class EngineMonitor {
     }
 
     private Reply metrics(List<Sighting> seen) {
-        var metrics = new Metrics(node.name(), node.site().toString(), "engine", isReady(seen));
+        var metrics = new Metrics(node.name(), node.site().toString(), "engine", isReady(seen), security);
         metrics.gauge(
                 "halyard_replica_phase", "1 for the phase that the replica is in, and 0 for the others.", point -> {
                     for (Sighting replica : seen) {

@@ -42,7 +42,12 @@ final class GatewayMonitor {
     }
 
     private Reply metrics() {
-        var metrics = new Metrics(host.name(), host.site().toString(), "gateway", isReady());
+        var metrics = new Metrics(
+                host.name(),
+                host.site().toString(),
+                "gateway",
+                isReady(),
+                host.venue().securityOf(host.name()));
         List<Traffic> interfaces = Traffic.read(host.meters());
         metrics.gauge(
                 "halyard_gateway_shards_out_of_reach",

@@ -1,5 +1,6 @@
 package halyard.monitor;
 
+import halyard.runtime.Security;
 import io.prometheus.metrics.config.EscapingScheme;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -34,9 +35,14 @@ final class Metrics {
 
     private final List<MetricSnapshot> snapshots = new ArrayList<>();
 
-    Metrics(String node, String site, String kind, boolean ready) {
+    Metrics(String node, String site, String kind, boolean ready, Security security) {
         Labels labels = Labels.of("node", node, "site", site, "kind", kind);
         gauge("halyard_node_ready", "Whether /readyz answers 200.", point -> point.accept(labels, ready ? 1 : 0));
+        gauge(
+                "halyard_node_certificate_expiry_timestamp_seconds",
+                "When clients stop accepting its certificate.",
+                point -> security.certificateExpiry()
+                        .ifPresent(expiry -> point.accept(labels, (double) expiry.getEpochSecond())));
     }
 
     void gauge(String name, String help, Consumer<ObjDoubleConsumer<Labels>> points) {

@@ -26,7 +26,12 @@ public final class MonitorAdapter implements Adapter {
                     .filter(engine -> engine.name().equals(host.name()))
                     .findAny()
                     .map(engine -> EngineMonitor.serve(
-                            host.venue().current(), engine, DiskWatch.start(host.folders()), loop, routes))
+                            host.venue().current(),
+                            engine,
+                            host.venue().securityOf(host.name()),
+                            DiskWatch.start(host.folders()),
+                            loop,
+                            routes))
                     .orElseGet(() -> GatewayMonitor.serve(host, loop, routes));
             loop.sockets().listenForClients(address, new HttpServer(routes, loop)::accept);
             return watch;

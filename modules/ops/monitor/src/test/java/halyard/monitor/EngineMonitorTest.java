@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
+import halyard.runtime.Security;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -22,8 +23,8 @@ class EngineMonitorTest {
 
     EngineMonitorTest() {
         shard.newLoop(Site.SOUTH)
-                .start(loop ->
-                        EngineMonitor.serve(VENUE, VENUE.engines().get(1), List.of(data, archive), loop, routes));
+                .start(loop -> EngineMonitor.serve(
+                        VENUE, VENUE.engines().get(1), Security.NONE, List.of(data, archive), loop, routes));
     }
 
     @Test

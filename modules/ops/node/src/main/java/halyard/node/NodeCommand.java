@@ -137,6 +137,10 @@ public class NodeCommand implements Runnable {
             }
         });
         host.venue().start(this::log);
+        host.venue()
+                .securityOf(name)
+                .certificateExpiry()
+                .ifPresent(expiry -> new ExpiryWarning(name, expiry).start(this::log));
         host.start(services);
     }
 
