@@ -2,21 +2,18 @@ package halyard.referencebook;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.BookChange;
 import halyard.orders.Outcome;
 import halyard.orders.TimeInForce;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The matching rules. They only read the book, so a caller may ask what an action would do. */
+/** What a new, cancel, reduce, replace or trigger does. The rules only read the book, so a caller may just ask. */
 public final class MatchingRules {
     private final ReferenceBook book;
-    private final @Nullable RestingOrder obstacle;
-    private final long maxTrades;
-    private final Band band;
+    private final Claim claim;
+    private final Conditions conditions;
 
     public MatchingRules(ReferenceBook book) {
-        this(book, null, Long.MAX_VALUE);
+        this(book, Claim.NONE, Conditions.FREE);
     }
 
     /**
@@ -26,120 +23,152 @@ public final class MatchingRules {
      * @param maxTrades a ruling that needs more is cut short at one more, and is of no other use
      */
     public MatchingRules(ReferenceBook book, @Nullable RestingOrder obstacle, long maxTrades) {
-        this(book, obstacle, maxTrades, Band.ANY);
+        this(book, new Claim(obstacle, maxTrades), Conditions.FREE);
     }
 
-    private MatchingRules(ReferenceBook book, @Nullable RestingOrder obstacle, long maxTrades, Band band) {
+    MatchingRules(ReferenceBook book, Claim claim, Conditions conditions) {
         this.book = book;
-        this.obstacle = obstacle;
-        this.maxTrades = maxTrades;
-        this.band = band;
+        this.claim = claim;
+        this.conditions = conditions;
     }
 
-    public MatchingRules within(Band prices) {
-        return new MatchingRules(book, obstacle, maxTrades, prices);
+    public MatchingRules within(Band band) {
+        return new MatchingRules(book, claim, new Conditions(band, conditions.corridors(), conditions.inCall()));
     }
 
-    /** Rules on an action. {@code named} is the open order that its ref ID names, if there is one. */
+    /** Rules on a plain action. {@code named} is the open order that its ref ID names, if there is one. */
     public Ruling decide(Action action, long sequence, @Nullable RestingOrder named) {
         return decide(action, sequence, named, null);
     }
 
     /** The same, when an operator's settings may call for a refusal. A reservation or a missing order goes first. */
     public Ruling decide(Action action, long sequence, @Nullable RestingOrder named, @Nullable Outcome refusal) {
+        return decide(action, Instructions.PLAIN, sequence, named, Decision.of(refusal));
+    }
+
+    Ruling decide(
+            Action action,
+            Instructions asked,
+            long sequence,
+            @Nullable RestingOrder named,
+            @Nullable Decision refusal) {
         if (action.kind == ActionKind.NEW) {
-            return place(action, sequence, refusal);
+            return place(action, asked, sequence, refusal);
         }
         if (action.kind == ActionKind.CANCEL && action.reservation) {
-            return Ruling.withoutTrades(Outcome.RESERVED, BookChange.NONE, null);
+            return Ruling.unchanged(Decision.RESERVED, null);
         }
         if (named == null) {
-            return Ruling.withoutTrades(Outcome.REFUSED_NO_OPEN_ORDER, BookChange.NONE, null);
+            return Ruling.unchanged(Decision.REFUSED_NO_OPEN_ORDER, null);
         }
-        if (refusal != null) {
-            return Ruling.withoutTrades(refusal, BookChange.NONE, named);
+        if (action.kind == ActionKind.REPLACE && !onlyShrinks(action, named)) {
+            return move(named, action, asked, sequence, refusal);
         }
-        if (action.kind == ActionKind.REPLACE) {
-            return replace(named, action, sequence);
-        }
-        return shrink(named, action.kind == ActionKind.CANCEL ? 0 : named.open() - action.quantity);
+        return refusal != null ? Ruling.unchanged(refusal, named) : shrink(named, openAfter(action, named));
     }
 
-    private Ruling place(Action action, long sequence, @Nullable Outcome refusal) {
+    /** A triggered stop is an incoming order. Where the band would refuse one, it is cancelled (S5). */
+    Ruling trigger(RestingOrder stop, long sequence) {
+        RestingOrder order = stop.under(stop.instructions().triggered()).withPriority(book.priorityAt(sequence));
+        boolean limitIsOutsideBand = !order.isMarket() && !conditions.band().holds(order.price());
+        return limitIsOutsideBand || refusalByBook(order) != null
+                ? Ruling.withoutTrades(Decision.CANCELLED_UNFILLED, stop, order.withOpen(0))
+                : enter(order, true, stop);
+    }
+
+    /** Whether what is left of a new order may stay open. A plain market order is ioc. */
+    static boolean mayWait(Action action, Instructions asked) {
+        boolean isPlainMarket = action.price == Action.MARKET_PRICE && !asked.hasStop() && !asked.auctionOnly();
+        return !isPlainMarket && action.timeInForce != TimeInForce.IOC && action.timeInForce != TimeInForce.FOK;
+    }
+
+    static Ruling shrink(RestingOrder order, long open) {
+        if (open <= 0) {
+            return Ruling.ending(Decision.CANCELLED, order);
+        }
+        return Ruling.withoutTrades(order.isParked() ? Decision.PARKED : Decision.RESTED, order, order.withOpen(open));
+    }
+
+    /** Brings in an order that nothing refuses. {@code before} is how it was open until now, if it was. */
+    Ruling enter(RestingOrder order, boolean mayRest, @Nullable RestingOrder before) {
+        if (order.isParked()) {
+            return Ruling.withoutTrades(Decision.PARKED, before, order);
+        }
+        if (conditions.inCall()) {
+            return Ruling.withoutTrades(Decision.RESTED, before, order.resting());
+        }
+        return new Match(book, order).run(conditions, claim, mayRest, before);
+    }
+
+    /** What an incoming order is refused for by the first resting order in its way. */
+    @Nullable
+    Decision refusalOnMeeting(RestingOrder order, @Nullable RestingOrder first) {
+        if (conditions.inCall() || order.isParked() || first == null || !order.crosses(first)) {
+            return null;
+        }
+        if (order.postOnly()) {
+            return Decision.REFUSED_WOULD_CROSS;
+        }
+        return conditions.band().beginsAfter(first.price(), order.side()) ? Decision.REFUSED_PRICE_BAND : null;
+    }
+
+    private Ruling place(Action action, Instructions asked, long sequence, @Nullable Decision bySettings) {
         var owner = new RestingOrder.Owner(action.account, action.session, action.clientId.copy());
         boolean postOnly = action.timeInForce == TimeInForce.POST || action.timeInForce == TimeInForce.DAY_POST;
-        long limit = action.price == Action.MARKET_PRICE ? band.endFor(action.side) : action.price;
-        var order = new RestingOrder(sequence, sequence, owner, action.side, postOnly, limit, action.quantity, 0);
+        long priority = priority(asked, sequence);
+        var order = new RestingOrder(sequence, priority, owner, action.side, postOnly, action.price, action.quantity, 0)
+                .under(asked);
         if (action.reservation) {
-            return Ruling.withoutTrades(Outcome.CANCELLED_ON_ARRIVAL, BookChange.NONE, order.withOpen(0));
+            return Ruling.unchanged(Decision.CANCELLED_ON_ARRIVAL, order.withOpen(0));
         }
+        Decision refusal = Decision.firstOf(bySettings, refusalByBook(order));
         if (refusal != null) {
-            return Ruling.withoutTrades(refusal, BookChange.NONE, order.withOpen(0));
+            return Ruling.unchanged(refusal, order.withOpen(0));
         }
-        if (postOnly && wouldCross(order)) {
-            return Ruling.withoutTrades(Outcome.REFUSED_WOULD_CROSS, BookChange.NONE, order.withOpen(0));
-        }
-        if (wouldTradeOutsideBand(order)) {
-            return Ruling.withoutTrades(Outcome.REFUSED_PRICE_BAND, BookChange.NONE, order.withOpen(0));
-        }
-        if (action.timeInForce == TimeInForce.FOK && !book.canFill(order, obstacle)) {
-            return Ruling.withoutTrades(Outcome.CANCELLED_UNFILLED, BookChange.NONE, order.withOpen(0));
-        }
-        boolean mayRest = action.price != Action.MARKET_PRICE
-                && (postOnly || action.timeInForce == TimeInForce.GTC || action.timeInForce == TimeInForce.DAY);
-        return match(order, mayRest, BookChange.ADDED, BookChange.NONE);
+        return action.timeInForce == TimeInForce.FOK ? fillOrKill(order) : enter(order, mayWait(action, asked), null);
     }
 
-    private Ruling replace(RestingOrder order, Action action, long sequence) {
-        long open = action.quantity - order.filled();
-        if (open <= 0 || (action.price == order.price() && open <= order.open())) {
-            return shrink(order, open);
-        }
-        RestingOrder moved = order.movedTo(sequence, action.price, open);
-        if (order.postOnly() && wouldCross(moved)) {
-            return Ruling.withoutTrades(Outcome.REFUSED_WOULD_CROSS, BookChange.NONE, order);
-        }
-        if (wouldTradeOutsideBand(moved)) {
-            return Ruling.withoutTrades(Outcome.REFUSED_PRICE_BAND, BookChange.NONE, order);
-        }
-        return match(moved, true, BookChange.MOVED, BookChange.REMOVED);
-    }
-
-    private static Ruling shrink(RestingOrder order, long open) {
-        return open > 0
-                ? Ruling.withoutTrades(Outcome.RESTED, BookChange.RESIZED, order.withOpen(open))
-                : Ruling.withoutTrades(Outcome.CANCELLED, BookChange.REMOVED, order.withOpen(0));
-    }
-
-    private Ruling match(RestingOrder incoming, boolean mayRest, BookChange ifItRests, BookChange ifItEnds) {
-        var trades = new ArrayList<Ruling.Trade>();
-        RestingOrder taker = incoming;
-        for (RestingOrder maker : book.queue(taker.side().opposite())) {
-            if (!taker.crosses(maker) || trades.size() > maxTrades) {
-                break;
-            }
-            if (maker.owner().account() == taker.owner().account() || maker.equals(obstacle)) {
-                return new Ruling(Outcome.CANCELLED_SELF_TRADE, ifItEnds, taker.withOpen(0), trades);
-            }
-            long quantity = Math.min(taker.open(), maker.open());
-            taker = taker.afterFill(quantity);
-            trades.add(new Ruling.Trade(maker.afterFill(quantity), quantity, taker.open()));
-            if (taker.open() == 0) {
-                return new Ruling(Outcome.TRADED, ifItEnds, taker, trades);
+    /** A dry run decides, so one that can't fill cancels nothing of its account's, and starts no call (I4, T, V3). */
+    private Ruling fillOrKill(RestingOrder order) {
+        if (book.mightFill(order, claim.obstacle())) {
+            Ruling dryRun = enter(order, false, null);
+            long traded =
+                    dryRun.trades().stream().mapToLong(Ruling.Trade::quantity).sum();
+            if (traded == order.open() || claim.isExceededBy(dryRun.trades())) {
+                return dryRun;
             }
         }
-        return mayRest
-                ? new Ruling(Outcome.RESTED, ifItRests, taker, trades)
-                : new Ruling(Outcome.CANCELLED_UNFILLED, ifItEnds, taker.withOpen(0), trades);
+        return Ruling.unchanged(Decision.CANCELLED_UNFILLED, order.withOpen(0));
     }
 
-    private boolean wouldTradeOutsideBand(RestingOrder order) {
-        RestingOrder best = book.best(order.side().opposite());
-        return best != null && order.crosses(best) && !band.holds(best.price());
+    private Ruling move(
+            RestingOrder order, Action replace, Instructions asked, long sequence, @Nullable Decision bySettings) {
+        Instructions instructions = order.instructions().replacedBy(asked);
+        RestingOrder moved = order.movedTo(priority(instructions, sequence), replace.price, openAfter(replace, order))
+                .under(instructions);
+        Decision refusal = Decision.firstOf(bySettings, refusalByBook(moved));
+        return refusal != null ? Ruling.unchanged(refusal, order) : enter(moved, true, order);
     }
 
-    private boolean wouldCross(RestingOrder order) {
-        RestingOrder best = book.best(order.side().opposite());
-        return best != null && order.crosses(best);
+    /** A replace always makes a parked stop the youngest (S6). */
+    private static boolean onlyShrinks(Action replace, RestingOrder order) {
+        long open = openAfter(replace, order);
+        return open <= 0 || (!order.isParked() && order.keepsPriority(replace.price, open));
+    }
+
+    private static long openAfter(Action amendment, RestingOrder order) {
+        return switch (amendment.kind) {
+            case REDUCE -> order.open() - amendment.quantity;
+            case REPLACE -> amendment.quantity - order.filled();
+            default -> 0;
+        };
+    }
+
+    private long priority(Instructions instructions, long sequence) {
+        return instructions.hasStop() ? sequence : book.priorityAt(sequence);
+    }
+
+    private @Nullable Decision refusalByBook(RestingOrder order) {
+        return refusalOnMeeting(order, book.best(order.side().opposite()));
     }
 }

@@ -2,12 +2,17 @@ package halyard.referencebook;
 
 import halyard.orders.Side;
 
-/** A place in one side's queue. Bids negate their price, so that the best comes first on both sides. */
+/** A place in one side's queue. Market orders come first. Bids negate their price, so that the best is next. */
 record Place(long rank, long priority) implements Comparable<Place> {
     static final Place END = new Place(Long.MAX_VALUE, Long.MAX_VALUE);
 
     static Place of(RestingOrder order) {
-        return new Place(rank(order.side(), order.price()), order.priority());
+        return new Place(order.isMarket() ? Long.MIN_VALUE : rank(order.side(), order.price()), order.priority());
+    }
+
+    /** Buy stops go from the lowest stop price, and sell stops from the highest. */
+    static Place ofStop(RestingOrder stop) {
+        return new Place(rank(stop.side().opposite(), stop.instructions().stopPrice()), stop.priority());
     }
 
     /** Behind every order at that price. */

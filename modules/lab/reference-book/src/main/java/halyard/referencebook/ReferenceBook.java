@@ -1,6 +1,6 @@
 package halyard.referencebook;
 
-import halyard.orders.BookChange;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
 import java.util.Collection;
 import java.util.HashMap;
@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One instrument's resting orders, in the order in which they would trade. */
 public final class ReferenceBook {
+    private static final int NO_ACCOUNT = -1;
+
     private final OrderQueue bids = new OrderQueue();
     private final OrderQueue asks = new OrderQueue();
     private final Map<Long, RestingOrder> byId = new HashMap<>();
+    private long lastPriority;
 
     /** One side's orders: the best price first, and within a price the earliest. */
     public Collection<RestingOrder> queue(Side side) {
@@ -27,17 +30,24 @@ public final class ReferenceBook {
         return ordersOn(side).firstOf(account);
     }
 
-    /** Whether an order could fill completely before it met its limit, its own account or the obstacle. */
-    boolean canFill(RestingOrder taker, @Nullable RestingOrder obstacle) {
+    /** The priority of an order that joins a level: its step's sequence number, unless that has been given out. */
+    long priorityAt(long sequence) {
+        return Math.max(sequence, lastPriority + 1);
+    }
+
+    /** Whether enough is open ahead of an order's limit, the obstacle, and any order of its own that would stop it. */
+    boolean mightFill(RestingOrder taker, @Nullable RestingOrder obstacle) {
         Side side = taker.side().opposite();
-        Place end = Place.behind(side, taker.price());
+        Place end = taker.isMarket() ? Place.END : Place.behind(side, taker.price());
         if (obstacle != null && obstacle.side() == side) {
             end = end.orAhead(Place.of(obstacle));
         }
-        return ordersOn(side).offers(taker.open(), end, taker.owner().account());
+        boolean passesItsOwn = taker.instructions().selfTrade() == SelfTradeMode.CANCEL_RESTING;
+        int stoppedBy = passesItsOwn ? NO_ACCOUNT : taker.owner().account();
+        return ordersOn(side).offers(taker.open(), end, stoppedBy);
     }
 
-    /** How many orders {@link #firstOf} and {@link #canFill} have looked at. */
+    /** How many orders {@link #firstOf} and {@link #mightFill} have looked at. */
     long visits() {
         return bids.visits() + asks.visits();
     }
@@ -50,8 +60,8 @@ public final class ReferenceBook {
         return byId.size();
     }
 
-    /** Takes an order's new state in place of its old one. An order with nothing open leaves the book. */
-    public void put(RestingOrder order) {
+    /** Takes an order's new state in place of its old one, which it returns. An order with nothing open leaves. */
+    public @Nullable RestingOrder put(RestingOrder order) {
         RestingOrder old = byId.remove(order.id());
         if (old != null) {
             ordersOn(old.side()).remove(old);
@@ -59,17 +69,9 @@ public final class ReferenceBook {
         if (order.open() > 0) {
             byId.put(order.id(), order);
             ordersOn(order.side()).add(order);
+            lastPriority = Math.max(lastPriority, order.priority());
         }
-    }
-
-    /** Makes the changes that a ruling calls for. */
-    public void carryOut(Ruling ruling) {
-        for (Ruling.Trade trade : ruling.trades()) {
-            put(trade.maker());
-        }
-        if (ruling.order() != null && ruling.change() != BookChange.NONE) {
-            put(ruling.order());
-        }
+        return old;
     }
 
     private OrderQueue ordersOn(Side side) {

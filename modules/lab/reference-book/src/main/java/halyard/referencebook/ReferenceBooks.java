@@ -1,55 +1,118 @@
 package halyard.referencebook;
 
 import halyard.orders.Action;
-import halyard.orders.ClientId;
 import halyard.orders.Fill;
+import halyard.orders.OrderTerms;
 import halyard.orders.Result;
+import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Side;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** Every instrument's book, behind the same call as the engine's. Plain and slow, to be compared with. */
+/** The books of one shard. Plain and slow, to be compared with. */
 public final class ReferenceBooks {
-    private record Name(int account, ClientId id) {}
-
-    private static final class Market {
-        final ReferenceBook book = new ReferenceBook();
-        final Map<Name, Long> orderIds = new HashMap<>();
-        long sequence;
-    }
-
+    private final OrderTerms noTerms = new OrderTerms();
+    private final ShardState shard = new ShardState();
     private final Map<Integer, Market> markets = new HashMap<>();
 
-    private final ReferenceRules settings = new ReferenceRules();
-
-    public void set(Setting setting) {
-        settings.set(setting);
+    /** Takes the journal's next entry with its stamp, and gives all that it makes happen, in order. */
+    public List<Step> apply(long timeMicros, Input input) {
+        shard.nowMicros = Math.max(shard.nowMicros, timeMicros);
+        shard.steps = new ArrayList<>(1);
+        if (input instanceof Input.OfInstrument named) {
+            market(named.instrument()).apply(named);
+        } else if (input instanceof Input.Configure configure) {
+            configure(configure.setting());
+        } else if (input instanceof Input.LimitRisk limit) {
+            shard.riskLimits.set(limit);
+        } else if (input instanceof Input.BlockAccount block) {
+            block(block);
+        } else if (input instanceof Input.PullQuotes pull) {
+            pullQuotes(pull.account());
+        } else if (input instanceof Input.EndOfDay) {
+            endDay();
+        } else {
+            throw new IllegalArgumentException("no rule takes " + input);
+        }
+        while (!shard.accountsToPull.isEmpty()) {
+            pullQuotes(shard.accountsToPull.remove());
+        }
+        return shard.steps;
     }
 
-    /** Matches a well-formed action with a new client ID, whose {@link Action#reservation} the caller has decided. */
+    public void set(Setting setting) {
+        apply(shard.nowMicros, new Input.Configure(setting));
+    }
+
+    /**
+     * The same call as the engine's, for books that get only plain actions and settings. It matches a well-formed action
+     * with a new client ID, whose {@link Action#reservation} the caller has decided.
+     */
     public void apply(Action action, Result result, Consumer<Fill> fills) {
-        Market market = markets.computeIfAbsent(action.instrument, instrument -> new Market());
-        long sequence = ++market.sequence;
-        RestingOrder named = null;
-        if (action.hasRef()) {
-            named = market.book.find(market.orderIds.getOrDefault(new Name(action.account, action.refId), 0L));
-        } else {
-            market.orderIds.put(new Name(action.account, action.clientId.copy()), sequence);
+        List<Step> steps = apply(shard.nowMicros, new Input.Order(action, noTerms));
+        if (steps.size() != 1 || !(steps.get(0) instanceof Step.OfOrder step)) {
+            throw new IllegalStateException("one result can't tell of " + steps);
         }
-        var rules = new MatchingRules(market.book).within(settings.bandOf(action.instrument));
-        Ruling ruling = rules.decide(action, sequence, named, settings.refusal(action));
-        market.book.carryOut(ruling);
-        describe(ruling, sequence, result);
-        ruling.trades().forEach(trade -> fills.accept(fillOf(trade)));
+        describe(step.ruling(), step.sequence(), result);
+        step.ruling().trades().forEach(trade -> fills.accept(fillOf(trade)));
+    }
+
+    public Market market(int instrument) {
+        return markets.computeIfAbsent(instrument, id -> new Market(id, shard));
     }
 
     /** The resting orders on one side of an instrument's book, in the order in which they would trade. */
     public List<RestingOrder> orders(int instrument, Side side) {
-        Market market = markets.get(instrument);
-        return market == null ? List.of() : List.copyOf(market.book.queue(side));
+        return List.copyOf(market(instrument).orders.book.queue(side));
+    }
+
+    private void configure(Setting setting) {
+        if (setting instanceof Setting.Trading trading) {
+            market(trading.instrument()).desk.setState(trading);
+        } else if (setting instanceof Setting.Limits limits) {
+            market(limits.instrument()).desk.setLimits(limits);
+        } else {
+            shard.settings.set(setting);
+        }
+        if (setting instanceof Setting.Block block && block.blocked()) {
+            sweep(Cause.BLOCK, order -> SessionKey.firm(order.owner().session()) == block.firm());
+        }
+    }
+
+    private void block(Input.BlockAccount block) {
+        shard.set(block);
+        if (block.blocked()) {
+            sweep(Cause.BLOCK, order -> order.owner().account() == block.account());
+        }
+    }
+
+    private void endDay() {
+        for (Market market : markets.values()) {
+            market.trades.endDay(market.sequence());
+            market.prices.endDay();
+        }
+        sweep(Cause.END_OF_DAY, order -> order.instructions().forTheDay());
+    }
+
+    private void sweep(Cause cause, Predicate<RestingOrder> covers) {
+        markets.values().forEach(market -> market.sweeps.start(cause, covers));
+    }
+
+    private void pullQuotes(int account) {
+        List<Market> quoted = markets.values().stream()
+                .filter(market -> market.quotes.hasAny(account))
+                .sorted(Comparator.comparingInt(market -> market.instrument))
+                .toList();
+        for (Market market : quoted) {
+            market.expireDueOrders();
+            market.quotes.pull(account);
+        }
     }
 
     private static void describe(Ruling ruling, long sequence, Result result) {
@@ -69,7 +132,7 @@ public final class ReferenceBooks {
     private static Fill fillOf(Ruling.Trade trade) {
         RestingOrder maker = trade.maker();
         var fill = new Fill();
-        fill.price = maker.price();
+        fill.price = trade.price();
         fill.quantity = trade.quantity();
         fill.makerOrderId = maker.id();
         fill.makerAccount = maker.owner().account();

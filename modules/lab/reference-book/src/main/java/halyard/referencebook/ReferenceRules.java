@@ -26,6 +26,14 @@ public final class ReferenceRules {
         }
     }
 
+    TradingState stateOf(int instrument) {
+        return states.getOrDefault(instrument, TradingState.OPEN);
+    }
+
+    boolean isBlocked(int firm) {
+        return blocks.getOrDefault(firm, false);
+    }
+
     public Band bandOf(int instrument) {
         Setting.Limits set = limits.get(instrument);
         return set != null && set.boundsTrades() ? new Band(set.minPrice(), set.maxPrice()) : Band.ANY;
@@ -33,11 +41,11 @@ public final class ReferenceRules {
 
     /** The first of the refusals that apply, or null. */
     public @Nullable Outcome refusal(Action action) {
-        TradingState state = states.getOrDefault(action.instrument, TradingState.OPEN);
+        TradingState state = stateOf(action.instrument);
         if (action.kind == ActionKind.CANCEL || action.kind == ActionKind.REDUCE) {
             return state == TradingState.HALTED && !action.isByVenue() ? Outcome.REFUSED_HALTED : null;
         }
-        if (blocks.getOrDefault(SessionKey.firm(action.session), false)) {
+        if (isBlocked(SessionKey.firm(action.session))) {
             return Outcome.REFUSED_BLOCKED;
         }
         if (state != TradingState.OPEN) {

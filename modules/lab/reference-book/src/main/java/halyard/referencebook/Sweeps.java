@@ -1,0 +1,30 @@
+package halyard.referencebook;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** The cancels that the primary has yet to journal for a block, the end of a day or a delisting. */
+final class Sweeps {
+    private final Market market;
+    private final SortedMap<Long, Input.Cancel> owed = new TreeMap<>();
+
+    Sweeps(Market market) {
+        this.market = market;
+    }
+
+    /** It covers the orders that are open now, and no later one. */
+    void start(Cause cause, Predicate<RestingOrder> covers) {
+        for (RestingOrder order : market.openOrders()) {
+            if (covers.test(order)) {
+                owed.putIfAbsent(order.id(), new Input.Cancel(market.instrument, order.id(), cause));
+            }
+        }
+    }
+
+    List<Input.Cancel> owed() {
+        owed.keySet().removeIf(orderId -> market.orders.find(orderId) == null);
+        return List.copyOf(owed.values());
+    }
+}
