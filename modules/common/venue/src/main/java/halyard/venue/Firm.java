@@ -25,7 +25,11 @@ public record Firm(int id, String name, AccountRanges accounts, Map<KeyRole, Lis
 
     /** With one range of accounts, and only trading keys. */
     public Firm(int id, String name, int firstAccount, int lastAccount, List<String> keyDigests) {
-        this(id, name, AccountRanges.of(firstAccount, lastAccount), Map.of(KeyRole.TRADING, keyDigests));
+        this(
+                id,
+                name,
+                lastAccount < firstAccount ? AccountRanges.NONE : AccountRanges.of(firstAccount, lastAccount),
+                Map.of(KeyRole.TRADING, keyDigests));
     }
 
     public boolean owns(int account) {
