@@ -1,7 +1,5 @@
 package halyard.labcommands;
 
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.LineDelimiter;
 import halyard.book.Books;
 import halyard.book.FillListener;
 import halyard.flow.FlowFile;
@@ -15,7 +13,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -23,14 +20,12 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "match", description = "Runs an order-flow file through the engine offline, and prints its trades.")
 public final class MatchCommand implements Callable<Integer> {
-    private static final List<String> HEADER = List.of(
-            "instrument", "sequence", "price", "quantity", "maker_account", "maker_id", "taker_account", "taker_id");
-
     private final OutputStream out;
 
     @Spec
@@ -38,6 +33,9 @@ public final class MatchCommand implements Callable<Integer> {
 
     @Parameters(paramLabel = "FILE", description = "CSV, gzipped or not; - reads standard input.")
     private Path file = Path.of("-");
+
+    @Option(names = "--reference", description = "Uses the plain, slow reference book in place of the engine's.")
+    private boolean reference;
 
     /** Bypasses {@code System.out}, which would hide a full disk or a closed pipe. */
     MatchCommand() {
@@ -53,10 +51,15 @@ public final class MatchCommand implements Callable<Integer> {
         PrintWriter err = Objects.requireNonNull(spec).commandLine().getErr();
         try (FlowFile flow =
                 FlowFile.open(file, FlowScope.DEFAULT, (line, cause) -> err.println("line " + line + ": " + cause))) {
-            CsvWriter trades =
-                    CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
+            var trades = new TradePrinter(out);
+            long hashSeed = new SplittableRandom().nextLong();
+            var ids = new SeenIds(hashSeed);
             try {
-                match(flow, trades.writeRecord(HEADER));
+                if (reference) {
+                    new ReferenceMatch(trades).run(flow.withAllRules(), ids);
+                } else {
+                    match(flow, ids, new Books(hashSeed), trades);
+                }
             } finally {
                 trades.flush(); // Trades made before a broken stream still count.
             }
@@ -68,22 +71,15 @@ public final class MatchCommand implements Callable<Integer> {
         }
     }
 
-    private static void match(FlowSource flow, CsvWriter trades) {
-        long hashSeed = new SplittableRandom().nextLong();
-        var ids = new SeenIds(hashSeed);
-        var books = new Books(hashSeed);
+    private static void match(FlowSource flow, SeenIds ids, Books books, TradePrinter trades) {
         var result = new Result();
         var action = new Action();
-        String[] symbols = FlowScope.DEFAULT.symbols();
-        FillListener printer = fill -> trades.writeRecord(
-                symbols[action.instrument],
-                Long.toString(result.sequence),
-                Long.toString(fill.price),
-                Long.toString(fill.quantity),
-                Integer.toString(fill.makerAccount),
-                fill.makerId.toString(),
-                Integer.toString(action.account),
-                (action.hasRef() ? action.refId : action.clientId).toString());
+        FillListener printer = fill -> trades.print(
+                action.instrument,
+                result.sequence,
+                fill,
+                action.account,
+                action.hasRef() ? action.refId : action.clientId);
         var rows = new ReadAhead(flow);
         var group = new Action[Books.PREFETCH_GROUP];
         for (int count = rows.next(group); count > 0; count = rows.next(group)) {

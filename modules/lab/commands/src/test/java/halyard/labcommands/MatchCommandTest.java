@@ -35,6 +35,8 @@ class MatchCommandTest {
                 new GZIPInputStream(Files.newInputStream(DATA.resolve("nasdaq-aapl.trades.csv.gz")))) {
             String expected = new String(trades.readAllBytes(), StandardCharsets.UTF_8);
             assertThat(match(DATA.resolve("nasdaq-aapl.flow.csv.gz"))).isEqualTo(new Run(0, expected, ""));
+            assertThat(match(DATA.resolve("nasdaq-aapl.flow.csv.gz"), "--reference"))
+                    .isEqualTo(new Run(0, expected, ""));
         }
     }
 
@@ -47,6 +49,7 @@ class MatchCommandTest {
                     .allSatisfy(flow -> {
                         Path trades = Path.of(flow.toString().replace(".flow.csv", ".trades.csv"));
                         assertThat(match(flow)).isEqualTo(new Run(0, Files.readString(trades), ""));
+                        assertThat(match(flow, "--reference")).isEqualTo(match(flow));
                     });
         }
     }
@@ -99,12 +102,47 @@ class MatchCommandTest {
         assertThat(run).isEqualTo(new Run(0, TRADES_HEADER + "I2400,3,10,4,1,\"a,1\",2,\"b\"\"2\"\n", ""));
     }
 
-    private static Run match(Path flow) {
+    @Test
+    void onlyTheReferenceBookRunsAuctionsAndTerms(@TempDir Path folder) throws IOException {
+        Path flow = Files.writeString(folder.resolve("flow.csv"), """
+                time_us,account,instrument,action,client_id,ref_id,side,price,quantity,tif,stop_price,peak,expires_us
+                0,1,I0001,new,s,,sell,100,1,,,,
+                0,2,I0001,new,b,,buy,100,1,,,,
+                0,,I0001,call,,,,,,,,,
+                0,,I0001,reference,,,,101,,,,,
+                0,,I0001,corridor,,dynamic,,,200,,,,
+                0,1,I0001,new,ice,,sell,99,5,,,1,
+                0,1,I0001,new,gone,,sell,98,5,gtd,,,7
+                0,1,I0001,new,far,,sell,110,1,,,,
+                0,2,I0001,new,b1,,buy,103,2,,,,
+                0,3,I0001,new,b2,,buy,,3,auction,,,
+                0,3,I0001,new,b2,,buy,,3,auction,,,
+                7,,I0001,uncross,,,,,,,,,
+                8,4,I0001,new,stop,,sell,,1,,90,,
+                8,5,I0001,new,x,,buy,110,1,,,,
+                9,6,I0001,new,near,,sell,105,1,,,,
+                9,,I0001,uncross,,,,,,,,,
+                """);
+        String beforeTheCall = TRADES_HEADER + "I0001,2,100,1,1,s,2,b\n";
+
+        assertThat(match(flow, "--reference")).isEqualTo(new Run(0, beforeTheCall + """
+                I0001,9,101,3,1,ice,3,b2
+                I0001,10,101,2,1,ice,2,b1
+                I0001,14,105,1,6,near,5,x
+                """, ""));
+        Run engine = match(flow);
+        assertThat(engine.status()).isNotZero();
+        assertThat(engine.out()).isEqualTo(beforeTheCall);
+        assertThat(engine.err()).contains("line 4: stopped", "--reference");
+    }
+
+    private static Run match(Path flow, String... options) {
         var out = new ByteArrayOutputStream();
         var err = new StringWriter();
         int status = new CommandLine(new MatchCommand(out))
                 .setErr(new PrintWriter(err))
-                .execute(flow.toString());
+                .execute(Stream.concat(Stream.of(options), Stream.of(flow.toString()))
+                        .toArray(String[]::new));
         return new Run(status, out.toString(StandardCharsets.UTF_8), err.toString());
     }
 }

@@ -14,7 +14,11 @@ enum Column {
     SIDE,
     PRICE,
     QUANTITY,
-    TIF;
+    TIF,
+    STOP_PRICE,
+    PEAK,
+    EXPIRES_US,
+    SELF_TRADE;
 
     @Override
     public String toString() {

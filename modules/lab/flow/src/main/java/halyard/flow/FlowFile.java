@@ -1,5 +1,6 @@
 package halyard.flow;
 
+import halyard.orders.OrderTerms;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -9,7 +10,8 @@ import java.util.Objects;
 
 /**
  * Streams the rows of an order-flow file, gzipped or not. Malformed rows go to a listener and are skipped. A bad header
- * or a broken stream throws {@link FlowFileException}.
+ * or a broken stream throws {@link FlowFileException}. So does a row that is not {@link FlowRow#isPlain plain}, since the
+ * rows after a skipped call or stop would trade otherwise than the file means.
  */
 public final class FlowFile implements FlowSource {
     private final String name;
@@ -17,6 +19,7 @@ public final class FlowFile implements FlowSource {
     private final RowParser parser;
     private final MalformedRowListener listener;
     private long malformedRows;
+    private boolean onlyPlainRows = true;
 
     /** Hears of each row that is skipped. */
     public interface MalformedRowListener {
@@ -62,6 +65,12 @@ public final class FlowFile implements FlowSource {
         }
     }
 
+    /** For a caller that obeys orders' terms and operators' rows. */
+    public FlowFile withAllRules() {
+        onlyPlainRows = false;
+        return this;
+    }
+
     @Override
     public boolean next(FlowRow row) {
         while (true) {
@@ -72,6 +81,12 @@ public final class FlowFile implements FlowSource {
                 }
                 row.line = records.line();
                 parser.parse(record, row);
+                if (onlyPlainRows && !row.isPlain()) {
+                    throw new FlowFileException(
+                            name + ", line " + row.line + ": stopped, because the engine has no " + missingFor(row)
+                                    + "; only `halyard match --reference` can run this file",
+                            null);
+                }
                 return true;
             } catch (Malformed e) {
                 malformedRows++;
@@ -83,6 +98,22 @@ public final class FlowFile implements FlowSource {
                         "can't read " + name + " from line " + records.line() + " on: " + e.getMessage(), e);
             }
         }
+    }
+
+    private static String missingFor(FlowRow row) {
+        if (row.operatorAction != null) {
+            return "auctions or corridors";
+        }
+        if (row.terms.stopPrice != OrderTerms.NO_STOP) {
+            return "stop orders";
+        }
+        if (row.terms.peak != OrderTerms.NO_PEAK) {
+            return "icebergs";
+        }
+        if (row.terms.expiresMicros != OrderTerms.NEVER) {
+            return "gtd orders";
+        }
+        return row.terms.auctionOnly ? "auctions" : "self-trade mode but cancel_incoming";
     }
 
     /** How many rows have been skipped so far. */

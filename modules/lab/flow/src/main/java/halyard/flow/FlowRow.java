@@ -1,12 +1,17 @@
 package halyard.flow;
 
 import halyard.orders.Action;
+import halyard.orders.OrderTerms;
 import halyard.orders.Site;
 import org.jspecify.annotations.Nullable;
 
 /** One action of a flow, with when and where to send it. Mutable and reused. */
 public final class FlowRow {
     public final Action action = new Action();
+    /** The action's. An expiry is on the clock of {@link #timeMicros}. */
+    public final OrderTerms terms = new OrderTerms();
+    /** If this is an operator's row, the action and its terms mean nothing. */
+    public @Nullable OperatorAction operatorAction;
     /** From the start of the flow; never decreasing. */
     public long timeMicros;
     /** Null if the file leaves it open. */
@@ -15,6 +20,11 @@ public final class FlowRow {
     public long line;
     /** Whether it is known to repeat an earlier row. A file doesn't say. */
     public boolean resubmission;
+
+    /** Whether it is an action with no terms. Only {@link FlowFile#withAllRules} gives any other. */
+    public boolean isPlain() {
+        return operatorAction == null && terms.isPlain();
+    }
 
     /** The row's site, or else North or South, always the same for one account. */
     public Site siteOrDefault() {

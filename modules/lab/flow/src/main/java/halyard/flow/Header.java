@@ -29,7 +29,9 @@ final class Header {
         }
         for (String name : names) {
             // Passing over this column would turn every limit order into a market order.
-            if (!has(Column.PRICE) && plain(name).contains("price")) {
+            if (!has(Column.PRICE)
+                    && plain(name).contains("price")
+                    && !plain(name).equals(plain(Column.STOP_PRICE.name()))) {
                 throw new Malformed("the header has no price column; rename " + Malformed.quote(name));
             }
         }

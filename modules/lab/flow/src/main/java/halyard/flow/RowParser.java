@@ -3,6 +3,9 @@ package halyard.flow;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.Corridor;
+import halyard.orders.OrderTerms;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TimeInForce;
@@ -12,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a file's records into rows, or says what is wrong with them. */
 final class RowParser {
@@ -19,6 +23,10 @@ final class RowParser {
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
     private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
+    private static final TermInForce[] TERMS_IN_FORCE = TermInForce.values();
+    private static final SelfTradeMode[] SELF_TRADE_MODES = SelfTradeMode.values();
+    private static final OperatorAction.Kind[] OPERATOR_KINDS = OperatorAction.Kind.values();
+    private static final Enum<?>[] NO_OTHERS = {};
     /** Thirty years, so that a time in nanoseconds fits a long. */
     private static final long MAX_TIME_MICROS = 1_000_000_000_000_000L;
 
@@ -47,14 +55,33 @@ final class RowParser {
             throw new Malformed("time_us goes back from " + lastTimeMicros + " to " + row.timeMicros);
         }
         row.site = isEmpty(Column.SITE) ? null : keyword(Column.SITE, SITES);
-        parseAction(row.action);
+        OperatorAction.Kind byOperator = find(Column.ACTION, OPERATOR_KINDS);
+        row.operatorAction = byOperator == null ? null : operatorAction(byOperator);
+        row.terms.clear();
+        if (byOperator == null) {
+            parseAction(row.action, row.terms);
+            check(row);
+        }
         lastTimeMicros = row.timeMicros;
     }
 
-    private void parseAction(Action action) throws Malformed {
+    private OperatorAction operatorAction(OperatorAction.Kind kind) throws Malformed {
+        return switch (kind) {
+            case CALL, UNCROSS -> new OperatorAction(kind, instrument(), null, 0);
+            case REFERENCE -> new OperatorAction(kind, instrument(), null, number(Column.PRICE, 1, Action.MAX_PRICE));
+            case CORRIDOR ->
+                new OperatorAction(
+                        kind,
+                        instrument(),
+                        keyword(Column.REF_ID, Corridor.values()),
+                        number(Column.QUANTITY, 0, Action.MAX_QUANTITY));
+        };
+    }
+
+    private void parseAction(Action action, OrderTerms terms) throws Malformed {
         action.account = (int) number(Column.ACCOUNT, scope.firstAccount(), scope.lastAccount());
         action.instrument = instrument();
-        action.kind = keyword(Column.ACTION, KINDS);
+        action.kind = keyword(Column.ACTION, KINDS, OPERATOR_KINDS);
         boolean isNew = action.kind == ActionKind.NEW;
         readId(Column.CLIENT_ID, action.clientId);
         if (action.hasRef()) {
@@ -63,14 +90,45 @@ final class RowParser {
             action.refId.clear();
         }
         action.side = isNew ? keyword(Column.SIDE, SIDES) : Side.BUY;
-        boolean isMarket = isNew && isEmpty(Column.PRICE);
+        boolean isStop = action.hasPrice() && !isEmpty(Column.STOP_PRICE);
+        terms.stopPrice = isStop ? number(Column.STOP_PRICE, 1, Action.MAX_PRICE) : OrderTerms.NO_STOP;
+        boolean isMarket = (isNew || isStop) && isEmpty(Column.PRICE);
         action.price = action.hasPrice() && !isMarket ? number(Column.PRICE, 1, Action.MAX_PRICE) : Action.MARKET_PRICE;
         action.quantity = action.hasQuantity() ? number(Column.QUANTITY, 1, Action.MAX_QUANTITY) : 0;
-        action.timeInForce = isNew && !isEmpty(Column.TIF) ? keyword(Column.TIF, TIMES_IN_FORCE) : TimeInForce.GTC;
-        if (isMarket && (action.timeInForce == TimeInForce.GTC || action.timeInForce == TimeInForce.DAY)) {
+        action.timeInForce = TimeInForce.GTC;
+        if (isNew) {
+            parseTimeInForce(action, terms);
+            terms.peak = isEmpty(Column.PEAK) ? OrderTerms.NO_PEAK : number(Column.PEAK, 1, Action.MAX_QUANTITY);
+            terms.selfTrade = isEmpty(Column.SELF_TRADE)
+                    ? SelfTradeMode.CANCEL_INCOMING
+                    : keyword(Column.SELF_TRADE, SELF_TRADE_MODES);
+        }
+    }
+
+    private void parseTimeInForce(Action action, OrderTerms terms) throws Malformed {
+        TermInForce term = find(Column.TIF, TERMS_IN_FORCE);
+        if (term == null && !isEmpty(Column.TIF)) {
+            action.timeInForce = keyword(Column.TIF, TIMES_IN_FORCE, TERMS_IN_FORCE);
+        }
+        terms.auctionOnly = term == TermInForce.AUCTION;
+        if (term == TermInForce.GTD) {
+            terms.expiresMicros = number(Column.EXPIRES_US, 0, MAX_TIME_MICROS + OrderTerms.MAX_LIFE_MICROS);
+        } else if (!isEmpty(Column.EXPIRES_US)) {
+            throw new Malformed("an order with expires_us must have the tif gtd");
+        }
+        boolean isPlainMarket =
+                action.price == Action.MARKET_PRICE && terms.stopPrice == OrderTerms.NO_STOP && term == null;
+        boolean mightRest = action.timeInForce == TimeInForce.GTC || action.timeInForce == TimeInForce.DAY;
+        if (isPlainMarket && mightRest) {
             action.timeInForce = TimeInForce.IOC;
         }
-        String problem = action.problem();
+    }
+
+    private static void check(FlowRow row) throws Malformed {
+        // An action doesn't know its terms, and so would refuse a replace that leaves a stop with no limit.
+        boolean replacesStop = row.action.kind == ActionKind.REPLACE && !row.terms.isPlain();
+        String problem = replacesStop ? null : row.action.problem();
+        problem = problem != null ? problem : row.terms.problem(row.action, row.timeMicros);
         if (problem != null) {
             throw new Malformed(problem);
         }
@@ -106,15 +164,34 @@ final class RowParser {
     }
 
     private <T extends Enum<T>> T keyword(Column column, T[] choices) throws Malformed {
+        return keyword(column, choices, NO_OTHERS);
+    }
 
+    /** {@code others} are the column's words that only the reference book takes, which the caller has looked for. */
+    private <T extends Enum<T>> T keyword(Column column, T[] choices, Enum<?>[] others) throws Malformed {
+        T found = find(column, choices);
+        if (found == null) {
+            throw mustBe(
+                    column,
+                    oneOf(choices)
+                            + (others.length == 0 ? "" : " (or, for the reference book, " + oneOf(others) + ")"));
+        }
+        return found;
+    }
+
+    private <T extends Enum<T>> @Nullable T find(Column column, T[] choices) {
         for (T choice : choices) {
             if (record.isWord(header.place(column), choice.name())) {
                 return choice;
             }
         }
+        return null;
+    }
+
+    private static String oneOf(Enum<?>[] choices) {
         List<String> words = Arrays.stream(choices).map(FlowWriter::keyword).toList();
         int last = words.size() - 1;
-        throw mustBe(column, String.join(", ", words.subList(0, last)) + " or " + words.get(last));
+        return String.join(", ", words.subList(0, last)) + " or " + words.get(last);
     }
 
     private boolean isEmpty(Column column) {

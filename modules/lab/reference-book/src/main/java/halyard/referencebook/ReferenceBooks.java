@@ -60,7 +60,7 @@ public final class ReferenceBooks {
             throw new IllegalStateException("one result can't tell of " + steps);
         }
         describe(step.ruling(), step.sequence(), result);
-        step.ruling().trades().forEach(trade -> fills.accept(fillOf(trade)));
+        step.ruling().trades().forEach(trade -> fills.accept(trade.toFill()));
     }
 
     public Market market(int instrument) {
@@ -127,19 +127,5 @@ public final class ReferenceBooks {
         result.fillCount = ruling.trades().size();
         long traded = ruling.trades().stream().mapToLong(Ruling.Trade::quantity).sum();
         result.filledBefore = traded == 0 ? 0 : result.filledQuantity - traded;
-    }
-
-    private static Fill fillOf(Ruling.Trade trade) {
-        RestingOrder maker = trade.maker();
-        var fill = new Fill();
-        fill.price = trade.price();
-        fill.quantity = trade.quantity();
-        fill.makerOrderId = maker.id();
-        fill.makerAccount = maker.owner().account();
-        fill.makerSession = maker.owner().session();
-        fill.makerId.set(maker.owner().name());
-        fill.makerOpenQuantity = maker.open();
-        fill.makerFilledQuantity = maker.filled();
-        return fill;
     }
 }

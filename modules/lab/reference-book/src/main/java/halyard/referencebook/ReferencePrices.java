@@ -1,5 +1,6 @@
 package halyard.referencebook;
 
+import halyard.orders.Corridor;
 import java.util.EnumMap;
 import java.util.Map;
 

@@ -1,6 +1,7 @@
 package halyard.referencebook;
 
 import halyard.orders.BookChange;
+import halyard.orders.Fill;
 import halyard.orders.Outcome;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,7 +27,20 @@ public record Ruling(
      * @param maker the resting order just after it, with a new priority if it began a new peak
      * @param takerLeft what the incoming order had left to fill just after it
      */
-    public record Trade(RestingOrder maker, long price, long quantity, long takerLeft) {}
+    public record Trade(RestingOrder maker, long price, long quantity, long takerLeft) {
+        public Fill toFill() {
+            var fill = new Fill();
+            fill.price = price;
+            fill.quantity = quantity;
+            fill.makerOrderId = maker.id();
+            fill.makerAccount = maker.owner().account();
+            fill.makerSession = maker.owner().session();
+            fill.makerId.set(maker.owner().name());
+            fill.makerOpenQuantity = maker.open();
+            fill.makerFilledQuantity = maker.filled();
+            return fill;
+        }
+    }
 
     /**
      * What another order of the same account loses in this step, without a trade.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.Corridor;
 import org.junit.jupiter.api.Test;
 
 class InputTest {

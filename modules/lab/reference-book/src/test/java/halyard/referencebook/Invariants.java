@@ -2,6 +2,7 @@ package halyard.referencebook;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.orders.Corridor;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;

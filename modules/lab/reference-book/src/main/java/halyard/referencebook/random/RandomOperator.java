@@ -1,11 +1,11 @@
 package halyard.referencebook.random;
 
 import halyard.orders.Action;
+import halyard.orders.Corridor;
 import halyard.orders.Setting;
 import halyard.orders.TradingState;
 import halyard.referencebook.CallKind;
 import halyard.referencebook.Cause;
-import halyard.referencebook.Corridor;
 import halyard.referencebook.Input;
 import halyard.referencebook.Market;
 import java.util.List;

@@ -1,4 +1,4 @@
-package halyard.referencebook;
+package halyard.orders;
 
 /** A range of prices around a reference. */
 public enum Corridor {
