@@ -6,9 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One action that a client is waiting for. Pooled by {@link AttemptTable}. */
-final class Attempt {
-    /** In place of an epoch: any replica just looks the ID up. */
-    static final int LOOKUP = 0;
+final class Attempt extends Submission {
     /** In place of an epoch: not sent, and waiting in the {@link Backlog}. */
     static final int HELD = -1;
 
@@ -20,9 +18,6 @@ final class Attempt {
 
     static final long NOT_SEQUENCED = Long.MAX_VALUE;
 
-    final Action action = new Action();
-    /** Unique to each sending. The low bits are the attempt's slot. */
-    long number;
     /** Null while the attempt is in the pool. */
     @Nullable
     Session session;
@@ -32,10 +27,6 @@ final class Attempt {
 
     /** On the loop's own clock, for the meters. */
     long receivedNs;
-    /** On the loop's own clock. Only a cancel is sequenced after it. */
-    long expiresNs;
-
-    int epoch;
     /** The last earlier epoch that this cancel went to, while the stream may still show it there. Otherwise 0. */
     int doubtfulEpoch;
     /** It can only have been sequenced past this position. {@link #NOT_SEQUENCED} if it can't have been. */
@@ -50,15 +41,8 @@ final class Attempt {
     /** How often the ID that it names has been looked up. */
     int linksFollowed;
 
-    boolean resubmission;
-    /** Its session's grace period for cancel-on-disconnect, or 0. */
-    int graceMs;
     /** Its place among its shard's attempts and mass cancels. */
     long turn;
-    // As in SubmitEntry, for its latest sending.
-    long connection;
-    boolean isShared;
-    boolean followsMassCancel;
     /** Why it was only looked up. */
     RejectCause lookupCause = RejectCause.OVERLOAD;
 
@@ -82,6 +66,7 @@ final class Attempt {
     @Nullable
     Attempt newer;
 
+    /** The low bits of its number are always its slot. */
     Attempt(int slot) {
         number = slot;
     }

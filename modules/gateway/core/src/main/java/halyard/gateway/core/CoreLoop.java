@@ -10,6 +10,9 @@ import org.agrona.DirectBuffer;
 
 /** The loop as a core sees it: a failure in what a replica's link brings is the core's, and stops nothing else. */
 record CoreLoop(Loop loop, Consumer<RuntimeException> onFailure) implements ForwardingLoop {
+    /** The core is this package and all below it. */
+    private static final String CORE_PACKAGES = CoreLoop.class.getPackageName() + ".";
+
     /** Whether the failure cut code of the core short, and so may have left it half changed. */
     static boolean passedThroughCore(Throwable failure) {
         StackTraceElement[] frames = failure.getStackTrace();
@@ -18,7 +21,7 @@ record CoreLoop(Loop loop, Consumer<RuntimeException> onFailure) implements Forw
                 return false; // It catches, so the core's frames below it go on.
             }
             // A default method of Client runs as part of its adapter.
-            if (frame.getClassName().startsWith(CoreLoop.class.getPackageName() + ".")
+            if (frame.getClassName().startsWith(CORE_PACKAGES)
                     && !frame.getClassName().equals(Client.class.getName())) {
                 return true;
             }

@@ -1,7 +1,5 @@
 package halyard.gateway.core;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
@@ -26,20 +24,16 @@ final class Interests {
     private final Int2ObjectHashMap<Wish> wishes = new Int2ObjectHashMap<>();
     private final IntArrayList added = new IntArrayList();
     private final IntHashSet unwanted = new IntHashSet();
-    private final List<Reader> uncovered = new ArrayList<>();
     private long sent;
     /** The version with which the present source was asked to follow. */
     private long followed;
 
     private long covered;
 
-    /** Has the stream cover a reader soon, if it doesn't at {@code live}. */
-    void add(Reader reader, Scan live) {
-        if (reader.version != 0) {
-            return;
-        }
-        reader.version = 1;
-        for (int topic : reader.topics()) {
+    /** Keeps topics until each is {@link #release}d. Returns the first version that has them all. */
+    long add(int[] topics) {
+        long version = 1;
+        for (int topic : topics) {
             Wish wish = wishes.get(topic);
             if (wish == null) {
                 wish = new Wish(sent + 1);
@@ -48,22 +42,13 @@ final class Interests {
             }
             wish.readers++;
             unwanted.remove(topic);
-            reader.version = Math.max(reader.version, wish.version);
+            version = Math.max(version, wish.version);
         }
-        reader.coveredFrom = reader.version <= covered ? live.place() : null;
-        if (reader.coveredFrom == null) {
-            uncovered.add(reader);
-        }
+        return version;
     }
 
-    /** A topic stays until the turn ends, so a reader that replaces another leaves no hole. */
-    void remove(Reader reader) {
-        if (reader.version != 0) {
-            reader.version = 0;
-            for (int topic : reader.topics()) {
-                release(topic);
-            }
-        }
+    boolean covers(long version) {
+        return version <= covered;
     }
 
     /** Keeps a topic until it is {@link #release}d. Returns false if no reader has asked for it. */
@@ -108,16 +93,12 @@ final class Interests {
         return echoed >= followed;
     }
 
-    /** Returns whether the stream covers more from {@code live} on. */
-    boolean onEcho(long version, Scan live) {
+    /** Returns whether the stream covers more from here on. */
+    boolean onEcho(long version) {
         if (!accepts(version) || version <= covered || version > sent) {
             return false;
         }
         covered = version;
-        for (Reader reader : uncovered) {
-            reader.coveredFrom = reader.version <= covered ? live.place() : null;
-        }
-        uncovered.removeIf(reader -> reader.coveredFrom != null);
         return true;
     }
 
@@ -133,7 +114,6 @@ final class Interests {
             removed.addInt(topic);
         });
         unwanted.clear();
-        uncovered.removeIf(reader -> reader.ended);
         return removed;
     }
 }

@@ -226,7 +226,7 @@ final class MassCancels {
         sent.put(part.number, part);
         long connection = takesPlace ? rivals.announcementOf(part.session(), to) : 0;
         boolean follows = !takesPlace || holds.followsMassCancel(part.session().key, part.turn);
-        to.requests.massCancel(part.number, epoch, part.call, connection, follows);
+        to.requests.massCancel(part.number, epoch, part.call.session.key, part.call.cancel, connection, follows);
     }
 
     /** Returns whether it would now be sequenced in its place. Later ones that followed a refused sending must come back first. */

@@ -84,16 +84,13 @@ final class RepeatedGroup {
         event.wrapEvents(bytes, 0, length, position);
     }
 
-    /** Returns whether more events follow. */
-    boolean sendNextTo(Session session) {
+    /** Reads the next event, which there must be. */
+    GroupReader next() {
         group.next();
-        if (event.kind == EventKind.ACTION && isOriginal) {
-            session.client.onOriginalAck(event);
-        } else if (event.kind == EventKind.ACTION) {
-            session.client.onRepeat(request, event);
-        } else if (event.kind == EventKind.FILL) {
-            session.client.onFill(event, group.taker(), true);
-        }
+        return group;
+    }
+
+    boolean hasMore() {
         return event.offset() < length;
     }
 }

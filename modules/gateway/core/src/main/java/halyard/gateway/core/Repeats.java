@@ -1,5 +1,7 @@
 package halyard.gateway.core;
 
+import halyard.events.EventKind;
+import halyard.events.EventReader;
 import halyard.orders.Action;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -100,7 +102,7 @@ final class Repeats {
         if (fills <= firm.eventsLeft && !lines.containsKey(session)) {
             firm.eventsLeft -= fills;
             group.rewind();
-            while (group.sendNextTo(session)) {
+            while (sendNext(group, session)) {
                 // It goes whole.
             }
         } else if (firm.waitingBytes > MAX_WAITING_BYTES) {
@@ -189,12 +191,26 @@ final class Repeats {
                 line.begun = line.waiting.remove().group;
                 line.begun.rewind();
             }
-            if (!line.begun.sendNextTo(line.session)) {
+            if (!sendNext(line.begun, line.session)) {
                 firm.waitingBytes -= sizeOf(line.begun);
                 line.begun = null;
             }
         }
         return firm.eventsLeft < before;
+    }
+
+    /** Returns whether more events follow. */
+    private static boolean sendNext(RepeatedGroup group, Session session) {
+        GroupReader reader = group.next();
+        EventReader event = reader.event;
+        if (event.kind == EventKind.ACTION && group.isOriginal) {
+            session.client.onOriginalAck(event);
+        } else if (event.kind == EventKind.ACTION) {
+            session.client.onRepeat(group.request, event);
+        } else if (event.kind == EventKind.FILL) {
+            session.client.onFill(event, reader.taker(), true);
+        }
+        return group.hasMore();
     }
 
     private void refill(Firm firm) {

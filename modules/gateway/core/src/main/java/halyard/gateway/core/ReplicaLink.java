@@ -69,7 +69,8 @@ final class ReplicaLink implements LinkHandler {
 
     private final Context context;
     private final AwakeClock clock;
-    private final Shard shard;
+    private final int shard;
+    private final ReplicaListener listener;
     private final Dials dials;
     private final RepeatedGroup repeated = new RepeatedGroup();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -95,14 +96,15 @@ final class ReplicaLink implements LinkHandler {
     private long repeatedAttempt = -1;
     private String lastTrouble = "";
 
-    ReplicaLink(Context context, Shard shard, Site site) {
+    ReplicaLink(Context context, int shard, Site site, Interests interests, ReplicaListener listener) {
         this.context = context;
         this.clock = context.clock();
         this.shard = shard;
+        this.listener = listener;
         this.site = site;
         dialer = context.loop().random().nextLong();
-        requests = new ReplicaRequests(context.loop(), shard.interests, context.creditWith(site));
-        Address address = context.venue().route(context.site(), context.venue().replicaAddress(shard.index, site));
+        requests = new ReplicaRequests(context.loop(), interests, context.creditWith(site));
+        Address address = context.venue().route(context.site(), context.venue().replicaAddress(shard, site));
         dials = new Dials(
                 () -> context.loop().connect(address, MAX_FRAME_LENGTH, this),
                 2 * clock.timeoutNs(),
@@ -120,7 +122,7 @@ final class ReplicaLink implements LinkHandler {
 
     /** A replica that is still in an earlier era may hold what the shard has since lost. */
     boolean answersClients() {
-        return isInServingPhase() && Era.of(epoch) == shard.era();
+        return isInServingPhase() && Era.of(epoch) == listener.era();
     }
 
     private boolean isInServingPhase() {
@@ -151,7 +153,7 @@ final class ReplicaLink implements LinkHandler {
         boolean stillAway = !lastTrouble.isEmpty() && isAbsence(trouble);
         if (!trouble.equals(lastTrouble) && !stillAway && requests.isOpen()) {
             lastTrouble = trouble;
-            shard.log("dropped the link to the replica in " + site + ": " + trouble);
+            listener.log("dropped the link to the replica in " + site + ": " + trouble);
         }
         close();
         generation++;
@@ -160,7 +162,7 @@ final class ReplicaLink implements LinkHandler {
         aheadNs = UNKNOWN;
         repeatedAttempt = -1;
         dialSoon();
-        shard.onReplicaChanged(this);
+        listener.onReplicaChanged(this);
     }
 
     private void dialSoon() {
@@ -188,7 +190,7 @@ final class ReplicaLink implements LinkHandler {
             link = opened;
             heardNs = clock.nowNs();
             requests.use(opened);
-            requests.hello(context.venue(), shard.index);
+            requests.hello(context.venue(), shard);
             requests.identify(dialer, generation);
             ping(); // By it, the replica can tell whether the first attempt was held up.
         }
@@ -228,13 +230,13 @@ final class ReplicaLink implements LinkHandler {
             case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame);
             case RejectDecoder.TEMPLATE_ID -> {
                 reject.wrapAndApplyHeader(frame, 0, header);
-                shard.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
+                listener.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
             }
             case AppendedDecoder.TEMPLATE_ID -> onAppended(frame);
             case CreditDecoder.TEMPLATE_ID -> requests.onCredit(credit.wrapAndApplyHeader(frame, 0, header));
             case FenceDecoder.TEMPLATE_ID -> onFence(new FenceDecoder().wrapAndApplyHeader(frame, 0, header));
             case FencedDecoder.TEMPLATE_ID ->
-                shard.onFenced(
+                listener.onFenced(
                         new FencedDecoder().wrapAndApplyHeader(frame, 0, header).attempt());
             case FencesToldDecoder.TEMPLATE_ID ->
                 onFencesTold(new FencesToldDecoder().wrapAndApplyHeader(frame, 0, header));
@@ -244,12 +246,12 @@ final class ReplicaLink implements LinkHandler {
                         new FilteredDecoder()
                                 .wrapAndApplyHeader(frame, 0, header)
                                 .version());
-                shard.onFiltered(filterVersion);
+                listener.onFiltered(filterVersion);
             }
             case RepeatDecoder.TEMPLATE_ID -> onRepeat(frame);
             case ShardRulesDecoder.TEMPLATE_ID -> onRules(new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, header));
             case RefusalDecoder.TEMPLATE_ID -> drop(ReplicaFrames.reasonOfRefusal(frame, header));
-            default -> shard.queries.onAnswer(header, frame);
+            default -> listener.onQueryAnswer(header, frame);
         }
     }
 
@@ -257,13 +259,13 @@ final class ReplicaLink implements LinkHandler {
         appended.wrapAndApplyHeader(frame, 0, header);
         int start = appended.limit() + AppendedDecoder.attemptsHeaderLength();
         for (int i = 0; i < appended.attemptsLength() / Long.BYTES; i++) {
-            shard.acks.onAppended(frame.getLong(start + i * Long.BYTES, ByteOrder.LITTLE_ENDIAN));
+            listener.onAppended(frame.getLong(start + i * Long.BYTES, ByteOrder.LITTLE_ENDIAN));
         }
     }
 
     private void onFence(FenceDecoder fence) {
         requests.onFence(fence.number());
-        shard.rivals.onFence(this, fence.session(), fence.connection(), fence.epoch(), timeAgo(fence.ageNs()));
+        listener.onFence(this, fence.session(), fence.connection(), fence.epoch(), timeAgo(fence.ageNs()));
     }
 
     private void onFencesTold(FencesToldDecoder told) {
@@ -299,16 +301,16 @@ final class ReplicaLink implements LinkHandler {
         hasHandedOver = status.handedOver() == Bool.YES && site == Site.owning(epoch);
         lastTrouble = isAbsence(lastTrouble) ? "" : lastTrouble;
         if (isInServingPhase()) {
-            shard.onEpoch(epoch);
+            listener.onEpoch(epoch);
         }
-        shard.onReplicaChanged(this);
+        listener.onReplicaChanged(this);
     }
 
     private void onEvents(DirectBuffer frame) {
         events.wrapAndApplyHeader(frame, 0, header);
         int start = events.limit() + EventsDecoder.blocksHeaderLength();
         if (answersClients()) {
-            shard.onEvents(this, events.historyOffset(), frame, start, start + events.blocksLength());
+            listener.onEvents(this, events.historyOffset(), frame, start, start + events.blocksLength());
         }
     }
 
@@ -316,7 +318,7 @@ final class ReplicaLink implements LinkHandler {
         int start = rules.limit() + ShardRulesDecoder.settingsHeaderLength();
         List<Setting> settings = Setting.readAll(new ByteReader().wrap(rules.buffer(), start, rules.settingsLength()));
         if (answersClients()) {
-            shard.rules.onRules(rules.position(), rules.lastUsedInstrument(), settings);
+            listener.onRules(rules.position(), rules.lastUsedInstrument(), settings);
         }
     }
 
@@ -327,7 +329,7 @@ final class ReplicaLink implements LinkHandler {
             repeated.begin(repeat.position(), repeat.epoch(), repeat.timeMicros());
         }
         if (repeated.append(frame, repeat.limit() + RepeatDecoder.eventsHeaderLength(), repeat.eventsLength())) {
-            shard.onRepeat(repeatedAttempt, repeated);
+            listener.onRepeat(repeatedAttempt, repeated);
             repeatedAttempt = -1;
         }
     }

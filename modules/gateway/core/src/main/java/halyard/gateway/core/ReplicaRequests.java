@@ -4,6 +4,7 @@ import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
+import halyard.orders.MassCancel;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.Bool;
@@ -137,7 +138,7 @@ final class ReplicaRequests {
     }
 
     /** It leaves with the rest of this turn's, at {@link #flushAttempts} or once they fill a message. */
-    void submit(Attempt attempt, long nowNs) {
+    void submit(Submission attempt, long nowNs) {
         long awaited = interests.awaitedBy(attempt.action.session);
         if (awaited != 0 || !batch.suits(attempt)) {
             flushAttempts();
@@ -146,7 +147,7 @@ final class ReplicaRequests {
             loop.wake(); // This turn's flush may be over.
         }
         batch.add(attempt, nowNs, fencesSeen);
-        if (attempt.epoch != Attempt.LOOKUP) {
+        if (attempt.epoch != Submission.LOOKUP) {
             urgentSent += attempt.action.kind.isUrgent() ? 1 : 0;
             ordersSent += attempt.action.kind.isUrgent() ? 0 : 1;
         }
@@ -168,8 +169,7 @@ final class ReplicaRequests {
         }
     }
 
-    void massCancel(long number, int epoch, MassCancelCall call, long connection, boolean follows) {
-        int session = call.session.key;
+    void massCancel(long number, int epoch, int session, MassCancel cancel, long connection, boolean follows) {
         flushAttempts();
         MutableDirectBuffer frame = claim(ROOM);
         var message = new SubmitMassCancelEncoder()
@@ -181,7 +181,7 @@ final class ReplicaRequests {
                 .fencesSeen(fencesSeen)
                 .connection(connection)
                 .followsMassCancel(follows ? Bool.YES : Bool.NO);
-        call.cancel.write(out.wrap(frame, message.limit() + LENGTH_PREFIX));
+        cancel.write(out.wrap(frame, message.limit() + LENGTH_PREFIX));
         commitAttempt(frame, message.limit(), session);
     }
 
@@ -277,14 +277,14 @@ final class ReplicaRequests {
         commit(endWritten(frame, query.limit()));
     }
 
-    void queryOrders(long request, View.Scope scope) {
+    void queryOrders(long request, int firstAccount, int lastAccount, int[] instruments) {
         var query = new QueryOrdersEncoder()
-                .wrapAndApplyHeader(claim(ROOM + scope.instruments.length * Integer.BYTES), 0, header)
+                .wrapAndApplyHeader(claim(ROOM + instruments.length * Integer.BYTES), 0, header)
                 .request(request)
-                .firstAccount(scope.firstAccount)
-                .lastAccount(scope.lastAccount);
-        var group = query.instrumentsCount(scope.instruments.length);
-        for (int instrument : scope.instruments) {
+                .firstAccount(firstAccount)
+                .lastAccount(lastAccount);
+        var group = query.instrumentsCount(instruments.length);
+        for (int instrument : instruments) {
             group.next().instrument(instrument);
         }
         commit(query.limit());

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Decides which of a shard's replicas is the primary, and which to take events from. */
 final class Replicas {
     private final AwakeClock clock;
-    private final Shard shard;
+    private final Interests interests;
+    private final ReplicaListener listener;
     /** The local one first, then by distance. */
     private final ReplicaLink[] links = new ReplicaLink[Site.COUNT];
 
@@ -27,14 +28,15 @@ final class Replicas {
     /** Where the primary was when it last came into reach. */
     private long rejoinedAt;
 
-    Replicas(Context context, Shard shard) {
+    Replicas(Context context, int shard, Interests interests, ReplicaListener listener) {
         this.clock = context.clock();
-        this.shard = shard;
+        this.interests = interests;
+        this.listener = listener;
         var sites = EnumSet.allOf(Site.class);
         sites.removeAll(List.of(context.site(), context.site().nearest()));
         List<Site> byDistance = List.of(
                 context.site(), context.site().nearest(), sites.iterator().next());
-        Arrays.setAll(links, i -> new ReplicaLink(context, shard, byDistance.get(i)));
+        Arrays.setAll(links, i -> new ReplicaLink(context, shard, byDistance.get(i), interests, listener));
         Arrays.setAll(paces, i -> new Pace(clock, 2));
         // Longer, so that a replica that lags is left before the stream is blamed.
         streamPace = new Pace(clock, 3);
@@ -66,7 +68,7 @@ final class Replicas {
 
     /** Whether a primary is in reach, and the stream has shown what it did while it wasn't. */
     boolean isCurrent() {
-        return primary != null && source != null && Math.min(source.position, shard.streams.position()) >= rejoinedAt;
+        return primary != null && source != null && Math.min(source.position, listener.streamPosition()) >= rejoinedAt;
     }
 
     void work() {
@@ -75,7 +77,7 @@ final class Replicas {
         }
         choose();
         if (source != null) {
-            shard.interests.sendChanges(source.requests);
+            interests.sendChanges(source.requests);
         }
     }
 
@@ -166,7 +168,7 @@ final class Replicas {
             }
         }
         if (!Objects.equals(best, primary)) {
-            shard.log(best == null ? "no primary in reach" : "sending to " + best.site + " in epoch " + best.epoch);
+            listener.log(best == null ? "no primary in reach" : "sending to " + best.site + " in epoch " + best.epoch);
             rejoinedAt = best == null ? rejoinedAt : best.position;
         }
         primary = best;
@@ -177,7 +179,7 @@ final class Replicas {
         for (ReplicaLink link : links) {
             front = link.isServing() ? Math.max(front, link.position) : front;
         }
-        streamIsBehind = !streamPace.keepsUp(shard.streams.position(), front);
+        streamIsBehind = !streamPace.keepsUp(listener.streamPosition(), front);
         ReplicaLink best = null;
         for (int i = links.length - 1; i >= 0; i--) {
             if (!links[i].isServing()) {
@@ -187,14 +189,14 @@ final class Replicas {
             }
         }
         if (!Objects.equals(best, source)) {
-            shard.log(best == null ? "no replica to follow" : "following " + best.site);
+            listener.log(best == null ? "no replica to follow" : "following " + best.site);
             if (source != null) {
                 source.requests.unfollow();
             }
             source = best;
             if (best != null) {
-                shard.interests.sendAll(best.requests);
-                best.requests.follow(shard.streams.offset());
+                interests.sendAll(best.requests);
+                best.requests.follow(listener.streamOffset());
             }
         }
     }

@@ -5,11 +5,14 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
+import halyard.orders.Setting;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
-final class Shard implements Scan.Observer {
+final class Shard implements ReplicaListener, Scan.Observer {
     final int index;
     final Interests interests;
     final Replicas replicas;
@@ -41,7 +44,7 @@ final class Shard implements Scan.Observer {
         this.era = era;
         latestEra = era;
         interests = new Interests();
-        replicas = new Replicas(context, this);
+        replicas = new Replicas(context, index, interests, this);
         queries = new Queries(context, index, replicas);
         fresh = new FreshRounds(queries);
         rules = new ShardRules(context, index);
@@ -58,9 +61,19 @@ final class Shard implements Scan.Observer {
         cursors = new CursorCheck(context, this, queries);
     }
 
-    /** Of the history that the streams follow. */
-    int era() {
+    @Override
+    public int era() {
         return era;
+    }
+
+    @Override
+    public long streamPosition() {
+        return streams.position();
+    }
+
+    @Override
+    public long streamOffset() {
+        return streams.offset();
     }
 
     /** If it is later than {@link #era}, what has been read may be lost, and this object must be replaced. */
@@ -68,8 +81,8 @@ final class Shard implements Scan.Observer {
         return latestEra;
     }
 
-    /** A serving replica has named an epoch. */
-    void onEpoch(int epoch) {
+    @Override
+    public void onEpoch(int epoch) {
         latestEra = Math.max(latestEra, Era.of(epoch));
         era = streams.isStarted() ? era : latestEra;
     }
@@ -87,8 +100,8 @@ final class Shard implements Scan.Observer {
         return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
     }
 
-    /** A replica's link, phase or epoch may have changed. */
-    void onReplicaChanged(ReplicaLink replica) {
+    @Override
+    public void onReplicaChanged(ReplicaLink replica) {
         // The stream must start before any attempt is sent, or an attempt could be sequenced unseen.
         if (!streams.isStarted() && replica.isServing()) {
             streams.start(replica.position, replica.historyOffset);
@@ -102,7 +115,8 @@ final class Shard implements Scan.Observer {
     }
 
     /** Takes whatever continues the stream, from any replica: the history is the same on all of them. */
-    void onEvents(ReplicaLink from, long historyOffset, DirectBuffer buffer, int start, int end) {
+    @Override
+    public void onEvents(ReplicaLink from, long historyOffset, DirectBuffer buffer, int start, int end) {
         if (!interests.accepts(from.filterVersion)) {
             return;
         }
@@ -133,13 +147,15 @@ final class Shard implements Scan.Observer {
         }
     }
 
-    void onFiltered(long version) {
+    @Override
+    public void onFiltered(long version) {
         if (streams.onFiltered(version)) {
             replicas.releaseAttempts(version);
         }
     }
 
-    void onReject(ReplicaLink from, long number, RejectCause cause) {
+    @Override
+    public void onReject(ReplicaLink from, long number, RejectCause cause) {
         if (MassCancels.owns(number)) {
             massCancels.onReject(number);
         } else if (Lookups.owns(number)) {
@@ -149,13 +165,15 @@ final class Shard implements Scan.Observer {
         }
     }
 
-    void onFenced(long number) {
+    @Override
+    public void onFenced(long number) {
         if (!acks.onReject(number)) {
             router.onFenced(number);
         }
     }
 
-    void onRepeat(long number, RepeatedGroup group) {
+    @Override
+    public void onRepeat(long number, RepeatedGroup group) {
         if (MassCancels.owns(number)) {
             massCancels.onRepeat(number, group.first());
         } else if (Lookups.owns(number)) {
@@ -165,12 +183,33 @@ final class Shard implements Scan.Observer {
         }
     }
 
+    @Override
+    public void onAppended(long number) {
+        acks.onAppended(number);
+    }
+
+    @Override
+    public void onFence(ReplicaLink from, int session, long connection, int epoch, long raisedNs) {
+        rivals.onFence(from, session, connection, epoch, raisedNs);
+    }
+
+    @Override
+    public void onRules(long position, int lastUsedInstrument, List<Setting> settings) {
+        rules.onRules(position, lastUsedInstrument, settings);
+    }
+
+    @Override
+    public void onQueryAnswer(MessageHeaderDecoder header, DirectBuffer frame) {
+        queries.onAnswer(header, frame);
+    }
+
     /** Whether this gateway would have heard of a listing that is not brand new. */
     boolean knowsListings() {
         return rules.isKnown() && replicas.isCurrent();
     }
 
-    void log(String line) {
+    @Override
+    public void log(String line) {
         context.loop().log("shard " + index + ": " + line);
     }
 

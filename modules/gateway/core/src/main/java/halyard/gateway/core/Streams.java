@@ -41,7 +41,7 @@ final class Streams {
 
     private final AwakeClock clock;
     private final Pages pages;
-    private final Interests interests;
+    private final Coverage coverage;
     private final RecentHistory recent;
     private final Scan live;
     private final Scan catchUp;
@@ -65,7 +65,7 @@ final class Streams {
             Scan.Observer observer,
             Consumer<Action> onLateAck) {
         this.clock = context.clock();
-        this.interests = interests;
+        coverage = new Coverage(interests);
         recent = new RecentHistory(context.settings().recentBytes());
         live = new Scan(update, rules, observer, this::fallBehind);
         this.onLateAck = onLateAck;
@@ -105,13 +105,13 @@ final class Streams {
 
     /** Has the live stream take in what a reader will want. */
     void expect(Reader reader) {
-        interests.add(reader, live);
+        coverage.add(reader, live);
     }
 
     /** Returns whether the live stream covers more from now on. */
     boolean onFiltered(long version) {
         nextLookNs = 0;
-        return interests.onEcho(version, live);
+        return coverage.onEcho(version, live);
     }
 
     /** Where a reader starts that wants nothing from before. The stream must have started. */
@@ -130,7 +130,7 @@ final class Streams {
 
     void remove(Reader reader) {
         reader.ended = true;
-        interests.remove(reader);
+        coverage.remove(reader);
         if (reader.live) {
             reader.live = false;
             live.leave(reader);

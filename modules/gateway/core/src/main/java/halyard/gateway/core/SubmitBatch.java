@@ -30,11 +30,11 @@ final class SubmitBatch {
         return out.offset() >= FULL_BYTES;
     }
 
-    boolean suits(Attempt attempt) {
+    boolean suits(Submission attempt) {
         return isEmpty() || attempt.epoch == epoch;
     }
 
-    void add(Attempt attempt, long nowNs, long fencesSeen) {
+    void add(Submission attempt, long nowNs, long fencesSeen) {
         if (isEmpty()) {
             epoch = attempt.epoch;
             sentNs = nowNs;

@@ -27,7 +27,7 @@ abstract class View extends Query {
 
     @Override
     final void ask(ReplicaRequests replica, long id) {
-        replica.queryOrders(id, scope);
+        replica.queryOrders(id, scope.firstAccount, scope.lastAccount, scope.instruments);
     }
 
     @Override
