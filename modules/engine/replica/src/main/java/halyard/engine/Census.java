@@ -1,36 +1,37 @@
 package halyard.engine;
 
 import halyard.book.FirmOrderCounts;
+import halyard.engine.matcher.MatchedState;
 
 /**
  * What the matcher publishes of its books, for any thread to read. Counts that are read after {@link #offset} cover at
  * least the journal before it.
  */
-final class Census {
+public final class Census {
     private volatile FirmOrderCounts byFirm;
     private volatile long openOrders;
     private volatile long offset;
 
-    Census(MatchedState state) {
+    public Census(MatchedState state) {
         byFirm = state.books.firmOrderCounts();
         publish(state);
     }
 
-    void publish(MatchedState state) {
+    public void publish(MatchedState state) {
         byFirm = state.books.firmOrderCounts();
         openOrders = state.books.openOrderCount();
         offset = state.journalOffset;
     }
 
-    long offset() {
+    public long offset() {
         return offset;
     }
 
-    long openOrders() {
+    public long openOrders() {
         return openOrders;
     }
 
-    int openOrdersOf(int firm) {
+    public int openOrdersOf(int firm) {
         return byFirm.of(firm);
     }
 }

@@ -1,5 +1,7 @@
 package halyard.engine;
 
+import halyard.engine.matcher.SequencerView;
+import halyard.engine.sequencer.MatcherView;
 import halyard.runtime.Loop;
 import halyard.runtime.Mailbox;
 
@@ -7,25 +9,25 @@ import halyard.runtime.Mailbox;
  * The mailboxes between a replica's two threads, and their tags. {@link MatcherView} is the sequencer's end of them, and
  * {@link SequencerView} the matcher's.
  */
-final class Crossing {
+public final class Crossing {
     /** To the matcher: a journal offset, and then the final batch there. */
-    static final int BATCH = 0;
+    public static final int BATCH = 0;
     /** To the matcher: a {@link Question}. */
-    static final int QUESTION = 1;
+    public static final int QUESTION = 1;
     /** To the sequencer: a ticket, and the states of an attempt's own ID and of the one that it names. If the second is pending, the matcher has given up. */
-    static final int ANSWER = 2;
+    public static final int ANSWER = 2;
     /** To the sequencer: its {@link Progress}. */
-    static final int PROGRESS = 3;
+    public static final int PROGRESS = 3;
     /** To the sequencer: the ticket of a cancel that names no open order, and whose answer needs the disk. */
-    static final int SET_ASIDE = 4;
+    public static final int SET_ASIDE = 4;
     /** Either way, this tag or a higher one is a {@link RelayedLink}'s, on one of its frames. */
-    static final int FIRST_LINK = 5;
+    public static final int FIRST_LINK = 5;
 
     /** Apart from the requests, because matching may have to wait while they go on. */
-    final Mailbox batches;
+    public final Mailbox batches;
 
-    final Mailbox requests;
-    final Mailbox news;
+    public final Mailbox requests;
+    public final Mailbox news;
 
     Crossing(int chunkBytes) {
         batches = new Mailbox(chunkBytes);

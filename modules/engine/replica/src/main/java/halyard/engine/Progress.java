@@ -4,32 +4,32 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
-final class Progress {
-    static final int ENCODED_LENGTH = 11 * Long.BYTES;
+public final class Progress {
+    public static final int ENCODED_LENGTH = 11 * Long.BYTES;
 
     /** The end of the last batch that was matched. */
-    long journalOffset;
+    public long journalOffset;
 
-    long position;
-    long historyOffset;
+    public long position;
+    public long historyOffset;
     /** Whether the history has all that was matched. */
-    boolean hasWholeHistory;
+    public boolean hasWholeHistory;
     /** Whether the ID index is neither being loaded nor rebuilt. */
-    boolean hasWholeIndex;
+    public boolean hasWholeIndex;
     /** The older events that an emptied replica has yet to fetch. */
-    long missingBytes;
+    public long missingBytes;
     /** Where a restart would begin to replay. */
-    long replayFrom;
+    public long replayFrom;
     /** What a peer will need of the journal once it has the checkpoint that it is copying. */
-    long neededByCopiesFrom;
+    public long neededByCopiesFrom;
     /** No instrument from this one up has had an action. */
-    int instrumentLimit;
+    public int instrumentLimit;
 
     // Of all the questions that it was sent.
-    long questionsSeen;
-    long questionsEnded;
+    public long questionsSeen;
+    public long questionsEnded;
 
-    void write(MutableDirectBuffer out) {
+    public void write(MutableDirectBuffer out) {
         out.putLong(0, journalOffset);
         out.putLong(8, position);
         out.putLong(16, historyOffset);
@@ -43,7 +43,7 @@ final class Progress {
         out.putLong(80, hasWholeIndex ? 1 : 0);
     }
 
-    void read(DirectBuffer in) {
+    public void read(DirectBuffer in) {
         journalOffset = in.getLong(0);
         position = in.getLong(8);
         historyOffset = in.getLong(16);

@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.engine.sequencer.Convoy;
 import halyard.runtime.Link;
 import halyard.runtime.Mailbox;
 import org.agrona.DirectBuffer;
@@ -10,13 +11,13 @@ import org.agrona.collections.Int2ObjectHashMap;
  * A caller's link as the matcher's thread has it. The sequencer's thread owns the socket, so frames pass through the
  * {@link Crossing} both ways. The methods of {@link Link} are for the matcher's thread.
  */
-final class RelayedLink implements Link {
-    final int id;
+public final class RelayedLink implements Link {
+    public final int id;
     /** The sequencer's own replies on the socket. */
-    final Replies direct;
+    public final Replies direct;
 
     /** For the sequencer's thread: each session's latest on this link. */
-    final Int2ObjectHashMap<Convoy> convoys = new Int2ObjectHashMap<>();
+    public final Int2ObjectHashMap<Convoy> convoys = new Int2ObjectHashMap<>();
 
     private final Link socket;
     private final Mailbox.Sender toSequencer;
@@ -32,7 +33,7 @@ final class RelayedLink implements Link {
     private boolean open = true;
     private volatile long requestBytesRead;
 
-    RelayedLink(int id, Link socket, Crossing crossing) {
+    public RelayedLink(int id, Link socket, Crossing crossing) {
         this.id = id;
         this.socket = socket;
         direct = new Replies(socket);
@@ -40,7 +41,7 @@ final class RelayedLink implements Link {
     }
 
     /** For the sequencer's thread: sends a frame of the matcher's. */
-    void passOn(DirectBuffer frame) {
+    public void passOn(DirectBuffer frame) {
         socket.claim(frame.capacity()).putBytes(0, frame, 0, frame.capacity());
         socket.commit(frame.capacity());
         passedOn += frame.capacity();
@@ -48,7 +49,7 @@ final class RelayedLink implements Link {
     }
 
     /** For the sequencer's thread: flushes those frames, and lets the matcher see how many the socket has taken. */
-    void settle() {
+    public void settle() {
         if (unsettled) {
             socket.flush();
             int backlog = socket.backlog();
@@ -58,13 +59,13 @@ final class RelayedLink implements Link {
     }
 
     /** For the sequencer's thread: counts a request, and returns the bytes of those that the matcher has yet to read. */
-    long onRequestSent(int length) {
+    public long onRequestSent(int length) {
         requestBytesSent += length;
         return requestBytesSent - requestBytesRead;
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
-    void onRequestRead(int length) {
+    public void onRequestRead(int length) {
         requestBytesRead += length;
     }
 

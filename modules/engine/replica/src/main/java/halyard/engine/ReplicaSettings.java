@@ -1,5 +1,6 @@
 package halyard.engine;
 
+import halyard.engine.sequencer.SequencedIds;
 import halyard.history.HistorySettings;
 import halyard.journal.JournalSettings;
 import halyard.venue.Tuning;

@@ -1,5 +1,9 @@
 package halyard.engine;
 
+import halyard.engine.matcher.EventFanOut;
+import halyard.engine.matcher.LinkFilter;
+import halyard.engine.matcher.MatchedState;
+import halyard.engine.sequencer.Fences;
 import halyard.events.EventReader;
 import halyard.history.History;
 import halyard.history.OrderEnding;
@@ -46,7 +50,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes what a replica sends on one link. */
-final class Replies {
+public final class Replies {
     private static final int ROOM_FOR_FIELDS = 96;
     private static final int MAX_REPEAT_PART = 64 << 10;
     private static final int MAX_BACKLOG_FOR_REPEATS = 32 << 20;
@@ -62,28 +66,28 @@ final class Replies {
     private final EventReader parts = new EventReader();
     private final ExpandableArrayBuffer untold = new ExpandableArrayBuffer();
     private int untoldLength;
-    private @Nullable Seat seat;
+    private @Nullable LinkFilter linkFilter;
 
-    Replies(Link link) {
+    public Replies(Link link) {
         this.link = link;
     }
 
-    boolean isBackedUp() {
+    public boolean isBackedUp() {
         return link.backlog() > MAX_BACKLOG_FOR_REPEATS;
     }
 
-    void reject(long attempt, RejectCause cause) {
+    public void reject(long attempt, RejectCause cause) {
         reject.wrapAndApplyHeader(claim(0), 0, header).attempt(attempt).cause((short) cause.ordinal());
         link.commit(reject.limit());
     }
 
     /** It leaves with the rest of this turn's, at {@link #tellAppended}. */
-    void noteAppended(long attempt) {
+    public void noteAppended(long attempt) {
         untold.putLong(untoldLength, attempt, ByteOrder.LITTLE_ENDIAN);
         untoldLength += Long.BYTES;
     }
 
-    void tellAppended() {
+    public void tellAppended() {
         if (untoldLength > 0) {
             link.commit(appended.wrapAndApplyHeader(claim(untoldLength), 0, header)
                     .putAttempts(untold, 0, untoldLength)
@@ -92,7 +96,7 @@ final class Replies {
         }
     }
 
-    void fence(Fences.Fence fence, long ageNs) {
+    public void fence(Fences.Fence fence, long ageNs) {
         link.commit(new FenceEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .epoch(fence.epoch())
@@ -103,14 +107,14 @@ final class Replies {
                 .limit());
     }
 
-    void fenced(long attempt) {
+    public void fenced(long attempt) {
         link.commit(new FencedEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .attempt(attempt)
                 .limit());
     }
 
-    void fencesTold(long number, long ageNs, long position) {
+    public void fencesTold(long number, long ageNs, long position) {
         link.commit(new FencesToldEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .number(number)
@@ -119,14 +123,14 @@ final class Replies {
                 .limit());
     }
 
-    void credit(long orders, long urgent) {
+    public void credit(long orders, long urgent) {
         link.commit(credit.wrapAndApplyHeader(claim(0), 0, header)
                 .orders(orders)
                 .urgent(urgent)
                 .limit());
     }
 
-    void repeat(long attempt, StoredAction first) {
+    public void repeat(long attempt, StoredAction first) {
         for (int from = 0, to; from < first.length; from = to) {
             to = first.length - from <= MAX_REPEAT_PART ? first.length : endOfPart(first, from);
             repeat.wrapAndApplyHeader(claim(to - from), 0, header)
@@ -140,9 +144,9 @@ final class Replies {
     }
 
     /** From now on, events and pages of history hold only the groups of the link's topics. */
-    void filter(Dealer dealer, FilterDecoder change) {
-        Seat own = seat == null ? new Seat(dealer) : seat;
-        seat = own;
+    public void filter(EventFanOut eventFanOut, FilterDecoder change) {
+        LinkFilter own = linkFilter == null ? new LinkFilter(eventFanOut) : linkFilter;
+        linkFilter = own;
         change.added().forEach(each -> own.add(each.topic()));
         change.removed().forEach(each -> own.remove(each.topic()));
         link.commit(new FilteredEncoder()
@@ -151,20 +155,21 @@ final class Replies {
                 .limit());
     }
 
-    void unfilter() {
-        if (seat != null) {
-            seat.leave();
-            seat = null;
+    public void unfilter() {
+        if (linkFilter != null) {
+            linkFilter.leave();
+            linkFilter = null;
         }
     }
 
     /** Sends blocks straight from the history's memory. Returns their span, or -1 if they are only on disk. */
-    int recentEvents(History history, long offset, int maxLength) {
-        if (seat != null && !seat.wantsEverything()) {
-            int span = seat.dealer.load(history, offset, maxLength);
+    public int recentEvents(History history, long offset, int maxLength) {
+        if (linkFilter != null && !linkFilter.wantsEverything()) {
+            int span = linkFilter.eventFanOut.load(history, offset, maxLength);
             if (span > 0) {
                 commitExcerpts(
-                        seat, events.wrapAndApplyHeader(claim(span), 0, header).historyOffset(offset));
+                        linkFilter,
+                        events.wrapAndApplyHeader(claim(span), 0, header).historyOffset(offset));
             }
             return span;
         }
@@ -176,11 +181,11 @@ final class Replies {
         return length;
     }
 
-    void events(long offset, DirectBuffer blocks, int length) {
+    public void events(long offset, DirectBuffer blocks, int length) {
         commitBlocks(events.wrapAndApplyHeader(claim(length), 0, header).historyOffset(offset), offset, blocks, length);
     }
 
-    void status(
+    public void status(
             Phase phase,
             Replication replication,
             Progress state,
@@ -205,7 +210,7 @@ final class Replies {
         link.commit(status.limit());
     }
 
-    void historyPage(long request, long offset, DirectBuffer blocks, int length) {
+    public void historyPage(long request, long offset, DirectBuffer blocks, int length) {
         var page = new HistoryPageEncoder()
                 .wrapAndApplyHeader(claim(length), 0, header)
                 .request(request)
@@ -213,7 +218,7 @@ final class Replies {
         commitBlocks(page, offset, blocks, length);
     }
 
-    void openOrder(long request, long position, OpenOrder order) {
+    public void openOrder(long request, long position, OpenOrder order) {
         var bytes = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(bytes, 0);
         order.write(out);
@@ -222,7 +227,7 @@ final class Replies {
                 .limit());
     }
 
-    void endedOrder(long request, long position, OrderEnding ending) {
+    public void endedOrder(long request, long position, OrderEnding ending) {
         var bytes = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(bytes, 0);
         ending.value.write(out);
@@ -231,7 +236,7 @@ final class Replies {
                 .limit());
     }
 
-    void viewStart(long request, MatchedState state, DirectBuffer sequences, int length) {
+    public void viewStart(long request, MatchedState state, DirectBuffer sequences, int length) {
         link.commit(new ViewStartEncoder()
                 .wrapAndApplyHeader(claim(length), 0, header)
                 .request(request)
@@ -241,7 +246,7 @@ final class Replies {
                 .limit());
     }
 
-    void viewStatuses(long request, DirectBuffer statuses, int length) {
+    public void viewStatuses(long request, DirectBuffer statuses, int length) {
         link.commit(new ViewStatusesEncoder()
                 .wrapAndApplyHeader(claim(length), 0, header)
                 .request(request)
@@ -249,7 +254,7 @@ final class Replies {
                 .limit());
     }
 
-    void viewPage(long request, byte[] orders, boolean last) {
+    public void viewPage(long request, byte[] orders, boolean last) {
         link.commit(new ViewPageEncoder()
                 .wrapAndApplyHeader(claim(orders.length), 0, header)
                 .request(request)
@@ -258,7 +263,7 @@ final class Replies {
                 .limit());
     }
 
-    void fresh(long request, long position) {
+    public void fresh(long request, long position) {
         link.commit(new FreshEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .request(request)
@@ -266,7 +271,7 @@ final class Replies {
                 .limit());
     }
 
-    void noReports(long request, long position) {
+    public void noReports(long request, long position) {
         link.commit(new NoReportsEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .request(request)
@@ -274,14 +279,14 @@ final class Replies {
                 .limit());
     }
 
-    void queryFailed(long request) {
+    public void queryFailed(long request) {
         link.commit(new QueryFailedEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .request(request)
                 .limit());
     }
 
-    void checkpointPart(long fileLength, long historyOffset, byte[] bytes, int length) {
+    public void checkpointPart(long fileLength, long historyOffset, byte[] bytes, int length) {
         link.commit(new CheckpointPartEncoder()
                 .wrapAndApplyHeader(claim(length), 0, header)
                 .fileLength(fileLength)
@@ -290,7 +295,7 @@ final class Replies {
                 .limit());
     }
 
-    void rules(long position, int lastUsedInstrument, List<Setting> settings) {
+    public void rules(long position, int lastUsedInstrument, List<Setting> settings) {
         byte[] bytes = Setting.encode(settings);
         link.commit(new ShardRulesEncoder()
                 .wrapAndApplyHeader(claim(bytes.length), 0, header)
@@ -301,7 +306,7 @@ final class Replies {
     }
 
     /** Answers an operator's command, which was accepted if there is no objection. */
-    void commandResult(@Nullable String objection) {
+    public void commandResult(@Nullable String objection) {
         String message = objection == null ? "" : objection;
         link.commit(new CommandResultEncoder()
                 .wrapAndApplyHeader(claim(message.length() * 3), 0, header)
@@ -320,17 +325,17 @@ final class Replies {
 
     /** Ends a message whose last field is blocks. */
     private void commitBlocks(MessageEncoderFlyweight message, long offset, DirectBuffer blocks, int length) {
-        if (seat != null && !seat.wantsEverything()) {
-            seat.dealer.load(offset, blocks, length);
-            commitExcerpts(seat, message);
+        if (linkFilter != null && !linkFilter.wantsEverything()) {
+            linkFilter.eventFanOut.load(offset, blocks, length);
+            commitExcerpts(linkFilter, message);
         } else {
             message.buffer().putBytes(message.limit() + Integer.BYTES, blocks, 0, length);
             commitData(message, length);
         }
     }
 
-    private void commitExcerpts(Seat to, MessageEncoderFlyweight message) {
-        commitData(message, to.dealer.deal(to.bit, message.buffer(), message.limit() + Integer.BYTES));
+    private void commitExcerpts(LinkFilter to, MessageEncoderFlyweight message) {
+        commitData(message, to.eventFanOut.deal(to.bit, message.buffer(), message.limit() + Integer.BYTES));
     }
 
     /** Ends a message whose last field was written in place, behind its length. */

@@ -12,23 +12,23 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** Opens the frames of the shard protocol that a replica is sent. */
-final class Request {
+public final class Request {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ByteReader in = new ByteReader();
     private DirectBuffer frame = new UnsafeBuffer();
 
     /** The frame must end where its buffer ends. Returns its template ID. */
-    int wrap(DirectBuffer next) {
+    public int wrap(DirectBuffer next) {
         frame = next;
         return header.wrap(frame, 0).templateId();
     }
 
-    int schemaId() {
+    public int schemaId() {
         return header.schemaId();
     }
 
     /** Whether it is in a protocol of the venue's, but not in this release's version of that. */
-    boolean isOfOtherRelease() {
+    public boolean isOfOtherRelease() {
         return switch (header.schemaId()) {
             case MessageHeaderDecoder.SCHEMA_ID -> header.version() != MessageHeaderDecoder.SCHEMA_VERSION;
             case PeerHelloDecoder.SCHEMA_ID -> header.version() != PeerHelloDecoder.SCHEMA_VERSION;
@@ -36,23 +36,23 @@ final class Request {
         };
     }
 
-    <T extends MessageDecoderFlyweight> T as(T decoder) {
+    public <T extends MessageDecoderFlyweight> T as(T decoder) {
         decoder.wrap(frame, MessageHeaderDecoder.ENCODED_LENGTH, header.blockLength(), header.version());
         return decoder;
     }
 
     /** The bytes of the message's only variable field. */
-    ByteReader rest() {
+    public ByteReader rest() {
         int start = MessageHeaderDecoder.ENCODED_LENGTH + header.blockLength() + Integer.BYTES;
         return in.wrap(frame, start, frame.capacity() - start);
     }
 
-    List<Setting> settings() {
+    public List<Setting> settings() {
         return Setting.readAll(rest());
     }
 
     /** Tells the caller why its link is closed, or rethrows a failure that is the replica's own. */
-    static void refuse(RuntimeException failure, Replies replies, Loop loop) {
+    public static void refuse(RuntimeException failure, Replies replies, Loop loop) {
         if (!(failure instanceof MalformedDataException
                 || failure instanceof IndexOutOfBoundsException
                 || failure instanceof IllegalArgumentException)) {

@@ -1,6 +1,26 @@
 package halyard.engine;
 
 import halyard.book.BookMemory;
+import halyard.engine.checkpoint.OwnCheckpoint;
+import halyard.engine.matcher.MatchedState;
+import halyard.engine.matcher.MatcherParts;
+import halyard.engine.matcher.MatchingStage;
+import halyard.engine.matcher.SequencerView;
+import halyard.engine.matcher.ShardMatcher;
+import halyard.engine.sequencer.Admission;
+import halyard.engine.sequencer.Arrivals;
+import halyard.engine.sequencer.Controls;
+import halyard.engine.sequencer.Credits;
+import halyard.engine.sequencer.DiskSpace;
+import halyard.engine.sequencer.InboundLink;
+import halyard.engine.sequencer.InboundLinks;
+import halyard.engine.sequencer.KnownIds;
+import halyard.engine.sequencer.MatcherFeed;
+import halyard.engine.sequencer.MatcherView;
+import halyard.engine.sequencer.Room;
+import halyard.engine.sequencer.SequencedIds;
+import halyard.engine.sequencer.Sequencer;
+import halyard.engine.sequencer.SyncWatch;
 import halyard.history.History;
 import halyard.journal.CommitLog;
 import halyard.journal.Journal;
@@ -21,7 +41,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * One shard's replica in one site. This is its part of the {@link Crew}'s thread, the sequencer's, which owns the
  * sockets, the journal and the latest IDs.
  *
- * <p>{@link Caller} reads an action, {@link Admission} looks its IDs up, {@link Sequencer} journals it, {@link
+ * <p>{@link InboundLink} reads an action, {@link Admission} looks its IDs up, {@link Sequencer} journals it, {@link
  * Replication} makes it final, and {@link MatcherFeed} hands it to the second thread, the {@link MatchingStage}. The
  * events come back through {@link MatcherView}.
  */
@@ -43,7 +63,7 @@ public final class ShardReplica implements Duty {
     private final Room room;
     private final Admission admission;
     private final Controls controls;
-    private final Callers callers;
+    private final InboundLinks inboundLinks;
     private final SyncWatch syncs;
     /** The other thread's. */
     private final MatcherParts matcherParts;
@@ -55,7 +75,7 @@ public final class ShardReplica implements Duty {
     /** A replica outside any crew, with the commit log in its own folder. It listens, for plain links only. */
     public ShardReplica(Venue venue, Site site, int shard, Loop loop, Disk disk, ReplicaSettings settings) {
         this(venue, site, shard, loop, disk, new CommitLog(disk, settings.journal(), 1), new AtomicLong(), settings);
-        loop.listen(address, MAX_FRAME, callers::accept);
+        loop.listen(address, MAX_FRAME, inboundLinks::accept);
     }
 
     /**
@@ -121,8 +141,8 @@ public final class ShardReplica implements Duty {
         var arrivals = new Arrivals(admission, shard, venue.shardCount());
         var credits = new Credits(settings.creditStep());
         syncs = new SyncWatch(journal);
-        callers = new Callers(
-                new Caller.Desk(venue, shard, loop, replication, matcher, arrivals, credits, controls),
+        inboundLinks = new InboundLinks(
+                new InboundLink.Desk(venue, shard, loop, replication, matcher, arrivals, credits, controls),
                 census,
                 this::note);
         lastTurnNs = loop.nanoTime();
@@ -131,7 +151,7 @@ public final class ShardReplica implements Duty {
     }
 
     void listenOn(Trunks trunks) {
-        trunks.listenAs(shard, address, MAX_FRAME, callers::accept);
+        trunks.listenAs(shard, address, MAX_FRAME, inboundLinks::accept);
     }
 
     @Override
@@ -158,11 +178,11 @@ public final class ShardReplica implements Duty {
         feedMatcher(nowNs);
         more |= matcher.offset() != matchedBefore && !replication.hasCaughtUp();
 
-        long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * callers.statusIntervalNs());
+        long ownPauseNs = Math.max(0, nowNs - lastTurnNs - 2 * inboundLinks.statusIntervalNs());
         syncs.work(nowNs);
         deadline = Math.min(
                 deadline,
-                callers.work(currentPhase(nowNs), syncs.isStuck(), sequencer.backlog(nowNs), nowNs, ownPauseNs));
+                inboundLinks.work(currentPhase(nowNs), syncs.isStuck(), sequencer.backlog(nowNs), nowNs, ownPauseNs));
         deadline = Math.min(deadline, keepHouse(nowNs));
         lastTurnNs = nowNs;
         return more ? nowNs : deadline;
@@ -186,11 +206,11 @@ public final class ShardReplica implements Duty {
     }
 
     public Phase phase() {
-        return callers.phase();
+        return inboundLinks.phase();
     }
 
     public int epoch() {
-        return callers.epoch();
+        return inboundLinks.epoch();
     }
 
     /** The end of the last batch that is known here to have been matched. */

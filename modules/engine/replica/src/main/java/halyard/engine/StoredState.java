@@ -2,6 +2,9 @@ package halyard.engine;
 
 import halyard.book.BookMemory;
 import halyard.book.OrderFilter;
+import halyard.engine.checkpoint.CheckpointFile;
+import halyard.engine.matcher.BatchMatcher;
+import halyard.engine.matcher.MatchedState;
 import halyard.events.EventWriter;
 import halyard.history.EventDigest;
 import halyard.journal.Anchor;

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.book.BookMemory;
+import halyard.engine.checkpoint.CheckpointFile;
+import halyard.engine.checkpoint.CheckpointWriter;
+import halyard.engine.matcher.MatchedState;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;

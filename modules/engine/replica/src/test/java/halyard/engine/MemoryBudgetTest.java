@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.book.BookMemory;
 import halyard.book.Books;
+import halyard.engine.sequencer.BookRoom;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Result;

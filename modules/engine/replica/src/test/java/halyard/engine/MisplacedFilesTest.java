@@ -3,6 +3,9 @@ package halyard.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.BookMemory;
+import halyard.engine.checkpoint.CheckpointFile;
+import halyard.engine.checkpoint.OwnCheckpoint;
+import halyard.engine.matcher.MatchedState;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.history.History;

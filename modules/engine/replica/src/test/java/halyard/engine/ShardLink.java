@@ -66,7 +66,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Speaks the shard protocol to one replica of a {@link TestShard}. */
-final class ShardLink implements LinkHandler {
+public final class ShardLink implements LinkHandler {
     /** An action's first outcome, as a repeat gives it. */
     record Repeat(long position, long sequence, Outcome outcome, List<String> makerIds) {}
 
@@ -74,8 +74,8 @@ final class ShardLink implements LinkHandler {
     String refusal;
 
     boolean closed;
-    int orderStates;
-    int failedQueries;
+    public int orderStates;
+    public int failedQueries;
     int lastUsedInstrument;
     /** How long each attempt and ping from now on seems to have been held up on its way. */
     long delayNs;
@@ -94,11 +94,11 @@ final class ShardLink implements LinkHandler {
     /** The same for cancels and reduces. */
     long urgentReleased;
     /** The numbers of the attempts that were rejected, which count from 0 in the order sent. */
-    final Set<Long> rejected = new HashSet<>();
+    public final Set<Long> rejected = new HashSet<>();
 
     final Set<RejectCause> causes = new HashSet<>();
     /** The IDs of the actions that have been matched since {@link #follow}, in order. */
-    final List<String> matched = new ArrayList<>();
+    public final List<String> matched = new ArrayList<>();
 
     /** The listings that came as events, each with whether the rules had told of it by then. */
     final Map<Setting.Listing, Boolean> toldBeforeItsEvent = new HashMap<>();
@@ -168,7 +168,7 @@ final class ShardLink implements LinkHandler {
         return orders;
     }
 
-    void follow() {
+    public void follow() {
         send(frame -> new FollowEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .historyOffset(0)
@@ -193,7 +193,7 @@ final class ShardLink implements LinkHandler {
     }
 
     /** Returns the attempt's number. */
-    long submit(Action action) {
+    public long submit(Action action) {
         var bytes = new ExpandableArrayBuffer();
         var writer = new ByteWriter().wrap(bytes, 0);
         var entry = new SubmitEntry();
@@ -214,7 +214,7 @@ final class ShardLink implements LinkHandler {
     }
 
     /** Returns once the settings are final. */
-    void change(List<Setting> settings) {
+    public void change(List<Setting> settings) {
         answered = false;
         byte[] bytes = Setting.encode(settings);
         send(frame -> new ChangeRulesEncoder()
@@ -252,7 +252,7 @@ final class ShardLink implements LinkHandler {
     }
 
     /** Sends it twice, so that it is answered as a repeat once it has ended. */
-    Control.Swept massCancel(int session, MassCancel request) {
+    public Control.Swept massCancel(int session, MassCancel request) {
         answered = false;
         sendMassCancel(session, request);
         sendMassCancel(session, request);
@@ -286,14 +286,14 @@ final class ShardLink implements LinkHandler {
         return new Repeat(events.position, events.result.sequence, events.result.outcome, List.copyOf(makerIds));
     }
 
-    List<String> openOrders() {
+    public List<String> openOrders() {
         askForOpenOrders();
         shard.await(() -> answered);
         return List.copyOf(orders);
     }
 
     /** Lets time pass after the first page, and only shows that it is there. */
-    List<String> openOrdersWithAPause(int seconds) {
+    public List<String> openOrdersWithAPause(int seconds) {
         takesPages = false;
         askForOpenOrders();
         idle(seconds);
@@ -303,7 +303,7 @@ final class ShardLink implements LinkHandler {
         return List.copyOf(orders);
     }
 
-    void idle(int seconds) {
+    public void idle(int seconds) {
         for (int second = 0; second < seconds; second++) {
             ping();
             shard.world.runFor(1000 * TestShard.MS);
@@ -311,7 +311,7 @@ final class ShardLink implements LinkHandler {
     }
 
     /** Its answer is counted in {@link #orderStates} or {@link #failedQueries}. */
-    void queryOrder(Action order) {
+    public void queryOrder(Action order) {
         var id = new ExpandableArrayBuffer();
         var writer = new ByteWriter().wrap(id, 0);
         order.clientId.write(writer);

@@ -21,8 +21,8 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** The three replicas of a shard on the fake runtime, and one link to the primary in a gateway's place. */
-final class TestShard {
-    static final long MS = 1_000_000;
+public final class TestShard {
+    public static final long MS = 1_000_000;
     static final Venue VENUE = new Venue(
             7,
             1,
@@ -36,12 +36,12 @@ final class TestShard {
             Tuning.DEFAULT);
 
     final FakeWorld world;
-    final List<ShardReplica> replicas = new ArrayList<>();
+    public final List<ShardReplica> replicas = new ArrayList<>();
 
-    final List<FakeLoop> loops = new ArrayList<>();
+    public final List<FakeLoop> loops = new ArrayList<>();
     private final Venue venue;
 
-    TestShard(FakeWorld world, List<? extends Disk> disks, ReplicaSettings settings) {
+    public TestShard(FakeWorld world, List<? extends Disk> disks, ReplicaSettings settings) {
         this(world, disks, List.of(settings, settings, settings));
     }
 
@@ -78,11 +78,11 @@ final class TestShard {
         });
     }
 
-    static List<FakeDisk> emptyDisks(FakeWorld world) {
+    public static List<FakeDisk> emptyDisks(FakeWorld world) {
         return List.of(world.newDisk(), world.newDisk(), world.newDisk());
     }
 
-    static Action order(int account, String id, Side side, long quantity, long price) {
+    public static Action order(int account, String id, Side side, long quantity, long price) {
         var action = new Action();
         action.session = account;
         action.account = account;
@@ -94,16 +94,16 @@ final class TestShard {
         return action;
     }
 
-    Site primary() {
+    public Site primary() {
         return Site.at(replicas.stream().map(ShardReplica::phase).toList().indexOf(Phase.PRIMARY));
     }
 
-    ShardLink connect(Site site) {
+    public ShardLink connect(Site site) {
         return new ShardLink(this, site);
     }
 
     /** Sequences new actions, a few at a time, and waits until every replica has matched them. */
-    void trade(List<Action> actions) {
+    public void trade(List<Action> actions) {
         ShardLink link = connect(primary());
         ShardReplica primary = replicas.get(primary().ordinal());
         long first = primary.position();
@@ -126,7 +126,7 @@ final class TestShard {
         loops.forEach(FakeLoop::kill);
     }
 
-    void await(BooleanSupplier condition) {
+    public void await(BooleanSupplier condition) {
         assertThat(world.runUntil(condition, 30_000 * MS))
                 .as(() -> world.logs().toString())
                 .isTrue();

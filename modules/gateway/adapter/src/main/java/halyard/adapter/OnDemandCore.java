@@ -2,9 +2,9 @@ package halyard.adapter;
 
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
-import halyard.gateway.core.Logins;
 import halyard.gateway.core.Meters;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.directory.Logins;
 import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Trunks;

@@ -1,11 +1,11 @@
 package halyard.adapter;
 
 import halyard.events.EventReader;
-import halyard.gateway.core.Client;
-import halyard.gateway.core.FeedUpdate;
 import halyard.gateway.core.OwnFill;
-import halyard.gateway.core.Sequences;
-import halyard.gateway.core.ViewPart;
+import halyard.gateway.core.queries.ViewPart;
+import halyard.gateway.core.session.Client;
+import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.Sequences;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;

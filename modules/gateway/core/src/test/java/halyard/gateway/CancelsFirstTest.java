@@ -7,9 +7,9 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.Client;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.session.Client;
+import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;

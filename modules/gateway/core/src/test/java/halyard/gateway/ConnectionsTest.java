@@ -6,7 +6,7 @@ import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.CancelCauseCode;
-import halyard.gateway.core.Cursor;
+import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;

@@ -3,11 +3,11 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.Client;
-import halyard.gateway.core.Cursor;
-import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.session.Client;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.lang.reflect.InvocationHandler;
@@ -143,7 +143,8 @@ class FailuresTest {
     /** A default method that the guard lacked would swallow its calls. */
     @Test
     void theGuardPassesOnEveryCall() throws ClassNotFoundException {
-        Method[] guarded = Class.forName("halyard.gateway.core.GuardedClient").getDeclaredMethods();
+        Method[] guarded =
+                Class.forName("halyard.gateway.core.session.GuardedClient").getDeclaredMethods();
 
         assertThat(Arrays.stream(guarded).map(Method::getName))
                 .containsAll(Arrays.stream(Client.class.getMethods())

@@ -6,7 +6,7 @@ import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.SessionKey;

@@ -7,10 +7,10 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.KnownBug;
-import halyard.gateway.core.ChainResolver;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.OrderSearch;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.orders.ChainResolver;
+import halyard.gateway.core.orders.OrderSearch;
+import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;

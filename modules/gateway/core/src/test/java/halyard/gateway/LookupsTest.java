@@ -3,10 +3,10 @@ package halyard.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.events.EventReader;
-import halyard.gateway.core.Client;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Lookup;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.orders.Lookup;
+import halyard.gateway.core.session.Client;
+import halyard.gateway.core.session.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import java.lang.reflect.InvocationHandler;

@@ -3,7 +3,7 @@ package halyard.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.session.Session;
 import halyard.orders.Site;
 import java.util.List;
 import java.util.Objects;

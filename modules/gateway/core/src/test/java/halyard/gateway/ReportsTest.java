@@ -6,7 +6,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.Cursor;
+import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;

@@ -3,10 +3,10 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.Client;
-import halyard.gateway.core.Cursor;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.session.Client;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;

@@ -2,12 +2,14 @@ package halyard.fix;
 
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
+import halyard.fix.session.Connection;
+import halyard.fix.session.SharedCaches;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.MessageReader;
 import halyard.fix.wire.Outbox;
-import halyard.gateway.core.FairPlaces;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.session.FairPlaces;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
@@ -26,7 +28,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's FIX connections, and what they share. All of it runs on one loop. */
-final class FixServer implements Duty {
+public final class FixServer implements Duty {
     static final int MAX_STRANGERS = 1024;
     static final int MAX_SESSIONS = 1024;
 
@@ -37,12 +39,12 @@ final class FixServer implements Duty {
     private static final long TICK_NS = 100_000_000;
     private static final long POLL_NS = 1_000_000;
 
-    final NettyLoop loop;
-    final OnDemandCore cores;
-    final MessageReader reader = new MessageReader();
-    final MessageReader sentReader = new MessageReader();
-    final Draft draft = new Draft();
-    final Memory memory;
+    public final NettyLoop loop;
+    public final OnDemandCore cores;
+    public final MessageReader reader = new MessageReader();
+    public final MessageReader sentReader = new MessageReader();
+    public final Draft draft = new Draft();
+    public final SharedCaches sharedCaches;
 
     private final Host host;
     private final Address address;
@@ -65,16 +67,16 @@ final class FixServer implements Duty {
         this.loop = loop;
         this.address = address;
         cores = new OnDemandCore(host, Service.FIX, loop);
-        memory = new Memory(loop.random().nextLong());
+        sharedCaches = new SharedCaches(loop.random().nextLong());
         loop.sockets().listenForText(address, this::accept);
     }
 
-    Venue venue() {
+    public Venue venue() {
         return host.venue().current();
     }
 
     /** Returns false if there is no room for another session. */
-    boolean admit(Connection connection, GatewayCore core, Login login) {
+    public boolean admit(Connection connection, GatewayCore core, Login login) {
         if (members.isEmpty()) {
             reachedNs = core.awakeNs();
         }
@@ -87,7 +89,7 @@ final class FixServer implements Duty {
         return members.containsKey(connection);
     }
 
-    void forget(Connection connection) {
+    public void forget(Connection connection) {
         strangers.remove(connection);
         Integer firm = members.remove(connection);
         if (firm != null) {
@@ -96,11 +98,11 @@ final class FixServer implements Duty {
     }
 
     /** Runs a step at the end of this turn, when it may call the core. */
-    void stir(Runnable step) {
+    public void stir(Runnable step) {
         stirred.add(step);
     }
 
-    void flushSoon(Outbox outbox) {
+    public void flushSoon(Outbox outbox) {
         unflushed.add(outbox);
     }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that name an order by an ID which has had no ack. */
-class ChainsTest extends SharedVenue {
+public class ChainsTest extends SharedVenue {
     @Test
     void aStatusRequestWaitsForTheOrderThatItNames() {
         String symbol = venue().newSymbol();
@@ -309,7 +309,7 @@ class ChainsTest extends SharedVenue {
         }
     }
 
-    static String replace(String id, String named, String symbol, String price) {
+    public static String replace(String id, String named, String symbol, String price) {
         return "35=G|11=%s|41=%s|1=1|55=%s|40=2|38=2|44=%s".formatted(id, named, symbol, price);
     }
 

@@ -6,6 +6,7 @@ import static halyard.fix.TestVenue.RIVAL_KEY;
 import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 
+import halyard.fix.session.Logon;
 import halyard.orders.Site;
 import java.io.IOException;
 import java.nio.file.Path;

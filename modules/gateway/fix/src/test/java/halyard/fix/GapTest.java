@@ -3,6 +3,7 @@ package halyard.fix;
 import static halyard.fix.RawClient.order;
 import static halyard.orders.Site.NORTH;
 
+import halyard.fix.session.HeldMessages;
 import org.junit.jupiter.api.Test;
 
 class GapTest extends SharedVenue {

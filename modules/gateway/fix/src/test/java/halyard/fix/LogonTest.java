@@ -8,7 +8,9 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import halyard.gateway.core.Notes;
+import halyard.fix.resume.Marks;
+import halyard.fix.resume.NameClaim;
+import halyard.gateway.core.session.Notes;
 import halyard.orders.Site;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

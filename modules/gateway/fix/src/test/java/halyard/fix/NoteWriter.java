@@ -2,10 +2,10 @@ package halyard.fix;
 
 import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
-import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Lookup;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.orders.Lookup;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
 import java.util.List;

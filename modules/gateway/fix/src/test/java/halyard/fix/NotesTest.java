@@ -7,7 +7,8 @@ import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.Notes;
+import halyard.fix.resume.Mark;
+import halyard.gateway.core.session.Notes;
 import halyard.venue.Step;
 import java.nio.file.Path;
 import java.util.Objects;

@@ -2,9 +2,9 @@ package halyard.fix;
 
 import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
-import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import java.util.List;
 import java.util.Objects;

@@ -24,7 +24,7 @@ import quickfix.Message;
  * Sends FIX as it is told to, right or wrong. QuickFIX/J validates all that comes back against the published dictionary,
  * and against its own for FIX 4.4 with the venue's tags let through.
  */
-final class RawClient implements AutoCloseable {
+public final class RawClient implements AutoCloseable {
     static final Path PUBLISHED = Path.of(System.getProperty("halyard.root"), "docs", "fix");
 
     static final String TIME = "20270105-06:00:00.000";
@@ -37,7 +37,7 @@ final class RawClient implements AutoCloseable {
     /** The next MsgSeqNum. */
     long number = 1;
 
-    final int session;
+    public final int session;
     String sender;
     String target = "HALYARD";
     boolean confirms = true;
@@ -45,7 +45,7 @@ final class RawClient implements AutoCloseable {
     private final Socket socket;
     private final InputStream in;
 
-    RawClient(Address address, int session) {
+    public RawClient(Address address, int session) {
         this(SocketFactory.getDefault(), address, session);
     }
 
@@ -62,7 +62,7 @@ final class RawClient implements AutoCloseable {
         }
     }
 
-    static RawClient loggedOn(Address address, String key, int session) {
+    public static RawClient loggedOn(Address address, String key, int session) {
         return loggedOn(SocketFactory.getDefault(), address, key, session);
     }
 
@@ -89,12 +89,12 @@ final class RawClient implements AutoCloseable {
         }
     }
 
-    static String order(String id, int account, String symbol, String side, String quantity, String price) {
+    public static String order(String id, int account, String symbol, String side, String quantity, String price) {
         return "35=D|11=%s|1=%d|55=%s|54=%d|38=%s|40=2|44=%s"
                 .formatted(id, account, symbol, side.equals("buy") ? 1 : 2, quantity, price);
     }
 
-    Received logOn(String key, String more) {
+    public Received logOn(String key, String more) {
         return ask("35=A|98=0|108=30|554=" + key + "|" + more);
     }
 
@@ -125,7 +125,7 @@ final class RawClient implements AutoCloseable {
     }
 
     /** Like a careful client, it sends a request again after a retryable reject. */
-    Received ask(String fields) {
+    public Received ask(String fields) {
         for (int tries = 0; ; tries++) {
             send(fields);
             Received answer = next();
@@ -137,7 +137,7 @@ final class RawClient implements AutoCloseable {
     }
 
     /** The next message but for idle heartbeats, and test requests, which it answers if it {@link #confirms}. */
-    Received next() {
+    public Received next() {
         while (true) {
             Received message = nextOfAnyType();
             if (message.get(35).equals("1")) {
@@ -194,7 +194,7 @@ final class RawClient implements AutoCloseable {
         return wire.toString();
     }
 
-    void expectNothingMore() {
+    public void expectNothingMore() {
         String id = UUID.randomUUID().toString();
         ask("35=1|112=" + id).has("35=0|112=" + id);
     }
@@ -203,7 +203,7 @@ final class RawClient implements AutoCloseable {
         assertThat(in.read()).isEqualTo(-1);
     }
 
-    void logOut() {
+    public void logOut() {
         ask("35=5").has("35=5");
         close();
     }

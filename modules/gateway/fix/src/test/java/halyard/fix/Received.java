@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A message from the gateway, with | between its fields. */
-record Received(List<String> fields) {
+public record Received(List<String> fields) {
     static Received of(String wire) {
         return new Received(Arrays.asList(wire.split("\u0001", -1)));
     }
@@ -21,7 +21,7 @@ record Received(List<String> fields) {
     }
 
     /** Asserts that it has these fields, such as {@code 35=8|39=0}. One with no value must be absent. */
-    Received has(String expected) {
+    public Received has(String expected) {
         for (String field : expected.split("\\|", -1)) {
             String[] parts = field.split("=", 2);
             assertThat(get(Integer.parseInt(parts[0])))

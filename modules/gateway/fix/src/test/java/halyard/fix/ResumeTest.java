@@ -8,6 +8,7 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import halyard.fix.resume.Mark;
 import halyard.orders.Site;
 import java.util.List;
 import java.util.stream.Collectors;

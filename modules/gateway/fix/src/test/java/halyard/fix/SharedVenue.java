@@ -11,10 +11,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One venue for a class of tests, which keep apart by using new sessions and symbols. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-abstract class SharedVenue {
+public abstract class SharedVenue {
     private @Nullable TestVenue venue;
 
-    TestVenue venue() {
+    public TestVenue venue() {
         return Objects.requireNonNull(venue);
     }
 

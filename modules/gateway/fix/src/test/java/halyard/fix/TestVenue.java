@@ -11,7 +11,7 @@ import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FreePorts;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Notes;
+import halyard.gateway.core.session.Notes;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -53,8 +53,8 @@ import org.agrona.IoUtil;
 import picocli.CommandLine;
 
 /** Three sites and two shards in this process, on real sockets, with FIX served in each site. */
-final class TestVenue implements AutoCloseable {
-    static final String ACME_KEY = "acme-key";
+public final class TestVenue implements AutoCloseable {
+    public static final String ACME_KEY = "acme-key";
     static final String RIVAL_KEY = "rival-key";
     static final int RIVAL_ACCOUNT = 200;
 
@@ -136,7 +136,7 @@ final class TestVenue implements AutoCloseable {
     }
 
     /** Serves FIX on one more port, until the site's engine is stopped. {@code watcher} runs before each of its turns. */
-    Address serveWatched(Site site, Consumer<FixServer> watcher) {
+    public Address serveWatched(Site site, Consumer<FixServer> watcher) {
         Address address = FreePorts.one();
         var host = new Host(site + "-gateway", site, new VenueWatch(folder.resolve("venue.toml")), failures::add);
         var loop = new NettyLoop(site + "-watched", 0, failures::add);
@@ -230,17 +230,17 @@ final class TestVenue implements AutoCloseable {
         }
     }
 
-    int newSession() {
+    public int newSession() {
         return ++sessions;
     }
 
     /** An empty book, with ticks of 0.05 and lots of 0.5. Successive ones are on different shards. */
-    String newSymbol() {
+    public String newSymbol() {
         return "S" + ++instruments;
     }
 
     /** A client of the first firm that has logged on as a new session. */
-    RawClient trader(Site site) {
+    public RawClient trader(Site site) {
         return RawClient.loggedOn(address(site), ACME_KEY, newSession());
     }
 

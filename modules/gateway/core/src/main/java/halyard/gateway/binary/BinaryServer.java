@@ -3,7 +3,7 @@ package halyard.gateway.binary;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.LogonOrder;
+import halyard.gateway.core.session.LogonOrder;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Link;

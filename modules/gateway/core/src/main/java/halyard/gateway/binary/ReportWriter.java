@@ -18,7 +18,7 @@ import halyard.clientprotocol.sbe.StatusCode;
 import halyard.clientprotocol.sbe.UnknownEncoder;
 import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
-import halyard.gateway.core.ViewPart;
+import halyard.gateway.core.queries.ViewPart;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;

@@ -4,7 +4,7 @@ package halyard.gateway.core;
  * Time that all but stands still while this gateway does. After a pause of its own, the gateway must read what has
  * piled up before it may call anyone silent or late.
  */
-final class AwakeClock {
+public final class AwakeClock {
     /** A client sits out a shorter pause, and still expects its answer in time. */
     private static final long LONGEST_COUNTED_PAUSE_NS = 400_000_000;
 
@@ -13,31 +13,31 @@ final class AwakeClock {
     private long nowNs;
     private long busyNs;
 
-    AwakeClock(long startNs, long timeoutNs) {
+    public AwakeClock(long startNs, long timeoutNs) {
         this.lastTurnNs = startNs;
         this.timeoutNs = timeoutNs;
     }
 
-    long nowNs() {
+    public long nowNs() {
         return nowNs;
     }
 
     /** Like {@link #nowNs}, but long turns and short pauses count in full. For promises to clients. */
-    long busyNs() {
+    public long busyNs() {
         return busyNs;
     }
 
     /** When this turn began, on the loop's own clock. */
-    long turnNs() {
+    public long turnNs() {
         return lastTurnNs;
     }
 
-    long since(long thenNs) {
+    public long since(long thenNs) {
         return nowNs - thenNs;
     }
 
     /** The venue's takeover timeout, of which most others are multiples. */
-    long timeoutNs() {
+    public long timeoutNs() {
         return timeoutNs;
     }
 
@@ -46,7 +46,7 @@ final class AwakeClock {
         return timeoutNs / 8;
     }
 
-    void onTurn(long loopNs) {
+    public void onTurn(long loopNs) {
         busyNs += Math.min(loopNs - lastTurnNs, Math.max(timeoutNs, LONGEST_COUNTED_PAUSE_NS));
         nowNs += Math.min(loopNs - lastTurnNs, 2 * tickNs());
         lastTurnNs = loopNs;

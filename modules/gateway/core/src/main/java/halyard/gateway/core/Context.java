@@ -1,12 +1,14 @@
 package halyard.gateway.core;
 
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.directory.Instruments;
+import halyard.gateway.core.orders.RateLimits;
 import halyard.orders.Site;
 import halyard.runtime.Loop;
 import halyard.venue.Venue;
 
 /** What every part of the core needs. */
-record Context(
+public record Context(
         Venue venue,
         Site site,
         Loop loop,
@@ -22,7 +24,7 @@ record Context(
     private static final int FAR_CREDIT_TIMES = 8;
 
     /** How many attempts of each kind the replica in a site may have taken from this gateway and not released. */
-    int creditWith(Site replica) {
+    public int creditWith(Site replica) {
         long near = venue.gateways().stream()
                 .filter(node -> node.site() != Site.WEST)
                 .count();

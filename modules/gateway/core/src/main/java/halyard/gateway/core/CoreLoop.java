@@ -1,5 +1,7 @@
 package halyard.gateway.core;
 
+import halyard.gateway.core.session.Client;
+import halyard.gateway.core.session.GuardedClient;
 import halyard.runtime.Address;
 import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;

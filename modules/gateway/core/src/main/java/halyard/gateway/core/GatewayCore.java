@@ -1,6 +1,21 @@
 package halyard.gateway.core;
 
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.directory.Instruments;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.directory.Logins;
+import halyard.gateway.core.directory.Seeding;
+import halyard.gateway.core.orders.RateLimits;
+import halyard.gateway.core.orders.Repeats;
+import halyard.gateway.core.session.Client;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.FairPlaces;
+import halyard.gateway.core.session.Notes;
+import halyard.gateway.core.session.NumberClaim;
+import halyard.gateway.core.session.Presence;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.FeedUpdate;
 import halyard.orders.AccessHistory;
 import halyard.orders.Action;
 import halyard.orders.Definitions;
@@ -31,11 +46,11 @@ public final class GatewayCore implements Duty {
     private static final String UNKNOWN_FIRM =
             "the journal doesn't have the firm as this gateway's venue file does; log on again, at another if need be";
 
-    final Context context;
-    final Shard[] shards;
-    final Presence presence;
-    final Repeats repeats;
-    final Seeding seeding;
+    public final Context context;
+    public final Shard[] shards;
+    public final Presence presence;
+    public final Repeats repeats;
+    public final Seeding seeding;
 
     private Logins logins;
     private final Instruments instruments;
@@ -266,18 +281,18 @@ public final class GatewayCore implements Duty {
         return nowNs + (tickSessions() ? 0 : waitNs);
     }
 
-    boolean isListed(int instrument) {
+    public boolean isListed(int instrument) {
         return instruments.has(instrument);
     }
 
     /** Also true for one that may have been listed while this gateway was not in touch with its shard. */
-    boolean mayBeListed(int instrument) {
+    public boolean mayBeListed(int instrument) {
         return isListed(instrument)
                 || (instrument >= 1 && instrument <= Action.MAX_INSTRUMENT && !knowsListings(shardOf(instrument)));
     }
 
     /** Whether the journals give the firm all the accounts that the venue file does. */
-    boolean confirms(Firm firm) {
+    public boolean confirms(Firm firm) {
         return seeding.confirms(firm.toAccounts());
     }
 
@@ -300,12 +315,12 @@ public final class GatewayCore implements Duty {
     }
 
     /** The firm's accounts on the shard, even if this gateway's file is outdated. It may span other firms' accounts. */
-    AccessHistory.Range accountsOf(Firm firm, Shard shard) {
+    public AccessHistory.Range accountsOf(Firm firm, Shard shard) {
         return seeding.accountsOf(firm, shard);
     }
 
     /** Whether the venue file is known to give the firm every account that the journals ever have. */
-    boolean hasAllItsAccounts(Firm firm) {
+    public boolean hasAllItsAccounts(Firm firm) {
         return confirms(firm)
                 && Arrays.stream(shards)
                         .flatMap(shard -> shard.rules.definitions.accounts().stream())
@@ -313,29 +328,29 @@ public final class GatewayCore implements Duty {
                                 range.firm() != firm.id() || (firm.owns(range.first()) && firm.owns(range.last())));
     }
 
-    Shard shardOf(int instrument) {
+    public Shard shardOf(int instrument) {
         return shards[Sharding.shardOf(instrument, shards.length)];
     }
 
-    List<Shard> shardsOf(int instrumentOrAll) {
+    public List<Shard> shardsOf(int instrumentOrAll) {
         return instrumentOrAll == 0 ? List.of(shards) : List.of(shardOf(instrumentOrAll));
     }
 
     /** Whether it is short of memory, and a large part of that is for the firm's clients. */
-    boolean isShortBecauseOf(int firm) {
+    public boolean isShortBecauseOf(int firm) {
         return isShortOfMemory() && backlogByFirm.get(firm) > context.settings().totalBacklogBytes() / 4;
     }
 
-    void addBacklog(int firm, int bytes) {
+    public void addBacklog(int firm, int bytes) {
         totalBacklog += bytes;
         backlogByFirm.getAndAdd(firm, bytes);
     }
 
-    boolean isShortOfMemory() {
+    public boolean isShortOfMemory() {
         return totalBacklog > context.settings().totalBacklogBytes();
     }
 
-    void onClosed(Session session) {
+    public void onClosed(Session session) {
         named.remove(session.key);
         presence.remove(session);
         sessions.release(session.firmId());
@@ -343,7 +358,7 @@ public final class GatewayCore implements Duty {
     }
 
     /** The core is in the middle of its work, so the session ends later in the turn. */
-    void onClientFailed(Session session, RuntimeException failure) {
+    public void onClientFailed(Session session, RuntimeException failure) {
         if (CoreLoop.passedThroughCore(failure)) {
             damage = failure;
         } else {
@@ -353,7 +368,7 @@ public final class GatewayCore implements Duty {
     }
 
     /** The same for a report that the session may not hear. */
-    void onReportWithheld(Session session) {
+    public void onReportWithheld(Session session) {
         failed.add(session);
     }
 

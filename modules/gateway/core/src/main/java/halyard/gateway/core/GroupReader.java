@@ -10,9 +10,9 @@ import halyard.orders.Result;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Reads events, and keeps the running totals that the fills of a group need. */
-final class GroupReader {
+public final class GroupReader {
     /** All that a reader must know to go on in the middle of a group. */
-    static final class Progress {
+    public static final class Progress {
         private final UnsafeBuffer actionAndResult =
                 new UnsafeBuffer(new byte[Action.MAX_ENCODED_LENGTH + Result.MAX_ENCODED_LENGTH]);
         private final int fillsRead;
@@ -27,13 +27,13 @@ final class GroupReader {
         }
     }
 
-    final EventReader event = new EventReader();
+    public final EventReader event = new EventReader();
 
     private final OwnFill own = new OwnFill();
     private int fillsRead;
     private long takerOpenQuantity;
 
-    boolean next() {
+    public boolean next() {
         if (!event.next()) {
             return false;
         }
@@ -48,7 +48,7 @@ final class GroupReader {
     }
 
     /** The current fill as the incoming order sees it. Valid until {@link #maker} is called. */
-    OwnFill taker() {
+    public OwnFill taker() {
         Action action = event.action;
         own.maker = false;
         own.session = action.session;
@@ -63,7 +63,7 @@ final class GroupReader {
     }
 
     /** The same, for the session whose order it is, if the event has an {@link EventReader#owner}. */
-    OwnFill owner() {
+    public OwnFill owner() {
         taker();
         own.session = event.owner;
         own.reportNumber = event.ownerReportNumber;
@@ -71,7 +71,7 @@ final class GroupReader {
     }
 
     /** The current fill as the resting order sees it. Valid until {@link #taker} is called. */
-    OwnFill maker() {
+    public OwnFill maker() {
         Fill fill = event.fill;
         own.maker = true;
         own.session = fill.makerSession;
@@ -85,11 +85,11 @@ final class GroupReader {
         return own;
     }
 
-    Progress save() {
+    public Progress save() {
         return new Progress(this);
     }
 
-    void restore(Progress progress) {
+    public void restore(Progress progress) {
         var in = new ByteReader().wrap(progress.actionAndResult, 0, progress.actionAndResult.capacity());
         event.action.read(in);
         event.result.read(in);

@@ -76,7 +76,7 @@ public final class Meters {
         cells.setOpaque(REACH_SEEN_NS, nowNs);
     }
 
-    void onAck(long latencyNs) {
+    public void onAck(long latencyNs) {
         int bucket = 0;
         while (bucket < BOUNDS_NS.length && latencyNs > BOUNDS_NS[bucket]) {
             bucket++;
@@ -85,11 +85,11 @@ public final class Meters {
         add(LATENCY_SUM, latencyNs / 1000);
     }
 
-    void onReject(RejectCause cause) {
+    public void onReject(RejectCause cause) {
         add(REJECTS + cause.ordinal(), 1);
     }
 
-    void onUnknown() {
+    public void onUnknown() {
         add(UNKNOWNS, 1);
     }
 

@@ -3,6 +3,28 @@ package halyard.gateway.core;
 import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.gateway.core.directory.ShardRules;
+import halyard.gateway.core.orders.Acks;
+import halyard.gateway.core.orders.ConnectionFence;
+import halyard.gateway.core.orders.Dispatch;
+import halyard.gateway.core.orders.Lookups;
+import halyard.gateway.core.orders.MassCancels;
+import halyard.gateway.core.orders.Router;
+import halyard.gateway.core.orders.SessionOrderQueue;
+import halyard.gateway.core.orders.SoughtCancels;
+import halyard.gateway.core.queries.FreshRounds;
+import halyard.gateway.core.queries.Queries;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.CursorCheck;
+import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.LatestSequences;
+import halyard.gateway.core.streams.Scan;
+import halyard.gateway.core.streams.Streams;
+import halyard.gateway.core.uplink.EventFilter;
+import halyard.gateway.core.uplink.RepeatedGroup;
+import halyard.gateway.core.uplink.ReplicaLink;
+import halyard.gateway.core.uplink.ReplicaListener;
+import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
@@ -12,23 +34,23 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
-final class Shard implements ReplicaListener, Scan.Observer {
-    final int index;
-    final Interests interests;
-    final Replicas replicas;
-    final Queries queries;
-    final FreshRounds fresh;
-    final Holds holds;
-    final Rivals rivals;
-    final SoughtCancels soughtCancels;
-    final Router router;
-    final Lookups lookups;
-    final MassCancels massCancels;
-    final ShardRules rules;
-    final Streams streams;
-    final LatestSequences sequences;
-    final CursorCheck cursors;
-    final Acks acks;
+public final class Shard implements ReplicaListener, Scan.Observer {
+    public final int index;
+    final EventFilter eventFilter;
+    public final Replicas replicas;
+    public final Queries queries;
+    public final FreshRounds fresh;
+    public final SessionOrderQueue sessionOrderQueue;
+    public final ConnectionFence connectionFence;
+    public final SoughtCancels soughtCancels;
+    public final Router router;
+    public final Lookups lookups;
+    public final MassCancels massCancels;
+    public final ShardRules rules;
+    public final Streams streams;
+    public final LatestSequences sequences;
+    public final CursorCheck cursors;
+    public final Acks acks;
 
     private final Context context;
 
@@ -43,13 +65,13 @@ final class Shard implements ReplicaListener, Scan.Observer {
         this.index = index;
         this.era = era;
         latestEra = era;
-        interests = new Interests();
-        replicas = new Replicas(context, index, interests, this);
+        eventFilter = new EventFilter();
+        replicas = new Replicas(context, index, eventFilter, this);
         queries = new Queries(context, index, replicas);
         fresh = new FreshRounds(queries);
         rules = new ShardRules(context, index);
-        holds = new Holds(interests);
-        rivals = new Rivals(context, this, sessions);
+        sessionOrderQueue = new SessionOrderQueue(eventFilter);
+        connectionFence = new ConnectionFence(context, this, sessions);
         soughtCancels = new SoughtCancels(context.clock());
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch, sessions);
@@ -57,7 +79,7 @@ final class Shard implements ReplicaListener, Scan.Observer {
         massCancels = new MassCancels(context, this);
         lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
-        streams = new Streams(context, queries, interests, update, rules, this, acks::onLateAck);
+        streams = new Streams(context, queries, eventFilter, update, rules, this, acks::onLateAck);
         cursors = new CursorCheck(context, this, queries);
     }
 
@@ -117,7 +139,7 @@ final class Shard implements ReplicaListener, Scan.Observer {
     /** Takes whatever continues the stream, from any replica: the history is the same on all of them. */
     @Override
     public void onEvents(ReplicaLink from, long historyOffset, DirectBuffer buffer, int start, int end) {
-        if (!interests.accepts(from.filterVersion)) {
+        if (!eventFilter.accepts(from.filterVersion)) {
             return;
         }
         if (historyOffset < 0 || historyOffset > streams.offset()) {
@@ -190,7 +212,7 @@ final class Shard implements ReplicaListener, Scan.Observer {
 
     @Override
     public void onFence(ReplicaLink from, int session, long connection, int epoch, long raisedNs) {
-        rivals.onFence(from, session, connection, epoch, raisedNs);
+        connectionFence.onFence(from, session, connection, epoch, raisedNs);
     }
 
     @Override
@@ -204,7 +226,7 @@ final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     /** Whether this gateway would have heard of a listing that is not brand new. */
-    boolean knowsListings() {
+    public boolean knowsListings() {
         return rules.isKnown() && replicas.isCurrent();
     }
 

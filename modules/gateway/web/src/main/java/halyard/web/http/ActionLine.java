@@ -1,6 +1,6 @@
 package halyard.web.http;
 
-import halyard.gateway.core.Expiry;
+import halyard.gateway.core.orders.Expiry;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;

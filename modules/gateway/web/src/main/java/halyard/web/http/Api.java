@@ -2,9 +2,9 @@ package halyard.web.http;
 
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
-import halyard.gateway.core.Expiry;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.orders.Expiry;
 import halyard.orders.ActionKind;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;

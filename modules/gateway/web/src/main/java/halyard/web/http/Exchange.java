@@ -1,6 +1,6 @@
 package halyard.web.http;
 
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.json.JsonOut;

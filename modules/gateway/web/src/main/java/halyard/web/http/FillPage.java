@@ -2,12 +2,12 @@ package halyard.web.http;
 
 import halyard.adapter.QuietClient;
 import halyard.events.EventReader;
-import halyard.gateway.core.EndCause;
-import halyard.gateway.core.Freshness;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
 import halyard.gateway.core.OwnFill;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.queries.Freshness;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;

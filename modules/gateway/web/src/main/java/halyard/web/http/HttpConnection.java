@@ -1,7 +1,7 @@
 package halyard.web.http;
 
 import halyard.adapter.HeaderLimit;
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
 import halyard.web.net.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

@@ -1,7 +1,7 @@
 package halyard.web.http;
 
-import halyard.gateway.core.Instruments;
-import halyard.gateway.core.ViewPart;
+import halyard.gateway.core.directory.Instruments;
+import halyard.gateway.core.queries.ViewPart;
 import halyard.orders.RejectCause;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;

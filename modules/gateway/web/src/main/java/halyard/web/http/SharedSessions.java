@@ -1,7 +1,7 @@
 package halyard.web.http;
 
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.web.orders.Chains;

@@ -1,7 +1,7 @@
 package halyard.web.json;
 
-import halyard.gateway.core.Cursor;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;

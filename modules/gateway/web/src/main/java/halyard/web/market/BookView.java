@@ -1,8 +1,8 @@
 package halyard.web.market;
 
-import halyard.gateway.core.FeedUpdate;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.ViewPart;
+import halyard.gateway.core.queries.ViewPart;
+import halyard.gateway.core.streams.FeedUpdate;
 import halyard.orders.OpenOrder;
 import halyard.orders.Side;
 import halyard.venue.Instrument;

@@ -1,12 +1,12 @@
 package halyard.web.market;
 
 import halyard.adapter.QuietClient;
-import halyard.gateway.core.EndCause;
-import halyard.gateway.core.FairPlaces;
-import halyard.gateway.core.Freshness;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.queries.Freshness;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.FairPlaces;
+import halyard.gateway.core.session.Session;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.json.JsonOut;

@@ -2,7 +2,7 @@ package halyard.web.market;
 
 import halyard.adapter.OnDemandCore;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
 import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;

@@ -1,9 +1,9 @@
 package halyard.web.market;
 
-import halyard.gateway.core.Cursor;
-import halyard.gateway.core.FeedUpdate;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.FeedUpdate;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;

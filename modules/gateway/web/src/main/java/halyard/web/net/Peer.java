@@ -1,8 +1,8 @@
 package halyard.web.net;
 
-import halyard.gateway.core.Expiry;
-import halyard.gateway.core.Login;
-import halyard.gateway.core.SocketQueue;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.session.SocketQueue;
 import halyard.runtime.InputClock;
 import halyard.runtime.ReadGate;
 import halyard.runtime.Sockets;

@@ -1,7 +1,7 @@
 package halyard.web.net;
 
-import halyard.gateway.core.FairPlaces;
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.session.FairPlaces;
 import halyard.runtime.NettyLoop;
 import io.netty.channel.socket.SocketChannel;
 import java.util.ArrayDeque;

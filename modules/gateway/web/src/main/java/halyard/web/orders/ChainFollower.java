@@ -1,12 +1,12 @@
 package halyard.web.orders;
 
 import halyard.events.EventReader;
-import halyard.gateway.core.Client;
-import halyard.gateway.core.Expiry;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
-import halyard.gateway.core.OrderSearch;
-import halyard.gateway.core.Session;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.orders.OrderSearch;
+import halyard.gateway.core.session.Client;
+import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.MassCancel;

@@ -1,8 +1,8 @@
 package halyard.web.orders;
 
-import halyard.gateway.core.ChainResolver;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.orders.ChainResolver;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.venue.Instrument;

@@ -1,10 +1,10 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.FeedUpdate;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Sequences;
-import halyard.gateway.core.Session;
-import halyard.gateway.core.ViewPart;
+import halyard.gateway.core.queries.ViewPart;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.Sequences;
 import halyard.orders.Era;
 import halyard.orders.OpenOrder;
 import halyard.venue.Instrument;

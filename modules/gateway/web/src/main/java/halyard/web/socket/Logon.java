@@ -1,6 +1,6 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.Cursor;
+import halyard.gateway.core.streams.Cursor;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.web.json.BadRequest;

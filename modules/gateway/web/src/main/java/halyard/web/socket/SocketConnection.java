@@ -1,10 +1,10 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.Cursor;
-import halyard.gateway.core.EndCause;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Login;
-import halyard.gateway.core.LogonOrder;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.LogonOrder;
+import halyard.gateway.core.streams.Cursor;
 import halyard.venue.Venue;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Fields;

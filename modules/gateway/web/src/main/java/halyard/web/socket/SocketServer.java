@@ -2,7 +2,7 @@ package halyard.web.socket;
 
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
-import halyard.gateway.core.LogonOrder;
+import halyard.gateway.core.session.LogonOrder;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
 import halyard.web.orders.Chains;

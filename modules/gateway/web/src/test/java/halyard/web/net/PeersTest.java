@@ -3,7 +3,7 @@ package halyard.web.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FreePorts;
-import halyard.gateway.core.Login;
+import halyard.gateway.core.directory.Login;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Firm;

@@ -1,0 +1,280 @@
+package halyard.engine.catchup;
+
+import halyard.engine.checkpoint.CheckpointFile;
+import halyard.engine.checkpoint.Checkpoints;
+import halyard.engine.matcher.MatchedState;
+import halyard.engine.matcher.MatcherParts;
+import halyard.engine.matcher.SequencerView;
+import halyard.orders.MalformedDataException;
+import halyard.orders.Site;
+import halyard.runtime.DiskFile;
+import halyard.shardprotocol.sbe.CheckpointPartDecoder;
+import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For a replica that no peer's journal reaches back to: copies a checkpoint and the history up to it, and jumps there.
+ * It jumps only to a checkpoint of its own shard and era, to which its own events and the copied ones lead.
+ *
+ * <p>An empty one jumps first, and leaves the history to a {@link BackfillCopy}, if both peers hold all of that. So what
+ * it lacks has two copies without it, and it may count as a copy of all that follows.
+ */
+final class CheckpointCopy extends HistoryCopy {
+    private static final String NAME = "checkpoint.copy";
+
+    private final Checkpoints checkpoints;
+    private final long hashSeed;
+    private final HistoryProof proof;
+    private final List<HistoryHolder> holders = new ArrayList<>();
+    private long fileLength = Long.MAX_VALUE;
+    private final int incarnation;
+    private long requested;
+    private long received;
+    private long written;
+    private int tasks;
+
+    /** It may then be fetching its own older events, and pass them on only as slowly. */
+    private boolean peerIsRecovering;
+
+    /** The checkpoint, once it is known that this replica needs it. */
+    private @Nullable MatchedState target;
+
+    // The worker's own, and read by the loop only between tasks.
+    private @Nullable DiskFile file;
+    private @Nullable MatchedState loaded;
+
+    CheckpointCopy(MatcherParts parts, Site peer, Checkpoints checkpoints, HistoryProof proof) {
+        super(parts, peer);
+        this.checkpoints = checkpoints;
+        this.proof = proof;
+        incarnation = parts.sequencer().standing().incarnation();
+        hashSeed = parts.loop().random().nextLong();
+        for (Site site : Site.values()) {
+            if (site != parts.site() && parts.history().end() == 0) {
+                holders.add(new HistoryHolder(parts, site));
+            }
+        }
+        parts.loop().log("copies a checkpoint from " + peer);
+    }
+
+    @Override
+    boolean isOver() {
+        if (super.isOver()) {
+            holders.forEach(PeerCall::end);
+        }
+        if (super.isOver() && tasks == 0 && file != null) {
+            onWorker(this::closeFile, () -> {});
+        }
+        return super.isOver() && tasks == 0;
+    }
+
+    @Override
+    long goal() {
+        return target == null ? 0 : target.historyOffset;
+    }
+
+    @Override
+    long reached() {
+        return Math.min(proof.offset(), parts.history().end());
+    }
+
+    @Override
+    void take(DirectBuffer frame, int block, int length) {
+        long offset = reached();
+        if (offset == proof.offset()) {
+            proof.take(frame, block);
+        }
+        if (offset == parts.history().end()) {
+            super.take(frame, block, length);
+        } else {
+            parts.matcher().historyCheck().expect(offset, frame, block);
+        }
+    }
+
+    /** The peer tries again, and another would have to begin with a new checkpoint. */
+    @Override
+    void onReadFailed() {}
+
+    @Override
+    boolean isServedBy(ReplicaStatusDecoder status) {
+        peerIsRecovering = status.phase() == Phase.RECOVERING;
+        return status.phase() != Phase.DIVERGED;
+    }
+
+    @Override
+    void proceed(long nowNs) {
+        SequencerView.Standing standing = parts.sequencer().standing();
+        Site source = standing.checkpointSource();
+        boolean hasBetterSource = source != null && source != peer && (peerIsRecovering || isStalled(nowNs));
+        if (standing.incarnation() != incarnation || hasBetterSource) {
+            end();
+            return;
+        }
+        if (tasks > 0) {
+            excuseWait(nowNs);
+        }
+        if (requested < fileLength && requested <= written + window / 2) {
+            requested = written + window;
+            send(new CopyCheckpointEncoder()
+                    .wrapAndApplyHeader(claim(), 0, header)
+                    .upTo(requested)
+                    .limit());
+        }
+        holders.forEach(holder -> holder.work(nowNs));
+        if (target == null || tasks > 0) {
+            return;
+        }
+        if (!mayJumpFirst()) {
+            super.proceed(nowNs);
+        } else if (parts.history().canBeginLater()
+                && holders.stream().allMatch(holder -> holder.holdsAllBefore(goal()))) {
+            jumpTo(target);
+        }
+    }
+
+    private boolean mayJumpFirst() {
+        return parts.history().end() == 0 && holders.stream().noneMatch(PeerCall::isOver);
+    }
+
+    @Override
+    void onMessage(int templateId, DirectBuffer frame) {
+        if (templateId != CheckpointPartDecoder.TEMPLATE_ID) {
+            super.onMessage(templateId, frame);
+            return;
+        }
+        var part = new CheckpointPartDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+        long claimedLength = part.fileLength();
+        byte[] bytes = new byte[part.bytesLength()];
+        part.getBytes(bytes, 0, bytes.length);
+        if (claimedLength == 0 && bytes.length == 0) {
+            return; // The peer is still writing it.
+        }
+        if ((received > 0 && claimedLength != fileLength)
+                || bytes.length != Math.min(parts.settings().chunkBytes(), claimedLength - received)) {
+            refuse("a part has the wrong length");
+            return;
+        }
+        fileLength = claimedLength;
+        long position = received;
+        received += bytes.length;
+        onWorker(() -> write(position, bytes), () -> written += bytes.length);
+        if (received >= fileLength) {
+            onWorker(this::load, this::onLoaded);
+        }
+    }
+
+    @Override
+    void onGoalReached() {
+        MatchedState state = Objects.requireNonNull(target);
+        if (state.journalOffset > parts.matcher().offset() && !proof.hasArrivedAt(state)) {
+            proof.forget();
+            refuse("this replica's events and the copied ones don't lead to it");
+        } else if (parts.matcher().historyCheck().isDone()) {
+            jumpTo(state);
+        }
+    }
+
+    private void jumpTo(MatchedState state) {
+        if (state.journalOffset <= parts.matcher().offset() || parts.sequencer().isDiverged()) {
+            end();
+            return;
+        }
+        if (!checkpoints.isIdle()) {
+            return;
+        }
+        tasks++;
+        checkpoints.install(NAME, state.journalOffset, state.historyOffset, fileLength, () -> {
+            tasks--;
+            if (state.journalOffset > parts.matcher().offset()) {
+                if (parts.history().canBeginLater()) {
+                    parts.history().beginAt(state.historyOffset, state.eventDigest);
+                    parts.loop().log("leaves " + state.historyOffset + " bytes of older events for later");
+                }
+                parts.sequencer().adopt(state.anchor(), peer, incarnation);
+                parts.matcher().jumpTo(state);
+                parts.loop().log("jumps to position " + state.position);
+            }
+            end();
+        });
+    }
+
+    /**
+     * A checkpoint shows what is final. If this journal already reaches it, matching makes the same history, which may
+     * be the only way to get a block that is damaged on the peer.
+     */
+    private void onLoaded() {
+        MatchedState state = loaded;
+        MatchedState own = parts.matcher().state();
+        if (state == null) {
+            refuse("it is damaged");
+        } else if (state.shardMark != own.shardMark) {
+            refuse("it belongs to another venue or shard");
+        } else if (state.journalOffset <= own.journalOffset) {
+            end();
+        } else if (state.position <= own.position || state.historyOffset <= own.historyOffset) {
+            refuse("it is of another history");
+        } else {
+            tasks++;
+            parts.sequencer().adoptIfReached(state.anchor(), incarnation, reached -> {
+                tasks--;
+                if (reached) {
+                    end();
+                } else {
+                    proof.aim(parts.matcher().state(), state);
+                    target = state;
+                }
+            });
+        }
+    }
+
+    @Override
+    void onIdle() {
+        if (!super.isOver()) {
+            refuse("the copy has stalled");
+        }
+    }
+
+    private void refuse(String why) {
+        parts.loop().log("refuses the checkpoint from " + peer + ": " + why);
+        parts.sequencer().passOver(peer);
+        end();
+    }
+
+    private void onWorker(Runnable task, Runnable then) {
+        tasks++;
+        checkpoints.worker().run(task, () -> {
+            tasks--;
+            then.run();
+        });
+    }
+
+    private void write(long position, byte[] bytes) {
+        if (file == null) {
+            parts.disk().delete(NAME);
+            file = parts.disk().open(NAME);
+        }
+        file.write(position, ByteBuffer.wrap(bytes));
+        file.sync();
+    }
+
+    private void load() {
+        try {
+            loaded = CheckpointFile.read(Objects.requireNonNull(file), hashSeed, parts.bookMemory());
+        } catch (MalformedDataException e) {
+            loaded = null; // The next try has the peer write a fresh one.
+        }
+        closeFile();
+    }
+
+    private void closeFile() {
+        Objects.requireNonNull(file).close();
+        file = null;
+    }
+}

@@ -1,0 +1,102 @@
+package halyard.engine.checkpoint;
+
+import halyard.book.OrderFilter;
+import halyard.book.OrderView;
+import halyard.engine.matcher.MatchedState;
+import halyard.orders.ByteWriter;
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import halyard.runtime.Worker;
+import org.agrona.ExpandableArrayBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one checkpoint while matching goes on, in short slices and at a pace that leaves the journal's disk alone. */
+public final class CheckpointWriter {
+    public static final String UNFINISHED = "checkpoint.unfinished";
+
+    private static final int SCAN_A_TURN = 256;
+    private static final long CHUNK_INTERVAL_NS = 5_000_000;
+
+    final long journalOffset;
+    final long historyOffset;
+
+    private final Disk disk;
+    private final Worker worker;
+    private final int chunkBytes;
+    private final long booksHash;
+    private final OrderView view;
+    private final ByteWriter out = new ByteWriter();
+    private ExpandableArrayBuffer filling = new ExpandableArrayBuffer();
+    private ExpandableArrayBuffer writing = new ExpandableArrayBuffer();
+    private @Nullable DiskFile file;
+    private long length;
+    private boolean scanned;
+    private boolean busy;
+    private long nextChunkNs;
+
+    public CheckpointWriter(MatchedState state, Disk disk, Worker worker, int chunkBytes) {
+        this.disk = disk;
+        this.worker = worker;
+        this.chunkBytes = chunkBytes;
+        journalOffset = state.journalOffset;
+        historyOffset = state.historyOffset;
+        booksHash = state.books.stateHash() + state.controlsHash();
+        CheckpointFile.writeStart(state, out.wrap(filling, CheckpointFile.CHUNK_HEADER_LENGTH));
+        view = state.books.view(OrderFilter.ALL, order -> CheckpointFile.writeOrder(order, out));
+    }
+
+    public long length() {
+        return length;
+    }
+
+    /** Whether the whole file is on disk, under its unfinished name. */
+    public boolean isWritten() {
+        return scanned && !busy && out.offset() == CheckpointFile.CHUNK_HEADER_LENGTH;
+    }
+
+    /** Returns the next deadline. */
+    public long work(long nowNs) {
+        if (!scanned && out.offset() < chunkBytes) {
+            scanned = view.advance(SCAN_A_TURN);
+            if (scanned) {
+                view.close();
+                CheckpointFile.writeEnd(booksHash, out);
+            }
+            return nowNs;
+        }
+        if (busy) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs < nextChunkNs) {
+            return nextChunkNs;
+        }
+        nextChunkNs = nowNs + CHUNK_INTERVAL_NS;
+        writeChunk();
+        return nowNs;
+    }
+
+    private void writeChunk() {
+        ExpandableArrayBuffer chunk = filling;
+        int chunkLength = out.offset();
+        long position = length;
+        boolean last = scanned;
+        filling = writing;
+        writing = chunk;
+        out.wrap(filling, CheckpointFile.CHUNK_HEADER_LENGTH);
+        length += chunkLength;
+        busy = true;
+        worker.run(
+                () -> {
+                    if (file == null) {
+                        disk.delete(UNFINISHED);
+                        file = disk.open(UNFINISHED);
+                    }
+                    file.write(position, CheckpointFile.sealChunk(chunk.byteArray(), chunkLength, position));
+                    file.sync();
+                    if (last) {
+                        file.close();
+                    }
+                },
+                () -> busy = false);
+    }
+}

@@ -1,0 +1,111 @@
+package halyard.engine.checkpoint;
+
+import halyard.engine.matcher.MatcherParts;
+import halyard.engine.matcher.ShardMatcher;
+import halyard.runtime.Worker;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when to write a checkpoint, and puts a finished one in place once the history under it is on disk. */
+public final class Checkpoints {
+    private final MatcherParts parts;
+    private final Worker worker;
+    private @Nullable CheckpointWriter writer;
+    private boolean installing;
+    private boolean requested;
+    private long installs;
+    private long journalOffset;
+    private long historyOffset;
+    private long dueAtOffset;
+
+    public Checkpoints(MatcherParts parts, Worker worker) {
+        this.parts = parts;
+        this.worker = worker;
+        onInstalled(parts.matcher().offset(), parts.matcher().state().historyOffset, 0);
+    }
+
+    /** The thread that does all work on checkpoint files, in order. */
+    public Worker worker() {
+        return worker;
+    }
+
+    /** Where a restart would begin to replay. */
+    public long journalOffset() {
+        return journalOffset;
+    }
+
+    public long historyOffset() {
+        return historyOffset;
+    }
+
+    /** Changes each time that a new checkpoint is in place. */
+    public long installs() {
+        return installs;
+    }
+
+    /** How much there is of the checkpoint that is being written. */
+    public long unfinishedLength() {
+        return writer == null ? 0 : writer.length();
+    }
+
+    public boolean isIdle() {
+        return writer == null && !installing;
+    }
+
+    public boolean isInstalling() {
+        return installing;
+    }
+
+    public void request() {
+        requested = true;
+    }
+
+    /** Returns the next deadline. */
+    public long work(long nowNs) {
+        if (installing) {
+            return Long.MAX_VALUE;
+        }
+        if (writer == null) {
+            ShardMatcher matcher = parts.matcher();
+            boolean due = requested || matcher.offset() >= dueAtOffset;
+            if (!due
+                    || !matcher.hasWholeHistory()
+                    || !matcher.historyCheck().isDone()
+                    || parts.sequencer().isDiverged()) {
+                return Long.MAX_VALUE;
+            }
+            requested = false;
+            writer = new CheckpointWriter(
+                    matcher.state(), parts.disk(), worker, parts.settings().chunkBytes());
+        }
+        if (!writer.isWritten()) {
+            return writer.work(nowNs);
+        }
+        install(CheckpointWriter.UNFINISHED, writer.journalOffset, writer.historyOffset, writer.length(), () -> {});
+        writer = null;
+        return nowNs;
+    }
+
+    /** Makes a synced file the checkpoint. */
+    public void install(String name, long atJournalOffset, long atHistoryOffset, long length, Runnable then) {
+        installing = true;
+        Runnable rename = () -> {
+            parts.disk().rename(name, CheckpointFile.NAME);
+            parts.disk().syncFolder();
+        };
+        parts.history()
+                .sync(() -> worker.run(rename, () -> {
+                    onInstalled(atJournalOffset, atHistoryOffset, length);
+                    then.run();
+                }));
+    }
+
+    /** A large checkpoint waits for as much journal, and a random part keeps the replicas from writing together. */
+    private void onInstalled(long atJournalOffset, long atHistoryOffset, long length) {
+        installing = false;
+        installs++;
+        journalOffset = atJournalOffset;
+        historyOffset = atHistoryOffset;
+        long interval = Math.max(parts.settings().checkpointBytes(), length);
+        dueAtOffset = journalOffset + interval + parts.loop().random().nextLong(interval / 2);
+    }
+}

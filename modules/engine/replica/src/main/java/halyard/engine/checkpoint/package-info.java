@@ -1,0 +1,2 @@
+/** Stores the matched state. It runs on the matcher's thread. */
+package halyard.engine.checkpoint;

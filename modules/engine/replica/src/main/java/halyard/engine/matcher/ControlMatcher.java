@@ -1,0 +1,107 @@
+package halyard.engine.matcher;
+
+import halyard.events.EventWriter;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
+import halyard.orders.ClientId;
+import halyard.orders.Control;
+import halyard.orders.MassCancel;
+import halyard.orders.OpenOrder;
+import halyard.orders.Result;
+import halyard.orders.Rules;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+
+/** Carries out final controls, alike on all three replicas. Each makes exactly one event. */
+final class ControlMatcher {
+    private static final ClientId VENUE = ClientId.of("venue");
+    private static final int NO_SESSION = 0;
+    private static final Result NO_RESULT = new Result();
+
+    private final EventWriter events;
+    private final BatchMatcher.Sink sink;
+    private final OpenOrder order = new OpenOrder();
+    private final Action cancel = new Action();
+    private final Result result = new Result();
+
+    ControlMatcher(EventWriter events, BatchMatcher.Sink sink) {
+        this.events = events;
+        this.sink = sink;
+        cancel.kind = ActionKind.CANCEL;
+    }
+
+    /** The state's position must already be the control's. */
+    void apply(Control control, MatchedState state) {
+        if (control instanceof Control.CancelOrder step) {
+            cancel(step, state);
+        } else if (control instanceof Control.EndSweep end) {
+            end(end, state);
+        } else {
+            start(control, state);
+            events.control(control);
+        }
+    }
+
+    private static void start(Control control, MatchedState state) {
+        Rules rules = state.books.rules();
+        if (control instanceof Control.StartMassCancel start) {
+            MassCancel request = rules.definitions().access().widen(SessionKey.firm(start.session()), start.request());
+            sweep(state, CancelCause.MASS_CANCEL, start.session(), request);
+        } else if (control instanceof Control.Disconnect gone) {
+            int number = SessionKey.number(gone.session());
+            if (number != 0 && rules.apply(new Setting.Guard(gone.session(), 0))) {
+                sweep(state, CancelCause.DISCONNECT, gone.session(), MassCancel.ofSession(number, 0, VENUE));
+            }
+        } else if (control instanceof Setting.DayEnd end) {
+            if (rules.lastDayEnd().finished() && end.equals(rules.lastDayEnd().next())) {
+                rules.apply(end);
+                sweep(state, CancelCause.END_OF_DAY, NO_SESSION, MassCancel.ofFirm(0, VENUE));
+            }
+        } else if (control instanceof Setting setting) {
+            if (rules.apply(setting) && setting instanceof Setting.Block block && block.blocked()) {
+                sweep(state, CancelCause.BLOCK, SessionKey.of(block.firm(), 0), MassCancel.ofFirm(0, VENUE));
+            }
+        }
+    }
+
+    private static void sweep(MatchedState state, CancelCause cause, int session, MassCancel request) {
+        state.sweeps.add(Sweep.start(state.position, cause, session, request, state.books));
+    }
+
+    /** The order may have traded or been cancelled since the primary saw it. */
+    private void cancel(Control.CancelOrder step, MatchedState state) {
+        Sweep sweep = state.sweeps.find(step.sweep());
+        if (sweep == null || !state.books.findOpen(step.account(), step.instrument(), step.id(), order)) {
+            events.control(step);
+            return;
+        }
+        cancel.session = order.session;
+        cancel.account = order.account;
+        cancel.instrument = order.instrument;
+        cancel.refId.set(order.clientId);
+        state.books.apply(cancel, result, fill -> {});
+        sweep.cancelled++;
+        sink.note(
+                cancel, result, events.venueCancel(sweep.cause, cancel, result, state.nextReportNumber(order.session)));
+    }
+
+    /** A new primary may end a sweep that the last one had ended already. */
+    private void end(Control.EndSweep end, MatchedState state) {
+        Sweep sweep = state.sweeps.find(end.sweep());
+        if (sweep == null) {
+            events.control(end);
+            return;
+        }
+        state.sweeps.remove(sweep);
+        int start = events.control(sweep.summary());
+        if (sweep.cause == CancelCause.MASS_CANCEL) {
+            var standIn = new Action();
+            sweep.request.toStandIn(sweep.session, standIn);
+            sink.note(standIn, NO_RESULT, start);
+        } else if (sweep.cause == CancelCause.END_OF_DAY) {
+            Rules rules = state.books.rules();
+            rules.apply(new Setting.DayEnd(rules.lastDayEnd().day(), true, sweep.cancelled));
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package halyard.engine.matcher;
+
+import halyard.events.EventBlock;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.events.ExcerptWriter;
+import halyard.history.History;
+import halyard.orders.Action;
+import halyard.orders.Fill;
+import halyard.orders.MassCancel;
+import halyard.orders.Result;
+import halyard.orders.SessionKey;
+import halyard.shardprotocol.Topic;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deals the history out to links that each want only some topics. It reads a piece once, however many of them are at
+ * that offset, and notes who wants each group. A link has a seat, which is one bit of a long.
+ */
+public final class EventFanOut {
+    /** A page of history. */
+    private static final int MAX_PIECE = 256 << 10;
+
+    private static final long ALL_SEATS = -1;
+    private static final long NO_PIECE = -1;
+    private static final int NO_SESSION = -1;
+
+    private final Long2LongHashMap seatsByTopic = new Long2LongHashMap(0);
+    private final EventReader event = new EventReader();
+    private final ExcerptWriter excerpt = new ExcerptWriter();
+    private final UnsafeBuffer piece = new UnsafeBuffer(new byte[MAX_PIECE]);
+    // By group of the piece. One that runs on into the next block counts once in each.
+    private final GroupSeats groups = new GroupSeats();
+    /** Of the block that the matcher is making. */
+    private final GroupSeats noted = new GroupSeats();
+
+    private int fillsToCome;
+    private boolean wasDealt;
+    private int wideTopics;
+    private int lastSession = NO_SESSION;
+    private long lastSeats;
+    private long pieceOffset = NO_PIECE;
+    private int pieceLength;
+    private long taken;
+    private @Nullable EventFanOut overflow;
+
+    /** This dealer, or a further one if its seats are all taken. */
+    EventFanOut withRoom() {
+        if (taken != ALL_SEATS) {
+            return this;
+        }
+        overflow = overflow == null ? new EventFanOut() : overflow;
+        return overflow.withRoom();
+    }
+
+    long takeSeat() {
+        long seat = Long.lowestOneBit(~taken);
+        taken |= seat;
+        return seat;
+    }
+
+    /** It must have dropped its topics. */
+    void leave(long seat) {
+        taken &= ~seat;
+    }
+
+    void want(long seat, int topic, boolean wanted) {
+        long seats = wanted ? seatsByTopic.get(topic) | seat : seatsByTopic.get(topic) & ~seat;
+        long before = seats == 0 ? seatsByTopic.remove(topic) : seatsByTopic.put(topic, seats);
+        if (Topic.isWiderThanASession(topic)) {
+            wideTopics += Long.bitCount(seats) - Long.bitCount(before);
+        }
+        lastSession = NO_SESSION;
+        pieceOffset = NO_PIECE;
+    }
+
+    /** Tells of an action in the block that the matcher is making, which spares reading it again. */
+    void note(Action action, Result result, int startInBlock) {
+        if (taken != 0) {
+            fillsToCome = result.fillCount;
+            noted.endLastAt(startInBlock);
+            noted.add(0, MassCancel.isStandIn(action) ? ALL_SEATS : seatsOf(action));
+            noted.addToLast(seatsOfOwner(BatchMatcher.otherOwner(action, result)));
+        }
+    }
+
+    void note(Fill fill) {
+        if (taken != 0) {
+            fillsToCome--;
+            noted.addToLast(seatsOfSession(fill.makerSession));
+        }
+    }
+
+    /** Takes that block into the piece that the live links will ask for next. */
+    void onBlock(DirectBuffer block, int length, long offset) {
+        if (taken == 0) {
+            return;
+        }
+        if (wasDealt || offset != pieceOffset + pieceLength || pieceOffset == NO_PIECE) {
+            startPiece(offset);
+        }
+        if (pieceLength + length <= MAX_PIECE) {
+            piece.putBytes(pieceLength, block, 0, length);
+            noted.endLastAt(length);
+            if (holdsOnlyNotedGroups(block)) {
+                for (int group = 0; group < noted.count(); group++) {
+                    groups.add(pieceLength + noted.end(group), noted.seats(group));
+                }
+            } else {
+                sortBlock(pieceLength);
+            }
+            pieceLength += length;
+        }
+        noted.clear();
+    }
+
+    /** Takes up the piece at an offset. Returns its length, which is not positive unless it is in memory. */
+    public int load(History history, long offset, int maxLength) {
+        if (offset != pieceOffset) {
+            sort(offset, history.readRecent(offset, piece, 0, maxLength));
+        }
+        return pieceLength;
+    }
+
+    public void load(long offset, DirectBuffer blocks, int length) {
+        piece.putBytes(0, blocks, 0, length);
+        sort(offset, length);
+    }
+
+    /** Writes a seat's excerpt of each block in the piece. Returns their length, which is at most the piece's. */
+    public int deal(long seat, MutableDirectBuffer into, int at) {
+        wasDealt = true;
+        int length = 0;
+        int group = 0;
+        for (int block = 0, blockEnd; block < pieceLength; block = blockEnd) {
+            blockEnd = block + EventBlock.length(piece, block);
+            excerpt.begin(piece, block);
+            for (int start = block + EventBlock.HEADER_LENGTH; start < blockEnd; start = groups.end(group++)) {
+                if ((groups.seats(group) & seat) == 0) {
+                    excerpt.skip();
+                } else {
+                    excerpt.keep(piece, start, groups.end(group));
+                }
+            }
+            length += excerpt.end(into, at + length);
+        }
+        return length;
+    }
+
+    private void startPiece(long offset) {
+        pieceOffset = offset;
+        pieceLength = 0;
+        wasDealt = false;
+        groups.clear();
+    }
+
+    /** Not so with a control, which has no note, or with a group that spans blocks. */
+    private boolean holdsOnlyNotedGroups(DirectBuffer block) {
+        long ended = EventBlock.lastCompletePosition(block, 0) - EventBlock.position(block, 0) + 1;
+        return fillsToCome == 0 && ended == noted.count() && !EventBlock.continuesGroup(block, 0);
+    }
+
+    private void sort(long offset, int length) {
+        startPiece(length > 0 ? offset : NO_PIECE);
+        pieceLength = length;
+        for (int block = 0; block < length; block += EventBlock.length(piece, block)) {
+            sortBlock(block);
+        }
+    }
+
+    /** A group that spans blocks goes to all, because a later fill is no use without its action. */
+    private void sortBlock(int block) {
+        long seats = EventBlock.continuesGroup(piece, block) ? ALL_SEATS : 0;
+        event.wrapBlock(piece, block);
+        while (event.next()) {
+            seats |= seatsOfEvent();
+            if (event.endsGroup) {
+                groups.add(event.offset(), seats);
+                seats = 0;
+            }
+        }
+        if (!event.endsGroup) {
+            groups.add(event.offset(), ALL_SEATS);
+        }
+    }
+
+    private long seatsOfEvent() {
+        if (event.kind == EventKind.ACTION) {
+            return seatsOf(event.action);
+        }
+        return event.kind == EventKind.FILL
+                ? seatsOfSession(event.fill.makerSession) | seatsOfOwner(event.owner)
+                : ALL_SEATS;
+    }
+
+    private long seatsOfOwner(int owner) {
+        return owner == EventReader.NO_OWNER ? 0 : seatsOfSession(owner);
+    }
+
+    private long seatsOf(Action action) {
+        return seatsOfSession(action.session)
+                | (wideTopics == 0 ? 0 : seatsByTopic.get(Topic.ofInstrument(action.instrument)));
+    }
+
+    /** A session's actions come in runs. */
+    private long seatsOfSession(int session) {
+        if (session != lastSession) {
+            lastSession = session;
+            lastSeats = seatsByTopic.get(session)
+                    | (wideTopics == 0 ? 0 : seatsByTopic.get(SessionKey.of(SessionKey.firm(session), 0)));
+        }
+        return lastSeats;
+    }
+}

@@ -1,0 +1,118 @@
+package halyard.engine.matcher;
+
+import halyard.engine.RelayedLink;
+import halyard.engine.Replies;
+import halyard.engine.Request;
+import halyard.engine.catchup.CheckpointSender;
+import halyard.engine.checkpoint.Checkpoints;
+import halyard.engine.sequencer.InboundLink;
+import halyard.orders.ClientId;
+import halyard.orders.MalformedDataException;
+import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
+import halyard.shardprotocol.sbe.CopyHistoryDecoder;
+import halyard.shardprotocol.sbe.EndQueryDecoder;
+import halyard.shardprotocol.sbe.FilterDecoder;
+import halyard.shardprotocol.sbe.FollowDecoder;
+import halyard.shardprotocol.sbe.NextPageDecoder;
+import halyard.shardprotocol.sbe.QueryOrderDecoder;
+import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.QueryReportsDecoder;
+import halyard.shardprotocol.sbe.QueryRulesDecoder;
+import halyard.shardprotocol.sbe.ReadHistoryDecoder;
+import halyard.shardprotocol.sbe.UnfollowDecoder;
+import org.agrona.DirectBuffer;
+
+/** The matcher's side of a {@link InboundLink}: its stream of events, its queries, and any checkpoint that it is copying. */
+final class Follower {
+    final Replies replies;
+
+    private final MatcherParts parts;
+    private final EventFanOut eventFanOut;
+    private final RelayedLink link;
+    private final EventStream events;
+    private final Queries queries;
+    private final CheckpointSender checkpoint;
+    private final Request request = new Request();
+
+    Follower(MatcherParts parts, Checkpoints checkpoints, EventFanOut eventFanOut, RelayedLink link) {
+        this.parts = parts;
+        this.eventFanOut = eventFanOut;
+        this.link = link;
+        replies = new Replies(link);
+        queries = new Queries(parts, replies);
+        events = new EventStream(parts.history(), link, replies, queries);
+        checkpoint = new CheckpointSender(parts, checkpoints, replies);
+    }
+
+    /** The journal offset that a peer will need once it has the checkpoint that it is copying. */
+    long neededFrom() {
+        return checkpoint.journalOffset();
+    }
+
+    /** Its {@link InboundLink} has checked that the link's role may ask this. */
+    void onRequest(DirectBuffer frame) {
+        link.onRequestRead(frame.capacity());
+        try {
+            if (link.isOpen()) {
+                serve(request.wrap(frame));
+            }
+        } catch (RuntimeException e) {
+            Request.refuse(e, replies, parts.loop());
+        }
+    }
+
+    /** Sends new events. Returns the next deadline. */
+    long publish(long nowNs, boolean serving) {
+        if (serving) {
+            queries.publishRules();
+        }
+        return serving || (events.isCopy() && !parts.sequencer().isDiverged()) ? events.work(nowNs) : Long.MAX_VALUE;
+    }
+
+    /** Does what is off the ack path. Returns whether more could be done at once. */
+    boolean work(long nowNs) {
+        checkpoint.work();
+        return queries.work(nowNs);
+    }
+
+    void close() {
+        replies.unfilter();
+        queries.close();
+        checkpoint.close();
+    }
+
+    private void serve(int templateId) {
+        switch (templateId) {
+            case FollowDecoder.TEMPLATE_ID -> {
+                events.follow(request.as(new FollowDecoder()).historyOffset());
+                queries.watchRules();
+            }
+            case UnfollowDecoder.TEMPLATE_ID -> {
+                events.stop();
+                replies.unfilter();
+            }
+            case FilterDecoder.TEMPLATE_ID -> replies.filter(eventFanOut, request.as(new FilterDecoder()));
+            case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
+            case QueryReportsDecoder.TEMPLATE_ID -> queries.queryReports(request.as(new QueryReportsDecoder()));
+            case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(request.as(new ReadHistoryDecoder()));
+            case QueryOrdersDecoder.TEMPLATE_ID -> queries.openView(request.as(new QueryOrdersDecoder()));
+            case NextPageDecoder.TEMPLATE_ID ->
+                queries.nextPage(request.as(new NextPageDecoder()).request());
+            case EndQueryDecoder.TEMPLATE_ID ->
+                queries.endView(request.as(new EndQueryDecoder()).request());
+            case QueryOrderDecoder.TEMPLATE_ID -> {
+                QueryOrderDecoder query = request.as(new QueryOrderDecoder());
+                var id = new ClientId();
+                id.read(request.rest());
+                queries.queryOrder(query.request(), query.account(), query.instrument(), id);
+            }
+            case CopyCheckpointDecoder.TEMPLATE_ID ->
+                checkpoint.sendUpTo(request.as(new CopyCheckpointDecoder()).upTo());
+            case CopyHistoryDecoder.TEMPLATE_ID -> {
+                CopyHistoryDecoder copy = request.as(new CopyHistoryDecoder());
+                events.copy(copy.historyOffset(), copy.upTo());
+            }
+            default -> throw new MalformedDataException("unknown message " + templateId);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package halyard.engine.matcher;
+
+import java.util.Arrays;
+
+/** The groups of some blocks, in order: where each ends, and which seats at a {@link EventFanOut} want it. */
+final class GroupSeats {
+    private int[] ends = new int[256];
+    private long[] seats = new long[256];
+    private int count;
+
+    int count() {
+        return count;
+    }
+
+    int end(int group) {
+        return ends[group];
+    }
+
+    long seats(int group) {
+        return seats[group];
+    }
+
+    void clear() {
+        count = 0;
+    }
+
+    void add(int end, long wanting) {
+        if (count == ends.length) {
+            ends = Arrays.copyOf(ends, 2 * count);
+            seats = Arrays.copyOf(seats, 2 * count);
+        }
+        ends[count] = end;
+        seats[count++] = wanting;
+    }
+
+    void endLastAt(int end) {
+        if (count > 0) {
+            ends[count - 1] = end;
+        }
+    }
+
+    void addToLast(long wanting) {
+        if (count > 0) {
+            seats[count - 1] |= wanting;
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package halyard.engine.matcher;
+
+import halyard.book.Books;
+import halyard.book.OrderFilter;
+import halyard.engine.Replies;
+import halyard.orders.ByteWriter;
+import halyard.orders.InstrumentStatus;
+import halyard.orders.OpenOrder;
+import halyard.orders.Rules;
+import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * The open orders that one query asked for, as of one position, handed out a page at a time. It waits as long as its link
+ * lives, since only the gateway can tell a slow reader from one that has stopped.
+ */
+final class PagedView {
+    private static final int SCAN_A_TURN = 1024;
+    private static final int MAX_UNSENT_PAGES = 256;
+
+    final long request;
+
+    private final Replies replies;
+    private final Books books;
+    private final ScanShare.Scan view;
+    private final int pageBytes;
+    private final ExpandableArrayBuffer filling = new ExpandableArrayBuffer();
+    private final ByteWriter out = new ByteWriter().wrap(filling, 0);
+    private final ArrayDeque<byte[]> pages = new ArrayDeque<>();
+    private int pagesWanted = 1;
+    private boolean scanned;
+
+    PagedView(QueryOrdersDecoder query, MatcherParts parts, Replies replies) {
+        request = query.request();
+        this.replies = replies;
+        MatchedState state = parts.matcher().state();
+        books = state.books;
+        pageBytes = parts.settings().chunkBytes();
+        var wanted = new IntHashSet();
+        query.instruments().forEach(each -> wanted.add(each.instrument()));
+        int[] instruments = wanted.stream().mapToInt(Integer::intValue).sorted().toArray();
+        books.forEachSequence((instrument, sequence) -> {
+            if (wanted.isEmpty() || wanted.contains(instrument)) {
+                out.writeVarLong(instrument);
+                out.writeVarLong(sequence);
+            }
+        });
+        replies.viewStart(request, state, filling, out.offset());
+        out.wrap(filling, 0);
+        sendStatuses(instruments);
+        var filter = new OrderFilter(query.firstAccount(), query.lastAccount(), instruments);
+        view = parts.matcher().queryScans().pace(books.view(filter, this::add));
+        scanned = query.firstAccount() > query.lastAccount();
+    }
+
+    void wantPage() {
+        pagesWanted++;
+    }
+
+    boolean hasWork(long nowNs) {
+        return pagesWanted > 0 && (scanned || !pages.isEmpty() || view.isDue(nowNs));
+    }
+
+    /** Returns true once the view has ended, well or badly. */
+    boolean work(long nowNs, Books currentBooks) {
+        if (books != currentBooks || pages.size() > MAX_UNSENT_PAGES) {
+            replies.queryFailed(request);
+            return true;
+        }
+        if (!hasWork(nowNs)) {
+            return false;
+        }
+        if (pages.isEmpty() && !scanned) {
+            scanned = view.advance(SCAN_A_TURN, nowNs);
+        }
+        boolean last = pages.isEmpty() && scanned;
+        if (last || !pages.isEmpty()) {
+            replies.viewPage(request, last ? takePage() : pages.removeFirst(), last);
+            pagesWanted--;
+        }
+        return last;
+    }
+
+    void close() {
+        view.close();
+    }
+
+    private void sendStatuses(int[] instruments) {
+        Rules rules = books.rules();
+        Stream<InstrumentStatus> statuses = instruments.length == 0
+                ? rules.restrictedStatuses().stream()
+                : Arrays.stream(instruments).filter(rules::restricts).mapToObj(rules::statusOf);
+        statuses.forEach(status -> status.write(out));
+        if (out.offset() > 0) {
+            replies.viewStatuses(request, filling, out.offset());
+            out.wrap(filling, 0);
+        }
+    }
+
+    private void add(OpenOrder order) {
+        order.write(out);
+        if (out.offset() >= pageBytes) {
+            pages.addLast(takePage());
+        }
+    }
+
+    private byte[] takePage() {
+        byte[] page = Arrays.copyOf(filling.byteArray(), out.offset());
+        out.wrap(filling, 0);
+        return page;
+    }
+}

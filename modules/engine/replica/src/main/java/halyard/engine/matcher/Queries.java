@@ -1,0 +1,234 @@
+package halyard.engine.matcher;
+
+import halyard.engine.Replies;
+import halyard.history.OrderEnding;
+import halyard.history.PageCallback;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.Rules;
+import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.QueryReportsDecoder;
+import halyard.shardprotocol.sbe.ReadHistoryDecoder;
+import java.util.ArrayDeque;
+import org.agrona.collections.MutableInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one link's questions about orders and history, from matched state only. */
+final class Queries {
+    private static final int MAX_VIEWS = 64;
+    private static final int MAX_READS = 64;
+    private static final int MAX_PAGE = 256 << 10;
+
+    private final MatcherParts parts;
+    private final Replies replies;
+    private final ArrayDeque<PagedView> views = new ArrayDeque<>();
+    private final OpenOrder order = new OpenOrder();
+    private final OrderEnding ending = new OrderEnding();
+    private boolean closed;
+    private int reads;
+    private boolean watchesRules;
+    private boolean rulesDue;
+    private long sentRules;
+    /** A checkpoint from a peer brings other rules, whose definitions may be in another order. */
+    private @Nullable Rules sentOf;
+
+    private int sentDefinitions;
+    private long explainedEnd;
+
+    Queries(MatcherParts parts, Replies replies) {
+        this.parts = parts;
+        this.replies = replies;
+    }
+
+    /** Peers repair and compare their histories with this, so a recovering replica answers what it can too. */
+    void readHistory(ReadHistoryDecoder message) {
+        long request = message.request();
+        boolean byOffset = message.historyOffset() >= 0;
+        boolean matched = parts.matcher().hasWholeHistory()
+                && message.position() <= parts.matcher().state().position;
+        boolean evenIfRecovering = byOffset || matched;
+        if (reads == MAX_READS || (evenIfRecovering ? parts.sequencer().isDiverged() : !parts.isServing())) {
+            replies.queryFailed(request);
+            return;
+        }
+        reads++;
+        if (parts.isServing()) {
+            publishRules();
+        }
+        PageCallback answer = (offset, blocks, length) -> {
+            reads--;
+            if (length < 0 || (length > 0 && offset >= explainedEnd())) {
+                replies.queryFailed(request);
+            } else {
+                int explained = length == 0 ? 0 : (int) Math.min(length, explainedEnd() - offset);
+                replies.historyPage(request, offset, blocks, explained);
+            }
+        };
+        if (byOffset) {
+            parts.history().read(message.historyOffset(), MAX_PAGE, answer);
+        } else {
+            parts.history().readFrom(Math.max(1, message.position()), MAX_PAGE, answer);
+        }
+    }
+
+    void queryOrder(long request, int account, int instrument, ClientId id) {
+        var query = new OrderQuery(request, account, instrument, id);
+        DiskWaits waits = parts.matcher().diskWaits();
+        if (!waits.tryInMemory(query)) {
+            query.firm = parts.matcher().state().books.rules().definitions().firmOf(account);
+            waits.add(query, parts.loop().nanoTime(), Long.MAX_VALUE);
+        }
+    }
+
+    void queryReports(QueryReportsDecoder message) {
+        MatchedState state = parts.matcher().state();
+        if (parts.isServing()) {
+            replies.noReports(message.request(), state.reportNumbers.get(message.session()) == 0 ? state.position : 0);
+        } else {
+            replies.queryFailed(message.request());
+        }
+    }
+
+    void openView(QueryOrdersDecoder message) {
+        if (views.size() == MAX_VIEWS || !parts.isServing() || !publishRules()) {
+            replies.queryFailed(message.request());
+            return;
+        }
+        views.addLast(new PagedView(message, parts, replies));
+    }
+
+    void queryRules() {
+        MatchedState state = parts.matcher().state();
+        if (parts.isServing() && !replies.isBackedUp()) {
+            replies.rules(
+                    state.position,
+                    lastUsedInstrument(state),
+                    state.books.rules().forOperators());
+        } else {
+            replies.queryFailed(0);
+        }
+    }
+
+    /** From now on, the link hears the definitions and rate limits whenever they change. */
+    void watchRules() {
+        watchesRules = true;
+        rulesDue = true;
+        sentDefinitions = 0;
+        explainedEnd = 0;
+    }
+
+    /** Returns false if the link is too backed up for rules that it lacks. */
+    boolean publishRules() {
+        MatchedState state = parts.matcher().state();
+        Rules rules = state.books.rules();
+        if (watchesRules && (rulesDue || sentRules != rules.gatewayHash())) {
+            if (replies.isBackedUp()) {
+                return false;
+            }
+            rulesDue = false;
+            sentRules = rules.gatewayHash();
+            replies.rules(
+                    state.position,
+                    lastUsedInstrument(state),
+                    rules.forGateways(rules == sentOf ? sentDefinitions : 0));
+            sentOf = rules;
+            sentDefinitions = rules.definitions().all().size();
+        }
+        explainedEnd = state.historyOffset;
+        return true;
+    }
+
+    /**
+     * How far the link may be sent the history. A follower must hear of a listing before any event that names it, and
+     * the history runs ahead of the rules while a checkpoint is copied or the journal is replayed.
+     */
+    long explainedEnd() {
+        return watchesRules ? explainedEnd : parts.matcher().provenHistoryEnd();
+    }
+
+    void nextPage(long request) {
+        for (PagedView view : views) {
+            if (view.request == request) {
+                view.wantPage();
+            }
+        }
+    }
+
+    void endView(long request) {
+        views.stream().filter(view -> view.request == request).forEach(PagedView::close);
+        views.removeIf(view -> view.request == request);
+    }
+
+    /** Moves one view on, so that many can't add up to a long turn. Returns whether more could be done at once. */
+    boolean work(long nowNs) {
+        for (int turns = views.size(); turns > 0; turns--) {
+            PagedView view = views.removeFirst();
+            boolean hadWork = view.hasWork(nowNs);
+            if (view.work(nowNs, parts.matcher().state().books)) {
+                view.close();
+            } else {
+                views.addLast(view);
+            }
+            if (hadWork) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void close() {
+        views.forEach(PagedView::close);
+        views.clear();
+        closed = true;
+    }
+
+    private boolean answer(OrderQuery query) {
+        if (closed) {
+            return true;
+        }
+        MatchedState state = parts.matcher().state();
+        // A history that is ahead of the books would tell of orders that they don't have yet.
+        if (!parts.isServing() || parts.history().end() != state.historyOffset) {
+            replies.queryFailed(query.request);
+        } else if (state.books.findOpen(query.account, query.instrument, query.id, order)) {
+            replies.openOrder(query.request, state.position, order);
+        } else if (parts.history().readEnding(query.account, query.instrument, query.id, ending)) {
+            replies.endedOrder(query.request, state.position, ending);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private final class OrderQuery extends DiskWait {
+        private final long request;
+        private final int account;
+        private final int instrument;
+        private final ClientId id;
+
+        OrderQuery(long request, int account, int instrument, ClientId id) {
+            this.request = request;
+            this.account = account;
+            this.instrument = instrument;
+            this.id = id;
+        }
+
+        @Override
+        public boolean getAsBoolean() {
+            return answer(this);
+        }
+
+        @Override
+        void giveUp() {
+            if (!closed) {
+                replies.queryFailed(request);
+            }
+        }
+    }
+
+    private static int lastUsedInstrument(MatchedState state) {
+        var lastUsed = new MutableInteger();
+        state.books.forEachSequence((instrument, sequence) -> lastUsed.set(instrument));
+        return lastUsed.get();
+    }
+}

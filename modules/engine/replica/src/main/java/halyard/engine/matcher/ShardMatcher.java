@@ -1,0 +1,157 @@
+package halyard.engine.matcher;
+
+import halyard.engine.Census;
+import halyard.engine.Crossing;
+import halyard.engine.ReplicaSettings;
+import halyard.events.EventBlock;
+import halyard.history.History;
+import halyard.orders.Action;
+import halyard.orders.Fill;
+import halyard.orders.Result;
+import halyard.runtime.Mailbox;
+import org.agrona.DirectBuffer;
+
+/** Runs final batches through the books and appends the events to the history. It runs alike on all three replicas. */
+public final class ShardMatcher implements BatchMatcher.Sink {
+    private static final int LONG_GROUP_BLOCKS = 4;
+    /** Where a batch starts in its message. */
+    private static final int BATCH = Long.BYTES;
+
+    private final Mailbox.Receiver feed;
+    private final History history;
+    private final SequencerView sequencer;
+    private final int markEvery;
+    private final HistoryCheck historyCheck;
+    private final Census census;
+    private final BatchMatcher batches = new BatchMatcher(this);
+    private final EventFanOut eventFanOut = new EventFanOut();
+    private final ScanShare queryScans = new ScanShare();
+    private final DiskWaits diskWaits;
+    private MatchedState state;
+    private Runnable duringLongGroup = () -> {};
+    private int blocksInGroup;
+
+    public ShardMatcher(
+            MatchedState state, Crossing crossing, History history, SequencerView sequencer, ReplicaSettings settings) {
+        this.state = state;
+        this.history = history;
+        this.sequencer = sequencer;
+        markEvery = settings.markEvery();
+        diskWaits = new DiskWaits(history, settings.maxWaiting());
+        feed = crossing.batches.receiver;
+        historyCheck = new HistoryCheck(history, sequencer);
+        census = new Census(state);
+    }
+
+    /** Sets what to do now and then amid the events of an action with very many fills. It must not read the books. */
+    void duringLongGroup(Runnable task) {
+        duringLongGroup = task;
+    }
+
+    public MatchedState state() {
+        return state;
+    }
+
+    /** Shared by the queries of all links. */
+    ScanShare queryScans() {
+        return queryScans;
+    }
+
+    /** Shared by the attempts and queries of all links. {@link Lookups} moves them on. */
+    DiskWaits diskWaits() {
+        return diskWaits;
+    }
+
+    EventFanOut eventFanOut() {
+        return eventFanOut;
+    }
+
+    public Census census() {
+        return census;
+    }
+
+    /** The end of the last batch that was matched. */
+    public long offset() {
+        return state.journalOffset;
+    }
+
+    /** Whether the history reaches as far as was matched. After damage it may not, until a peer has filled it. */
+    public boolean hasWholeHistory() {
+        return history.end() >= state.historyOffset;
+    }
+
+    public HistoryCheck historyCheck() {
+        return historyCheck;
+    }
+
+    /** Whether the history has what was matched, and nothing else. */
+    boolean hasExactHistory() {
+        return history.end() == state.historyOffset && historyCheck.isDone();
+    }
+
+    /** How far the history may be passed on to a peer. */
+    long provenHistoryEnd() {
+        return Math.min(state.historyOffset, historyCheck.firstDoubt());
+    }
+
+    public void jumpTo(MatchedState later) {
+        state = later;
+        census.publish(state);
+    }
+
+    /** Whether the next batch is here, and may be matched now. */
+    boolean hasWork() {
+        while (feed.peek() != Mailbox.EMPTY) {
+            if (feed.message().getLong(0) == offset()) {
+                return hasWholeHistory() && !history.isBackedUp() && !historyCheck.isBackedUp();
+            }
+            if (feed.message().getLong(0) > offset()) {
+                throw new IllegalStateException("the matcher was not sent the batch at byte " + offset());
+            }
+            feed.remove(); // A jump has passed it.
+        }
+        return false;
+    }
+
+    /** Matches whole batches until about so many bytes are done. */
+    void work(int bytes) {
+        for (long stopAt = offset() + bytes; offset() < stopAt && hasWork(); feed.remove()) {
+            long before = state.position;
+            batches.match(state, feed.message(), BATCH);
+            if (state.position / markEvery != before / markEvery) {
+                sequencer.mark(state.position, state.digest());
+            }
+        }
+        census.publish(state);
+    }
+
+    @Override
+    public void note(Action action, Result result, int startInBlock) {
+        history.note(action, result, startInBlock);
+        eventFanOut.note(action, result, startInBlock);
+    }
+
+    @Override
+    public void note(Fill fill, int startInBlock) {
+        history.note(fill, startInBlock);
+        eventFanOut.note(fill);
+    }
+
+    @Override
+    public void notePosition(int startInBlock, long position) {
+        history.notePosition(startInBlock, position);
+    }
+
+    @Override
+    public void onBlock(DirectBuffer block, int length, long historyOffset) {
+        if (historyOffset < history.end()) {
+            historyCheck.expectAgain(historyOffset, block, 0);
+        }
+        history.appendNoted(block, length, historyOffset);
+        eventFanOut.onBlock(block, length, historyOffset);
+        blocksInGroup = EventBlock.continuesGroup(block, 0) ? blocksInGroup + 1 : 1;
+        if (blocksInGroup % LONG_GROUP_BLOCKS == 0) {
+            duringLongGroup.run();
+        }
+    }
+}

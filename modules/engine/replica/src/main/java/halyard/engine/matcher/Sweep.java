@@ -1,0 +1,114 @@
+package halyard.engine.matcher;
+
+import halyard.book.Books;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.CancelCause;
+import halyard.orders.Control;
+import halyard.orders.MalformedDataException;
+import halyard.orders.MassCancel;
+import halyard.orders.OpenOrder;
+import halyard.orders.SessionKey;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+
+/** A mass cancel, disconnect, block or end of a day whose orders may not all be gone yet. */
+public final class Sweep {
+    /** The position at which it started. */
+    final long id;
+
+    final CancelCause cause;
+    /** The session that asked for it, or at least one of the firm that it concerns. 0 for the end of a day. */
+    final int session;
+
+    final MassCancel request;
+    long cancelled;
+
+    // The books that had orders at the start, rising, and their sequence numbers then. Later orders are spared.
+    private final int[] instruments;
+    private final long[] sequences;
+    private final long hash;
+
+    private Sweep(long id, CancelCause cause, int session, MassCancel request, int[] instruments, long[] sequences) {
+        this.id = id;
+        this.cause = cause;
+        this.session = session;
+        this.request = request;
+        this.instruments = instruments;
+        this.sequences = sequences;
+        long scope = request.id().hash(id, request.owner(firm()), request.instrument());
+        hash = (scope + Arrays.hashCode(instruments) + 31L * Arrays.hashCode(sequences)) * (2 * cause.ordinal() + 1);
+    }
+
+    public static Sweep start(long position, CancelCause cause, int session, MassCancel request, Books books) {
+        IntStream asked = request.instrument() == 0
+                ? IntStream.range(1, books.instrumentLimit())
+                : IntStream.of(request.instrument());
+        int[] instruments = asked.filter(each -> books.openOrderCount(each) > 0).toArray();
+        long[] sequences = Arrays.stream(instruments).mapToLong(books::sequence).toArray();
+        return new Sweep(position, cause, session, request, instruments, sequences);
+    }
+
+    int firm() {
+        return SessionKey.firm(session);
+    }
+
+    /** Whether the venue itself is protecting an owner who can't, or may not, trade. */
+    boolean isProtective() {
+        return cause == CancelCause.DISCONNECT || cause == CancelCause.BLOCK;
+    }
+
+    /** No more of its owner's orders rest than this. */
+    int mostOrders(Books books) {
+        return request.scope() == MassCancel.Scope.SESSION
+                ? books.openOrdersOfSession(request.owner(firm()))
+                : books.firmOrderCounts().of(firm());
+    }
+
+    /** Whether one of its owner's orders is on an instrument that it covers, and was there at its start. */
+    boolean covers(OpenOrder order) {
+        int index = Arrays.binarySearch(instruments, order.instrument);
+        return index >= 0 && order.orderId <= sequences[index] && request.touches(order.account);
+    }
+
+    long hash() {
+        return hash + cancelled;
+    }
+
+    /** The event of its end, were that now. */
+    Control.Swept summary() {
+        return new Control.Swept(id, cause, session, request, cancelled);
+    }
+
+    public void write(ByteWriter out) {
+        summary().write(out);
+        out.writeVarLong(instruments.length);
+        for (int i = 0; i < instruments.length; i++) {
+            out.writeVarLong(instruments[i]);
+            out.writeVarLong(sequences[i]);
+        }
+    }
+
+    public static Sweep read(ByteReader in) {
+        if (!(Control.read(in) instanceof Control.Swept summary)) {
+            throw new MalformedDataException("a sweep was expected");
+        }
+        var instruments = new IntArrayList();
+        var sequences = new LongArrayList();
+        for (int left = in.readVarInt(); left > 0; left--) {
+            instruments.addInt(in.readVarInt());
+            sequences.addLong(in.readVarLong());
+        }
+        var sweep = new Sweep(
+                summary.sweep(),
+                summary.cause(),
+                summary.session(),
+                summary.request(),
+                instruments.toIntArray(),
+                sequences.toLongArray());
+        sweep.cancelled = summary.cancelled();
+        return sweep;
+    }
+}

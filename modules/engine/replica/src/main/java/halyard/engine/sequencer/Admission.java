@@ -1,0 +1,277 @@
+package halyard.engine.sequencer;
+
+import halyard.engine.Question;
+import halyard.history.IdState;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.MassCancel;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.replication.Replication;
+
+/**
+ * Decides each attempt as it comes: it is sequenced, answered with its ID's first outcome, or rejected. Overload is not
+ * its business, since gateways send only what they have {@link Credits} for.
+ */
+public final class Admission implements MatcherView.Answers {
+    /** A cancel passes its session's held attempts only once they have waited longer than the matcher usually takes. */
+    private static final long CANCELS_PASS_AFTER_NS = 5_000_000;
+
+    private static final long MAX_ORDER_HOLD_NS = 400_000_000;
+    private static final long REVIEW_INTERVAL_NS = 20_000_000;
+
+    private final Replication replication;
+    private final Sequencer sequencer;
+    private final KnownIds ids;
+    private final MatcherView matcher;
+    private final Room room;
+    private final HeldAttempts held;
+    private final Fences fences = new Fences();
+    private final HeldAttempts.Judge settleHeld = this::settleHeld;
+    private final HeldAttempts.Judge settleOutOfTurn = this::settleOutOfTurn;
+
+    private int openEpoch;
+    private boolean awaitsRoom;
+    private long seenMatched;
+    private long nextReviewNs;
+
+    public Admission(Replication replication, Sequencer sequencer, MatcherView matcher, Room room, int maxHeld) {
+        this.replication = replication;
+        this.sequencer = sequencer;
+        this.matcher = matcher;
+        this.room = room;
+        ids = sequencer.ids();
+        held = new HeldAttempts(maxHeld);
+    }
+
+    public boolean isOpen() {
+        return openEpoch != 0;
+    }
+
+    /** The one that it takes attempts for, or 0. */
+    int epoch() {
+        return openEpoch;
+    }
+
+    Fences fences() {
+        return fences;
+    }
+
+    /** An attempt is copied if it has to wait. */
+    void offer(Attempt[] group, int count, long nowNs) {
+        if (sequencer.isReady()) {
+            ids.prepare(group, count);
+        }
+        for (int i = 0; i < count; i++) {
+            Attempt attempt = group[i];
+            if (refuseIfDue(attempt, nowNs)) {
+                continue;
+            }
+            if (!fences.admits(attempt, nowNs)) {
+                refuseForFence(attempt);
+            } else if (isBehindHeld(attempt.action, nowNs) || !settle(attempt)) {
+                hold(attempt, nowNs);
+            }
+        }
+    }
+
+    @Override
+    public void onAnswer(long ticket, IdState own, IdState ref, long nowNs) {
+        Attempt attempt = held.find(ticket);
+        if (attempt != null) {
+            attempt.isAsked = false;
+            held.lineUp(attempt);
+            if (ref == IdState.PENDING) {
+                attempt.isHeld = false;
+                refuseUnanswered(attempt, own, nowNs);
+            } else {
+                ids.onAnswer(attempt, own, ref);
+                attempt.isHeld = own != IdState.SEQUENCED && !settleOutOfTurn(attempt, nowNs);
+            }
+            held.advance(attempt.action.session, settleHeld, nowNs);
+        }
+    }
+
+    @Override
+    public void onSetAside(long ticket, long nowNs) {
+        Attempt attempt = held.find(ticket);
+        if (attempt != null && attempt.isInLine) {
+            attempt.isAside = true;
+            held.advance(attempt.action.session, settleHeld, nowNs);
+        }
+    }
+
+    /** Returns the next deadline. */
+    public long work(long nowNs) {
+        // Open too early, it would hold every attempt until it expired, and use up its sessions' grace periods.
+        boolean opens = replication.isConfirmedPrimary(nowNs) && sequencer.isReady() && ids.canProveNew();
+        int epoch = opens ? replication.epoch() : 0;
+        boolean due = epoch != openEpoch || nowNs >= nextReviewNs;
+        openEpoch = epoch;
+        fences.open(epoch, nowNs);
+        if (held.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (due) {
+            nextReviewNs = nowNs + REVIEW_INTERVAL_NS;
+            held.review(settleOutOfTurn, nowNs);
+        }
+        if (due || (awaitsRoom && seenMatched != matcher.offset())) {
+            awaitsRoom = false;
+            seenMatched = matcher.offset();
+            held.advanceAll(settleHeld, nowNs);
+        }
+        return nextReviewNs;
+    }
+
+    private boolean isBehindHeld(Action action, long nowNs) {
+        Attempt first = held.firstOf(action.session);
+        return first != null && (action.kind != ActionKind.CANCEL || nowNs - first.heldNs < CANCELS_PASS_AFTER_NS);
+    }
+
+    /** Returns false if it must wait, for the matcher's word or for room. */
+    private boolean settle(Attempt attempt) {
+        Action action = attempt.action;
+        IdState own = ids.ofOwnId(attempt);
+        if (own == IdState.SEQUENCED) {
+            lookUp(attempt, RejectCause.OVERLOAD);
+            return true;
+        }
+        IdState ref = stateOfRef(attempt);
+        if (own == IdState.PENDING || ref == IdState.PENDING) {
+            return false;
+        }
+        if (action.guessesRef && mayNameAnAmendment(attempt, ref)) {
+            attempt.reject(RejectCause.OVERLOAD);
+            return true;
+        }
+        if (!sequencer.hasRoom(action.kind.isUrgent())) {
+            awaitsRoom = true;
+            return false;
+        }
+        RejectCause cause =
+                MassCancel.isStandIn(action) && !sequencer.sweepRoom().admitsMassCancel(SessionKey.firm(action.session))
+                        ? RejectCause.OVERLOAD
+                        : room.refusal(action, ref == IdState.SEQUENCED);
+        if (cause == null) {
+            action.reservation = action.kind == ActionKind.NEW
+                    ? own == IdState.RESERVED
+                    : action.kind == ActionKind.CANCEL && ref != IdState.SEQUENCED;
+            action.guessesRef = false;
+            sequencer.append(attempt);
+        } else {
+            attempt.reject(cause);
+        }
+        return true;
+    }
+
+    /** Then it would be refused for good while its order rests. The gateway can now look that ID up. */
+    private boolean mayNameAnAmendment(Attempt attempt, IdState ref) {
+        return ref == IdState.SEQUENCED
+                && !attempt.action.refId.equals(attempt.action.clientId)
+                && !ids.namesLatestOrder(attempt);
+    }
+
+    private IdState stateOfRef(Attempt attempt) {
+        Action action = attempt.action;
+        return !action.dependsOnRef() || action.refId.equals(action.clientId) ? IdState.SEQUENCED : ids.ofRef(attempt);
+    }
+
+    /** The matcher is asked at once, so that a session's questions are on their way together. */
+    private void hold(Attempt attempt, long nowNs) {
+        if (!held.hasRoomFor(attempt.action)) {
+            refuse(attempt, RejectCause.OVERLOAD);
+            return;
+        }
+        Attempt copy = held.add(attempt, nowNs);
+        if (!copy.action.kind.isUrgent()) {
+            copy.expiresNs = Math.min(copy.expiresNs, nowNs + MAX_ORDER_HOLD_NS);
+        }
+        askIfInDoubt(copy);
+    }
+
+    /** It waits for any answer that is on its way, which could otherwise take the attempt for its own repeat. */
+    private boolean settleHeld(Attempt attempt, long nowNs) {
+        if (refuseIfDue(attempt, nowNs) || (!attempt.isAsked && settle(attempt))) {
+            return true;
+        }
+        askIfInDoubt(attempt);
+        return false;
+    }
+
+    /** A held cancel passes what is ahead of it just as a new one would, since that may wait long for the disk. */
+    private boolean settleOutOfTurn(Attempt attempt, long nowNs) {
+        boolean passes = sequencer.hasRoom(true) && !isBehindHeld(attempt.action, nowNs);
+        return passes ? settleHeld(attempt, nowNs) : refuseIfDue(attempt, nowNs);
+    }
+
+    private void askIfInDoubt(Attempt attempt) {
+        if (attempt.isAsked || !matcher.takesQuestionAbout(attempt.action)) {
+            return;
+        }
+        IdState own = ids.ofOwnId(attempt);
+        IdState ref = stateOfRef(attempt);
+        if (own == IdState.PENDING || (own != IdState.SEQUENCED && ref == IdState.PENDING)) {
+            attempt.isAsked = true;
+            attempt.refIsSequenced = ref == IdState.SEQUENCED;
+            matcher.question(attempt, attempt.ticket, 0, RejectCause.OVERLOAD);
+        }
+    }
+
+    private boolean refuseIfDue(Attempt attempt, long nowNs) {
+        int epoch = attempt.epoch;
+        if (epoch != openEpoch || !sequencer.isReadyIn(epoch)) {
+            boolean ended = epoch != 0 && (epoch < replication.epoch() || replication.hasHandedOver());
+            refuse(attempt, ended ? RejectCause.EPOCH_ENDED : RejectCause.NO_PRIMARY);
+            return true;
+        }
+        if (nowNs >= attempt.expiresNs || (attempt.convoy != null && attempt.convoy.isRefused)) {
+            refuse(attempt, RejectCause.OVERLOAD);
+            return true;
+        }
+        return false;
+    }
+
+    /** A reduce's gateway is told why, since it may then send it again in its place. */
+    private void refuseForFence(Attempt attempt) {
+        if (attempt.action.kind == ActionKind.REDUCE && !MassCancel.isStandIn(attempt.action)) {
+            attempt.from.direct.fenced(attempt.number);
+        } else {
+            refuse(attempt, RejectCause.OVERLOAD);
+        }
+    }
+
+    /** A resubmission is looked up whatever the cause, so that it gets its first outcome if there is one. */
+    private void refuse(Attempt attempt, RejectCause cause) {
+        attempt.onRefused();
+        if (attempt.resubmission && matcher.isServing(replication)) {
+            lookUp(attempt, cause);
+        } else {
+            attempt.reject(cause);
+        }
+    }
+
+    /** A resubmission that may have an outcome gets no reject, so that its gateway answers "unknown". */
+    private void refuseUnanswered(Attempt attempt, IdState own, long nowNs) {
+        if (!attempt.resubmission || own != IdState.PENDING) {
+            attempt.reject(RejectCause.OVERLOAD);
+        } else if (!refuseIfDue(attempt, nowNs)) {
+            attempt.onRefused();
+        }
+    }
+
+    private void lookUp(Attempt attempt, RejectCause missCause) {
+        if (!matcher.takesQuestionAbout(attempt.action)) {
+            attempt.reject(RejectCause.OVERLOAD);
+        } else if (sequencer.isReady() && mustAwaitFirst(attempt)) {
+            matcher.question(attempt, Question.NO_TICKET, sequencer.end(), RejectCause.EPOCH_ENDED);
+        } else {
+            matcher.question(attempt, Question.NO_TICKET, 0, missCause);
+        }
+    }
+
+    /** A mass cancel's repeats all wait alike, because the gateway relies on their order. */
+    private boolean mustAwaitFirst(Attempt attempt) {
+        return MassCancel.isStandIn(attempt.action) ? ids.isAmongLatest(attempt) : ids.isUnmatched(attempt);
+    }
+}

@@ -1,0 +1,131 @@
+package halyard.engine.sequencer;
+
+import halyard.engine.RelayedLink;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ByteReader;
+import halyard.orders.MalformedDataException;
+import halyard.orders.MassCancel;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.orders.Sharding;
+import halyard.shardprotocol.SubmitEntry;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and checks a frame's attempts in small groups, so that their ID lookups share their cache misses. */
+public final class Arrivals {
+    /** The longest that anything but a cancel may have been held up on its way. */
+    private static final long MAX_AGE_NS = 1_000_000_000;
+
+    private final Admission admission;
+    private final int shard;
+    private final int shardCount;
+    private final Attempt[] group = new Attempt[KnownIds.GROUP];
+    private final SubmitEntry entry = new SubmitEntry();
+    private int count;
+
+    // Of the frame being read.
+    private @Nullable RelayedLink from;
+    private Credits.@Nullable Account account;
+    private ByteReader in = new ByteReader();
+    private int epoch;
+    private long arrivedNs;
+    private long fencesSeen;
+
+    public Arrivals(Admission admission, int shard, int shardCount) {
+        this.admission = admission;
+        this.shard = shard;
+        this.shardCount = shardCount;
+    }
+
+    /** {@code arrivedNs} is when the frame would have arrived if no buffer had held it up. */
+    void begin(RelayedLink from, Credits.Account account, int epoch, long arrivedNs, long fencesSeen, ByteReader in) {
+        this.fencesSeen = fencesSeen;
+        this.from = from;
+        this.account = account;
+        this.epoch = epoch;
+        this.arrivedNs = arrivedNs;
+        this.in = in;
+    }
+
+    /** Returns whether the frame has more. Throws {@link MalformedDataException}. */
+    boolean readGroup() {
+        while (count < group.length && in.hasMore()) {
+            entry.read(in);
+            Attempt attempt = next(entry.attempt, entry.resubmission, entry.graceMs);
+            Action action = attempt.action;
+            action.read(in);
+            requireValid(action);
+            attempt.expiresNs =
+                    action.kind == ActionKind.CANCEL ? Long.MAX_VALUE : arrivedNs + Math.min(MAX_AGE_NS, entry.lifeNs);
+            attempt.connection = entry.connection;
+            attempt.isShared = entry.isShared;
+            attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;
+            if (epoch != 0) {
+                Objects.requireNonNull(account).take(action.kind.isUrgent());
+            }
+        }
+        return in.hasMore();
+    }
+
+    /** Throws {@link MalformedDataException}. */
+    void readMassCancel(long number, int session, long connection, boolean followsAnother) {
+        MassCancel request = MassCancel.read(in);
+        int instrument = request.instrument();
+        if (session < 0 || (instrument != 0 && Sharding.shardOf(instrument, shardCount) != shard)) {
+            throw new MalformedDataException("a mass cancel has no session, or is for another shard");
+        }
+        Attempt attempt = next(number, true, 0);
+        request.toStandIn(session, attempt.action);
+        attempt.connection = connection;
+        attempt.isShared = false;
+        if (!followsAnother) {
+            attempt.from.convoys.put(session, new Convoy());
+        }
+        attempt.convoy = SessionKey.number(session) == 0 ? null : attempt.from.convoys.get(session);
+        attempt.expiresNs = arrivedNs + MAX_AGE_NS; // A late one would cover orders that came after it.
+    }
+
+    /** Passes on what has been read. */
+    void admit(long nowNs) {
+        if (count > 0) {
+            admission.offer(group, count, nowNs);
+            count = 0;
+        }
+    }
+
+    void discard() {
+        count = 0;
+    }
+
+    private Attempt next(long number, boolean resubmission, int graceMs) {
+        RelayedLink link = Objects.requireNonNull(from);
+        if (group[count] == null) {
+            group[count] = new Attempt(link);
+        }
+        Attempt attempt = group[count++];
+        attempt.from = link;
+        attempt.number = number;
+        attempt.epoch = epoch;
+        attempt.fencesSeen = fencesSeen;
+        attempt.resubmission = resubmission;
+        attempt.graceMs = graceMs;
+        return attempt;
+    }
+
+    /** What is journaled is matched on all three replicas, so one bad action could stop them all. */
+    private void requireValid(Action action) {
+        String problem = action.problem();
+        if (problem != null || Sharding.shardOf(action.instrument, shardCount) != shard) {
+            throw new MalformedDataException(problem != null ? problem : "the instrument is in another shard");
+        }
+        if (!action.clientId.hasValidText() || (action.hasRef() && !action.refId.hasValidText())) {
+            throw new MalformedDataException("an ID must unpack to 1 to 36 printable ASCII characters");
+        }
+        if (entry.graceMs != 0
+                && (SessionKey.number(action.session) == 0 || Setting.Guard.problem(entry.graceMs) != null)) {
+            throw new MalformedDataException("a session or its grace period is out of range");
+        }
+    }
+}

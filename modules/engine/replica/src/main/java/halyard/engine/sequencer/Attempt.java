@@ -1,0 +1,87 @@
+package halyard.engine.sequencer;
+
+import halyard.engine.RelayedLink;
+import halyard.history.IdState;
+import halyard.orders.Action;
+import halyard.orders.MassCancel;
+import halyard.orders.RejectCause;
+import org.jspecify.annotations.Nullable;
+
+/** An action that a gateway has sent, with whom to answer. Mutable and reused. */
+public final class Attempt {
+    public final Action action = new Action();
+    public RelayedLink from;
+    public long number;
+    /** The only epoch that may sequence it. */
+    int epoch;
+
+    boolean resubmission;
+    /** Its session's grace period for cancel-on-disconnect, or 0. */
+    int graceMs;
+    /** After this it may not be sequenced. */
+    public long expiresNs;
+
+    /** Many clients share its session, so it is not fenced and says nothing of cancel-on-disconnect. */
+    boolean isShared;
+    /** The mass cancel that it is or follows, if any. */
+    @Nullable
+    Convoy convoy;
+
+    // For Fences, which judge it as it comes.
+    long fencesSeen;
+    long connection;
+
+    // For KnownIds.
+    long ownHash;
+    long refHash;
+    IdState ownInHistory = IdState.PENDING;
+    IdState refInHistory = IdState.PENDING;
+    /** What is known of the history covers the IDs that were sequenced before this number. */
+    long historyReaches;
+
+    // For HeldAttempts.
+    long ticket;
+    long heldNs;
+    boolean isHeld;
+    /** The matcher has been asked about its IDs, and has yet to answer. */
+    boolean isAsked;
+    /** When it was asked, the ID that it names was known to be sequenced. */
+    public boolean refIsSequenced;
+    /** It is a cancel that waits for the disk, and holds up nothing meanwhile. */
+    boolean isAside;
+    /** Whether it is in its session's queue, which one that is aside leaves on reaching the front. */
+    boolean isInLine;
+
+    Attempt(RelayedLink from) {
+        this.from = from;
+    }
+
+    void set(Attempt other) {
+        action.set(other.action);
+        from = other.from;
+        number = other.number;
+        epoch = other.epoch;
+        resubmission = other.resubmission;
+        graceMs = other.graceMs;
+        expiresNs = other.expiresNs;
+        isShared = other.isShared;
+        convoy = other.convoy;
+        ownHash = other.ownHash;
+        refHash = other.refHash;
+        ownInHistory = other.ownInHistory;
+        refInHistory = other.refInHistory;
+        historyReaches = other.historyReaches;
+    }
+
+    /** It will not be sequenced, though it may yet be answered as a repeat. */
+    void onRefused() {
+        if (convoy != null && MassCancel.isStandIn(action)) {
+            convoy.isRefused = true;
+        }
+    }
+
+    void reject(RejectCause cause) {
+        onRefused();
+        from.direct.reject(number, cause);
+    }
+}

@@ -1,0 +1,46 @@
+package halyard.engine.sequencer;
+
+import halyard.orders.Setting;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/** An operator's command as one line of the log, since a line for each of thousands of instruments would stall the shard. */
+final class ChangeLine {
+    private ChangeLine() {}
+
+    static String of(String operator, List<Setting> settings) {
+        Map<String, StringJoiner> subjects = new LinkedHashMap<>();
+        for (Setting setting : settings) {
+            subjects.computeIfAbsent(describe(setting), change -> new StringJoiner(",", change, ""))
+                    .add(setting.subject() == 0 ? "" : Integer.toString(setting.subject()));
+        }
+        var line = new StringJoiner("; ", "journals for " + (operator.isEmpty() ? "an operator" : operator) + ": ", "");
+        subjects.values().forEach(change -> line.add(change.toString()));
+        return line.toString();
+    }
+
+    private static String describe(Setting setting) {
+        if (setting instanceof Setting.Trading trading) {
+            return trading.state().name().toLowerCase(Locale.ROOT).replace('_', '-') + " instrument ";
+        }
+        if (setting instanceof Setting.Limits limits) {
+            return limits.isDefault()
+                    ? "no limits on instrument "
+                    : "up to " + limits.maxQuantity() + " lots at " + limits.minPrice() + " to " + limits.maxPrice()
+                            + " ticks on instrument ";
+        }
+        if (setting instanceof Setting.Block block) {
+            return block.blocked() ? "blocked firm " : "unblocked firm ";
+        }
+        if (setting instanceof Setting.Rate rate) {
+            return (rate.isDefault() ? "no rate limit" : rate.perSecond() + " a second") + " for firm ";
+        }
+        if (setting instanceof Setting.Listing listing) {
+            return listing.symbol() + " listed as instrument ";
+        }
+        return setting instanceof Setting.DayEnd end ? "the end of day " + end.day() : setting + " of ";
+    }
+}

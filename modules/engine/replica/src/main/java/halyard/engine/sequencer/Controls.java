@@ -1,0 +1,261 @@
+package halyard.engine.sequencer;
+
+import halyard.engine.Replies;
+import halyard.orders.Control;
+import halyard.orders.MalformedDataException;
+import halyard.orders.Rules;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.orders.Sharding;
+import halyard.runtime.Loop;
+import halyard.venue.Instrument;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** On the primary: journals all that is not an action. That is operators' settings, guards, disconnects and sweeps. */
+public final class Controls {
+    private static final int MAX_COMMANDS = 64;
+    private static final int SETTINGS_A_TURN = 256;
+    private static final long RETRY_NS = 1_000_000;
+
+    private static final class Command {
+        final ArrayDeque<Control> left;
+        /** Null for a seed. */
+        final @Nullable Replies replies;
+
+        /** The {@link Rules#operatorHash} that it depends on, until the matcher has confirmed that. */
+        OptionalLong rulesHash = OptionalLong.empty();
+
+        boolean isBeingChecked;
+        /** For the log, once it is sure to be journaled. */
+        String line = "";
+
+        long lastBatch;
+
+        Command(List<? extends Control> entries, @Nullable Replies replies) {
+            left = new ArrayDeque<>(entries);
+            this.replies = replies;
+        }
+
+        void answer(@Nullable String objection) {
+            if (replies != null) {
+                replies.commandResult(objection);
+            }
+        }
+    }
+
+    private final Loop loop;
+    private final int shard;
+    private final int shardCount;
+    private final MatcherView matcher;
+    private final Sequencer sequencer;
+    private final Admission admission;
+    private final Guards guards;
+
+    private final ArrayDeque<Command> commands = new ArrayDeque<>();
+    /** The epoch that the commands belong to, or 0. */
+    private int epoch;
+
+    /** Once the matcher is here, its rules are those of the whole journal. */
+    private long rulesEnd;
+
+    private boolean isCheckingSeed;
+
+    public Controls(
+            Loop loop, int shard, int shardCount, MatcherView matcher, Sequencer sequencer, Admission admission) {
+        this.loop = loop;
+        this.shard = shard;
+        this.shardCount = shardCount;
+        this.matcher = matcher;
+        this.sequencer = sequencer;
+        this.admission = admission;
+        guards = sequencer.guards();
+    }
+
+    /** Answers once the settings are final. Throws {@link IllegalArgumentException} for one that can't be this shard's. */
+    void onCommand(String operator, List<Setting> settings, OptionalLong rulesHash, Replies replies) {
+        settings.forEach(this::requireValid);
+        if (!isOpen()) {
+            replies.commandResult("it is not the primary");
+        } else if (commands.size() >= MAX_COMMANDS) {
+            replies.commandResult("too many commands are waiting");
+        } else {
+            var command = new Command(settings, replies);
+            if (!settings.isEmpty()) {
+                command.left.addFirst(new Control.Signature(operator, settings.size()));
+                command.line = ChangeLine.of(operator, settings);
+                command.rulesHash = rulesHash;
+            }
+            commands.add(command);
+        }
+    }
+
+    /** Every gateway offers the same until it hears of it, so one seed at a time is enough. */
+    void onSeed(List<Setting> offered) {
+        offered.forEach(this::requireValid);
+        if (!offered.stream().allMatch(Setting.Definition.class::isInstance)) {
+            throw new MalformedDataException("a seed holds only definitions");
+        }
+        List<Setting> seed = new ArrayList<>();
+        for (Setting setting : offered) {
+            if (!(setting instanceof Setting.Access)) {
+                seed.add(setting);
+            } else if (isOpen() && sequencer.hasRoom(true)) {
+                sequencer.append(setting); // At once, so that the gateway's next mass cancel finds it.
+            }
+        }
+        if (!seed.isEmpty() && !isCheckingSeed && !hasSeed()) {
+            isCheckingSeed = true;
+            matcher.ask(stage -> stage.seedCheck().newsIn(seed), this::onSeedChecked);
+        }
+    }
+
+    private void onSeedChecked(List<Setting> fresh) {
+        isCheckingSeed = false;
+        if (!fresh.isEmpty() && isOpen()) {
+            commands.add(new Command(fresh, null));
+        }
+    }
+
+    private boolean hasSeed() {
+        return commands.stream().anyMatch(command -> command.replies == null);
+    }
+
+    Fences fences() {
+        return admission.fences();
+    }
+
+    /** Only sessions that {@code mayArm} get a new guard. One that finds no room is journaled when its session is next named. */
+    void onPresence(List<Setting> connected, IntPredicate mayArm) {
+        for (Setting setting : connected) {
+            if (!(setting instanceof Setting.Guard guard)) {
+                throw new MalformedDataException("a presence holds only guards");
+            }
+            if (isOpen()
+                    && !guards.hear(guard.session(), guard.graceMs())
+                    && mayArm.test(guard.session())
+                    && sequencer.hasRoom(true)) {
+                sequencer.append(guard);
+            }
+        }
+    }
+
+    /** Returns the next deadline. */
+    public long work(long nowNs) {
+
+        if (epoch != 0 && !sequencer.isReadyIn(epoch)) {
+            epoch = 0;
+
+            commands.forEach(command -> command.answer("it stopped leading, and the change may or may not stand"));
+            commands.clear();
+        }
+        if (epoch == 0 && admission.isOpen()) {
+            epoch = admission.epoch();
+            rulesEnd = sequencer.end();
+        }
+        if (!isOpen()) {
+            guards.onClosed();
+            return Long.MAX_VALUE;
+        }
+        if (nowNs >= guards.nextLookNs()) {
+            disconnect(guards.look(nowNs));
+        }
+        long deadline = commands.isEmpty() ? Long.MAX_VALUE : serveCommands(nowNs);
+        journalSweeps();
+        return Math.min(deadline, guards.nextLookNs());
+    }
+
+    private void journalSweeps() {
+        int count = 0;
+        for (; !matcher.sweepEntries.isEmpty() && sequencer.hasRoom(true); count++) {
+            sequencer.append(matcher.sweepEntries.removeFirst());
+        }
+        if (count > 0) {
+            int inEpoch = epoch;
+            int journaled = count;
+            matcher.tell(stage -> stage.sweeper().onJournaled(inEpoch, journaled));
+        }
+    }
+
+    private boolean isOpen() {
+        return admission.isOpen() && sequencer.isReadyIn(epoch);
+    }
+
+    private void disconnect(int[] absent) {
+        int count = 0;
+        while (count < absent.length
+                && sequencer.hasRoom(true)
+                && sequencer.sweepRoom().admitsDisconnect()) {
+            sequencer.append(new Control.Disconnect(absent[count++]));
+        }
+        if (count > 0) {
+            String others = count == 1 ? "" : ", and of " + (count - 1) + " more sessions";
+            loop.log("cancels on disconnect the orders of firm %d's session %d%s"
+                    .formatted(SessionKey.firm(absent[0]), SessionKey.number(absent[0]), others));
+        }
+    }
+
+    /** In order, but none waits for the one before to be final: through West, a full queue would outlast its callers. */
+    private long serveCommands(long nowNs) {
+        int budget = SETTINGS_A_TURN;
+        for (Command command : commands) {
+            if (command.rulesHash.isPresent()) {
+                check(command);
+                break;
+            }
+            if (!command.line.isEmpty()) {
+                loop.log(command.line);
+                command.line = "";
+            }
+            while (budget-- > 0 && !command.left.isEmpty() && hasRoomFor(command.left.getFirst())) {
+                command.lastBatch = sequencer.append(command.left.removeFirst());
+                rulesEnd = sequencer.end();
+            }
+            if (!command.left.isEmpty()) {
+                break;
+            }
+        }
+        while (!commands.isEmpty()
+                && commands.getFirst().left.isEmpty()
+                && commands.getFirst().lastBatch < matcher.offset()) {
+            commands.removeFirst().answer(null);
+        }
+        return nowNs + RETRY_NS;
+    }
+
+    /** No later command is journaled meanwhile, so the rules stay as the matcher finds them. */
+    private void check(Command command) {
+        if (command.isBeingChecked || matcher.offset() < rulesEnd) {
+            return;
+        }
+        command.isBeingChecked = true;
+        matcher.ask(stage -> stage.parts().matcher().state().books.rules().operatorHash(), hash -> {
+            if (command.rulesHash.equals(OptionalLong.of(hash))) {
+                command.rulesHash = OptionalLong.empty();
+            } else if (commands.remove(command)) {
+                command.answer("other commands keep changing its rules");
+            }
+        });
+    }
+
+    private boolean hasRoomFor(Control entry) {
+        return sequencer.hasRoom(true)
+                && (!(entry instanceof Setting.Block) || sequencer.sweepRoom().admitsBlock());
+    }
+
+    private void requireValid(Setting setting) {
+        if (setting instanceof Setting.Guard) {
+            throw new IllegalArgumentException("only a session itself asks for cancel-on-disconnect");
+        }
+        if (!setting.isOfFirm() && setting.subject() != 0 && Sharding.shardOf(setting.subject(), shardCount) != shard) {
+            throw new IllegalArgumentException("the instrument is in another shard");
+        }
+        if (setting instanceof Setting.Listing listing) {
+            Instrument.of(listing);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package halyard.engine.sequencer;
+
+import halyard.engine.Census;
+import halyard.replication.Timeouts;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A replica's links from gateways, operators and peers that copy, and the status that it keeps telling them. */
+public final class InboundLinks {
+    private static final int MAX_CALLERS = 1024;
+
+    private final InboundLink.Desk desk;
+    private final Supplier<String> note;
+    private final Census census;
+    private final long statusIntervalNs;
+    private final long noteLastsNs;
+    private final List<InboundLink> all = new ArrayList<>();
+
+    private Phase phase = Phase.RECOVERING;
+    private int epoch;
+    private String announcedNote = "";
+    private long logNoteNs = Long.MAX_VALUE;
+    private long nextStatusNs;
+
+    /** The note tells operators what the replica is waiting for, if anything. */
+    public InboundLinks(InboundLink.Desk desk, Census census, Supplier<String> note) {
+        this.desk = desk;
+        this.census = census;
+        this.note = note;
+        var timeouts = new Timeouts(desk.venue().tuning().takeoverTimeoutNs());
+        statusIntervalNs = timeouts.statusNs();
+        noteLastsNs = timeouts.deadLinkNs();
+        desk.controls().fences().onRaised(fence -> all.forEach(inboundLink -> inboundLink.onFence(fence)));
+    }
+
+    public long statusIntervalNs() {
+        return statusIntervalNs;
+    }
+
+    /** As last announced. */
+    public Phase phase() {
+        return phase;
+    }
+
+    public int epoch() {
+        return epoch;
+    }
+
+    public LinkHandler accept(Link link) {
+        var inboundLink = new InboundLink(desk, link, this::keepNewestLink);
+        all.add(inboundLink);
+        if (all.size() > MAX_CALLERS) {
+            link.close();
+        }
+        return inboundLink;
+    }
+
+    /** Sends the credit and the statuses that are due. Returns the next deadline. */
+    public long work(Phase current, boolean diskIsStuck, long backlog, long nowNs, long ownPauseNs) {
+        boolean announce =
+                nowNs >= nextStatusNs || current != phase || desk.replication().epoch() != epoch;
+        if (announce) {
+            nextStatusNs = nowNs + statusIntervalNs;
+            phase = current;
+            epoch = desk.replication().epoch();
+            announceNote(note.get(), nowNs);
+        }
+        desk.credits().release(backlog, announce);
+        int gateways = 0;
+        for (int i = all.size() - 1; i >= 0; i--) {
+            InboundLink inboundLink = all.get(i);
+            if (inboundLink.isFinished()) {
+                all.remove(i);
+                continue;
+            }
+            inboundLink.work(nowNs, ownPauseNs);
+            if (announce || inboundLink.isStatusDue()) {
+                inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), announcedNote, nowNs);
+            }
+            gateways += inboundLink.isLiveGateway() ? 1 : 0;
+        }
+        desk.replication().setGateways(gateways);
+        return nextStatusNs;
+    }
+
+    /** A link carries attempts only once it has been sent a status, so one that has yet to name itself has none. */
+    private void keepNewestLink(InboundLink named) {
+        for (InboundLink other : all) {
+            other.closeIfReplacedBy(named);
+            named.closeIfReplacedBy(other);
+        }
+    }
+
+    /** A note that lasts is logged too, because it may be all that tells an operator why a shard is halted. */
+    private void announceNote(String latest, long nowNs) {
+        if (!latest.equals(announcedNote)) {
+            announcedNote = latest;
+            logNoteNs = latest.isEmpty() ? Long.MAX_VALUE : nowNs + noteLastsNs;
+        } else if (nowNs >= logNoteNs) {
+            logNoteNs = Long.MAX_VALUE;
+            desk.loop().log("note: " + latest);
+        }
+    }
+}

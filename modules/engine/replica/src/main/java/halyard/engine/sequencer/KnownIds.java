@@ -1,0 +1,211 @@
+package halyard.engine.sequencer;
+
+import halyard.history.History;
+import halyard.history.IdScreen;
+import halyard.history.IdState;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.MassCancel;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * On the primary: says what became of an ID, without the matcher wherever it can. {@link SequencedIds} has the latest
+ * IDs, and the history's {@link IdScreen} rules out nearly all that are new. The rest are {@link IdState#PENDING} until
+ * the matcher has been asked.
+ */
+public final class KnownIds {
+    static final int GROUP = 32;
+
+    private static final int MARKS = 64;
+
+    private final SequencedIds latest;
+    private final History history;
+    private final long[] screenHashes = new long[GROUP];
+    private final int[] screened = new int[GROUP];
+    // Pairs, oldest first: all IDs before the number lie before the history offset.
+    private final LongArrayList markOffsets = new LongArrayList();
+    private final LongArrayList markNumbers = new LongArrayList();
+    private long firstUnmatched;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
+
+    /** It uses only the history's screen. */
+    public KnownIds(SequencedIds latest, History history) {
+        this.latest = latest;
+        this.history = history;
+    }
+
+    /** Starts afresh. The IDs of all that the history lacks at this offset must then be added. */
+    void restart(long historyOffset) {
+        latest.clear();
+        markOffsets.clear();
+        markNumbers.clear();
+        onMatched(latest.next(), historyOffset);
+    }
+
+    boolean canProveNew() {
+        return history.screen().isComplete();
+    }
+
+    /** Changes with each ID that is added. */
+    long nextNumber() {
+        return latest.next();
+    }
+
+    /** The IDs before a number are in the history, which now ends at an offset. */
+    void onMatched(long number, long historyOffset) {
+        firstUnmatched = number;
+        if (markNumbers.isEmpty()
+                || number - markNumbers.getLong(markNumbers.size() - 1) >= latest.capacity() / MARKS) {
+            markOffsets.addLong(historyOffset);
+            markNumbers.addLong(number);
+            if (markNumbers.size() > MARKS) {
+                markOffsets.removeAt(0);
+                markNumbers.removeAt(0);
+            }
+        }
+    }
+
+    /** Whether there is room for one more action. The last eighth is kept for cancels and reduces. */
+    boolean hasRoom(boolean urgent) {
+        return hasRoomFor(urgent ? 1 : latest.capacity() / 8 / SequencedIds.PLACES_AN_ACTION);
+    }
+
+    /** Whether so many more actions would leave every unmatched ID here. */
+    boolean hasRoomFor(long actions) {
+        return latest.next() - firstUnmatched + actions * SequencedIds.PLACES_AN_ACTION <= latest.capacity();
+    }
+
+    /** Must precede all else that is asked of these attempts. Their cache misses overlap. */
+    void prepare(Attempt[] group, int count) {
+        for (int i = 0; i < count; i++) {
+            Attempt attempt = group[i];
+            Action action = attempt.action;
+            attempt.ownHash = latest.hash(action, action.clientId);
+            attempt.refHash = action.dependsOnRef() ? latest.hash(action, action.refId) : attempt.ownHash;
+            attempt.refInHistory = IdState.PENDING;
+        }
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += latest.warmLine(group[i].ownHash) + latest.warmLine(group[i].refHash);
+        }
+        while (!screenOwnIds(group, count)) {
+            Thread.onSpinWait();
+        }
+        for (int i = 0; i < count; i++) {
+            sum += latest.warmPlace(group[i].refHash);
+        }
+        loaded += sum;
+    }
+
+    IdState ofOwnId(Attempt attempt) {
+        if (attempt.historyReaches < latest.oldest()) {
+            attempt.ownInHistory = IdState.PENDING; // What lay between has left meanwhile.
+            attempt.refInHistory = IdState.PENDING;
+            attempt.historyReaches = firstUnmatched;
+        }
+        IdState state = latest.find(attempt.ownHash, attempt.action, attempt.action.clientId);
+        return state != IdState.ABSENT ? state : attempt.ownInHistory;
+    }
+
+    /** Whether an action with the attempt's ID may have yet to be matched. */
+    boolean isUnmatched(Attempt attempt) {
+        return isAmongLatest(attempt) && latest.found() >= firstUnmatched;
+    }
+
+    boolean isAmongLatest(Attempt attempt) {
+        return latest.find(attempt.ownHash, attempt.action, attempt.action.clientId) == IdState.SEQUENCED;
+    }
+
+    /** Of the ID that an attempt {@linkplain Action#dependsOnRef depends on}. Call it after {@link #ofOwnId}. */
+    IdState ofRef(Attempt attempt) {
+        Action cancel = attempt.action;
+        IdState state = latest.find(attempt.refHash, cancel, cancel.refId);
+        if (state != IdState.ABSENT) {
+            return state;
+        }
+        if (attempt.refInHistory == IdState.PENDING) {
+            IdScreen screen = history.screen();
+            long hash = screen.hash(cancel.account, cancel.instrument, cancel.refId);
+            if (!screen.mayHold(hash, cancel.account, cancel.instrument, cancel.refId, true)
+                    && history.isCurrent(screen)) {
+                attempt.refInHistory = IdState.ABSENT;
+            }
+        }
+        return attempt.refInHistory;
+    }
+
+    /** Whether the ID that an attempt names is that of a new order among the latest. */
+    boolean namesLatestOrder(Attempt attempt) {
+        Action action = attempt.action;
+        return latest.find(attempt.refHash, action, action.refId) == IdState.SEQUENCED && latest.foundNewOrder();
+    }
+
+    /** Takes the matcher's word on an attempt's IDs. */
+    void onAnswer(Attempt attempt, IdState own, IdState ref) {
+        attempt.ownInHistory = own;
+        attempt.refInHistory = ref;
+        attempt.historyReaches = firstUnmatched;
+    }
+
+    /** Notes an attempt that is being sequenced. */
+    void add(Attempt attempt) {
+        add(attempt.action, attempt.ownHash, attempt.refHash);
+    }
+
+    /** Notes an action that the journal already has. */
+    void add(Action action) {
+        add(action, latest.hash(action, action.clientId), latest.hash(action, action.refId));
+    }
+
+    private void add(Action action, long ownHash, long refHash) {
+        latest.add(ownHash, action, action.clientId, false);
+        if (action.kind != ActionKind.CANCEL) {
+            return;
+        }
+        // Any number of cancels may name one ID. All but the first then need no lookup, and they share one place.
+        IdState known = latest.find(refHash, action, action.refId);
+        if (known == IdState.ABSENT) {
+            latest.add(refHash, action, action.refId, action.reservation);
+        } else if (known == IdState.SEQUENCED) {
+            latest.keepFound(refHash, action.refId);
+        }
+    }
+
+    /** Returns false if the screen changed meanwhile. The history's recent part is skipped while all of it is here. */
+    private boolean screenOwnIds(Attempt[] group, int count) {
+        IdScreen screen = history.screen();
+        long screenedUpTo = numberBefore(screen.recentFrom());
+        boolean withRecent = screenedUpTo < latest.next() + GROUP * SequencedIds.PLACES_AN_ACTION - latest.capacity();
+        int doubts = 0;
+        for (int i = 0; i < count; i++) {
+            Action action = group[i].action;
+            // A mass cancel is in no index until its sweep has ended.
+            group[i].ownInHistory = MassCancel.isStandIn(action) ? IdState.PENDING : IdState.ABSENT;
+            group[i].historyReaches = withRecent ? firstUnmatched : screenedUpTo;
+            if (withRecent || !screen.isPlainlyRecent(action.clientId)) {
+                screenHashes[doubts] = screen.hash(action.account, action.instrument, action.clientId);
+                screened[doubts++] = i;
+            }
+        }
+        loaded += screen.warm(screenHashes, doubts, withRecent);
+        for (int i = 0; i < doubts; i++) {
+            Attempt attempt = group[screened[i]];
+            Action action = attempt.action;
+            if (screen.mayHold(screenHashes[i], action.account, action.instrument, action.clientId, withRecent)) {
+                attempt.ownInHistory = IdState.PENDING;
+            }
+        }
+        return history.isCurrent(screen);
+    }
+
+    /** A number before which every ID lies before the history offset, or the least long if none is known. */
+    private long numberBefore(long historyOffset) {
+        while (markOffsets.size() > 1 && markOffsets.getLong(1) <= historyOffset) {
+            markOffsets.removeAt(0);
+            markNumbers.removeAt(0);
+        }
+        return markOffsets.getLong(0) <= historyOffset ? markNumbers.getLong(0) : Long.MIN_VALUE;
+    }
+}

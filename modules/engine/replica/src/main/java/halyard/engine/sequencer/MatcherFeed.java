@@ -1,0 +1,49 @@
+package halyard.engine.sequencer;
+
+import halyard.engine.Crossing;
+import halyard.journal.Batch;
+import halyard.journal.Journal;
+import halyard.journal.JournalReader;
+import halyard.runtime.Mailbox;
+import org.agrona.MutableDirectBuffer;
+
+/** Hands final batches to the matcher, a bounded stretch ahead of what it has matched. */
+public final class MatcherFeed {
+    private static final int BATCHES_AHEAD = 32;
+
+    private final Journal journal;
+    private final JournalReader reader;
+    private final Mailbox.Sender batches;
+    private final int mostAhead;
+    private long sent;
+
+    public MatcherFeed(Journal journal, Crossing crossing) {
+        this.journal = journal;
+        reader = journal.newReader();
+        batches = crossing.batches.sender;
+        mostAhead = BATCHES_AHEAD * journal.maxBatch();
+    }
+
+    public void work(long matchedOffset) {
+        sent = Math.max(sent, matchedOffset);
+        // The journal starts beyond that only when the matcher has jumped to a checkpoint, and its progress is on the
+        // way.
+        while (sent >= journal.start() && sent < journal.knownFinal() && sent - matchedOffset < mostAhead) {
+            int batch = reader.find(sent);
+            if (batch == JournalReader.UNREADABLE) {
+                throw new IllegalStateException(
+                        "the journal is damaged at byte " + sent + "; a restart repairs it from a peer");
+            }
+            if (batch == JournalReader.PENDING) {
+                break;
+            }
+            int length = Batch.length(reader.buffer(), batch);
+            MutableDirectBuffer message = batches.claim(Long.BYTES + length);
+            message.putLong(0, sent);
+            message.putBytes(Long.BYTES, reader.buffer(), batch, length);
+            batches.commit(Crossing.BATCH, Long.BYTES + length);
+            sent += length;
+        }
+        batches.flush();
+    }
+}

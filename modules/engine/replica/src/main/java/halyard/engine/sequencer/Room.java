@@ -1,0 +1,109 @@
+package halyard.engine.sequencer;
+
+import halyard.engine.Census;
+import halyard.journal.Journal;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.MassCancel;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.replication.Replication;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On the primary: refuses what the replicas' memory or disks have no room for. It knows the books only by their {@link
+ * Census}.
+ */
+public final class Room {
+    private final Journal journal;
+    private final Replication replication;
+    private final Census census;
+    private final BookRoom books;
+    private final CancelRoom cancels;
+    private final long bytesBeyondCancels;
+    private boolean disksAreLow;
+    private long cancelRoomBytes;
+
+    public Room(Journal journal, Replication replication, Census census, long reservedDiskBytes) {
+        this.journal = journal;
+        this.replication = replication;
+        this.census = census;
+        books = new BookRoom(census);
+        cancels = new CancelRoom(census);
+        bytesBeyondCancels = DiskSpace.bytesBeyondCancels(reservedDiskBytes);
+    }
+
+    /** Starts an epoch. Each action that the matcher lacks must then be {@linkplain #inherit inherited}. */
+    void restart() {
+        books.restart(journal.end());
+    }
+
+    void inherit(Action action) {
+        if (mayRest(action)) {
+            books.count(SessionKey.firm(action.session));
+        }
+    }
+
+    /** Call it each turn and before an epoch's first {@link #refusal}, when all that was admitted is in the journal. */
+    public void refresh() {
+        replication.capacities().setOpenOrders(census.openOrders());
+        books.refresh(journal.end(), replication.capacities().ordersOfShard());
+        disksAreLow = replication.lacksTwoDisksWithRoom();
+        if (disksAreLow) {
+            cancelRoomBytes = replication.capacities().cancelRoomOfTwoDisks();
+        } else {
+            cancels.clear();
+        }
+    }
+
+    /**
+     * Why an action with a new ID must not be sequenced. With null it counts as sequenced, so ask last.
+     *
+     * @param targetIsKnown false for a cancel of an ID that was never sequenced
+     */
+    @Nullable
+    RejectCause refusal(Action action, boolean targetIsKnown) {
+        int firm = SessionKey.firm(action.session);
+        if (disksAreLow) {
+            boolean fits =
+                    action.kind.isUrgent() && cancels.admits(firm, kindOf(action, targetIsKnown), cancelRoomBytes);
+            return fits || fitsAsNote(firm, action) ? null : RejectCause.DISK_FULL;
+        }
+        return !mayRest(action) || books.admits(firm) ? null : RejectCause.BOOK_FULL;
+    }
+
+    /** For operators: what is being refused, or an empty text. */
+    public String note() {
+        if (disksAreLow) {
+            return cancelRoomBytes > 0
+                    ? "rejecting new orders: fewer than two of the shard's disks have room"
+                    : "rejecting new orders and cancels: fewer than two of the shard's disks have any room left";
+        }
+        if (replication.isPrimary()
+                && BookRoom.isNearlyFull(
+                        census.openOrders(), replication.capacities().ordersOfShard())) {
+            return "rejecting resting orders of the firms that have most: the books nearly fill the memory in "
+                    + replication.capacities().smallestSite();
+        }
+        return "";
+    }
+
+    /** A FIX logon must write a note, and without it the firm could neither cancel nor hear its reports. */
+    private boolean fitsAsNote(int firm, Action action) {
+        return action.kind == ActionKind.CANCEL
+                && SessionKey.number(action.session) == 0
+                && !MassCancel.isStandIn(action)
+                && cancels.admits(firm, CancelRoom.Kind.NOTE, cancelRoomBytes + bytesBeyondCancels);
+    }
+
+    private static boolean mayRest(Action action) {
+        return action.kind == ActionKind.NEW && action.price != Action.MARKET_PRICE && action.timeInForce.mayRest();
+    }
+
+    private static CancelRoom.Kind kindOf(Action action, boolean targetIsKnown) {
+        if (MassCancel.isStandIn(action)) {
+            return CancelRoom.Kind.MASS_CANCEL;
+        }
+        return targetIsKnown ? CancelRoom.Kind.KNOWN_ORDER : CancelRoom.Kind.UNKNOWN_ORDER;
+    }
+}

@@ -1,0 +1,266 @@
+package halyard.engine.sequencer;
+
+import halyard.journal.Batch;
+import halyard.journal.Journal;
+import halyard.journal.JournalReader;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.Control;
+import halyard.orders.MassCancel;
+import halyard.orders.Setting;
+import halyard.replication.Replication;
+import halyard.runtime.Loop;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** On the primary: appends actions and controls to the journal in batches, and keeps note of all that it has appended. */
+public final class Sequencer {
+    private static final int SHORTEST_ENTRY = 6;
+
+    private final Loop loop;
+    private final Journal journal;
+    private final JournalReader tail;
+    private final Replication replication;
+    private final MatcherView matcher;
+    private final KnownIds ids;
+    private final Room room;
+    private final UnmatchedBatches unmatched = new UnmatchedBatches();
+    private final Guards guards = new Guards();
+    private final OldBands oldBands = new OldBands();
+    private final SweepRoom sweepRoom;
+    private final int maxInFlightBytes;
+    private final UnsafeBuffer batch;
+    private final ByteWriter out = new ByteWriter();
+    private final ByteReader inherited = new ByteReader();
+    private final Action inheritedAction = new Action();
+
+    private int epoch;
+    private State state = State.NOT_LEADING;
+    private long idsKnownUpTo;
+    private int attemptsInBatch;
+
+    private enum State {
+        NOT_LEADING,
+        /** What is final reaches the history by being matched. */
+        AWAITING_MATCHER,
+        AWAITING_START,
+        /** The rest of the journal, which is bounded, is read here. */
+        INHERITING,
+        /** No order is taken while a band doesn't bound its trades. */
+        RENEWING_BANDS,
+        READY
+    }
+
+    public Sequencer(
+            Loop loop,
+            Journal journal,
+            Replication replication,
+            MatcherView matcher,
+            KnownIds ids,
+            Room room,
+            int maxInFlightBytes) {
+        this.loop = loop;
+        this.journal = journal;
+        this.replication = replication;
+        this.matcher = matcher;
+        this.ids = ids;
+        this.room = room;
+        this.maxInFlightBytes = maxInFlightBytes;
+        tail = journal.newReader();
+        sweepRoom = new SweepRoom(matcher);
+        batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
+        out.wrap(batch, Batch.HEADER_LENGTH);
+    }
+
+    KnownIds ids() {
+        return ids;
+    }
+
+    Guards guards() {
+        return guards;
+    }
+
+    SweepRoom sweepRoom() {
+        return sweepRoom;
+    }
+
+    /** Whether it leads, and knows the IDs of the whole journal. */
+    boolean isReady() {
+        return state == State.READY && leadsStill();
+    }
+
+    boolean isReadyIn(int wantedEpoch) {
+        return wantedEpoch == epoch && isReady();
+    }
+
+    /** Once the matcher is here, it has matched all that was appended so far. */
+    long end() {
+        return journal.end() + (out.offset() > Batch.HEADER_LENGTH ? 1 : 0);
+    }
+
+    /** The attempts that gateways may not have their credit back for. A quarter of the room is for the credit that is out. */
+    public long backlog(long nowNs) {
+        if (!isReady()) {
+            return 0;
+        }
+        return journal.end() - matcher.offset() > maxInFlightBytes - maxInFlightBytes / 4
+                ? Integer.MAX_VALUE
+                : Credits.backlog(unmatched, matcher.questionsUnseen(), nowNs);
+    }
+
+    /** Follows the replica's role and the matcher's progress. */
+    public void work() {
+        if (state != State.NOT_LEADING && !leadsStill()) {
+            state = State.NOT_LEADING;
+            epoch = 0;
+            startBatch();
+            matcher.lead(0);
+        }
+        if (state == State.NOT_LEADING && replication.isPrimary()) {
+            state = State.AWAITING_MATCHER;
+            epoch = replication.epoch();
+        }
+        if (state == State.AWAITING_MATCHER
+                && matcher.offset() >= journal.knownFinal()
+                && matcher.progress.hasWholeHistory) {
+            state = State.AWAITING_START;
+            matcher.lead(epoch);
+        }
+        MatcherView.Start start = matcher.start();
+        if (state == State.AWAITING_START && start != null) {
+            state = State.INHERITING;
+            idsKnownUpTo = start.journalOffset();
+            ids.restart(start.historyOffset());
+            unmatched.restart(ids.nextNumber());
+            guards.reset(start.guards());
+            oldBands.reset(start.oldBands());
+            sweepRoom.clear();
+            room.restart();
+        }
+        if (state == State.INHERITING) {
+            inherit();
+        }
+        if (state == State.RENEWING_BANDS) {
+            renewBands();
+        }
+        if (state == State.READY) {
+            followMatcher();
+        }
+    }
+
+    /** The last eighth of the room is kept for cancels and reduces. */
+    boolean hasRoom(boolean urgent) {
+        long batchEnd = journal.end() + out.offset() + Action.MAX_ENCODED_LENGTH + Batch.HEADER_LENGTH;
+        return batchEnd <= journal.appendLimit()
+                && batchEnd - matcher.offset() <= maxInFlightBytes - (urgent ? 0 : maxInFlightBytes / 8)
+                && ids.hasRoom(urgent);
+    }
+
+    /** Needs {@link #hasRoom}, and an ID that is known to be new. */
+    void append(Attempt attempt) {
+        Action action = attempt.action;
+        if (MassCancel.isStandIn(action)) {
+            append(new Control.StartMassCancel(action.session, MassCancel.fromStandIn(action)));
+            return;
+        }
+        // The guard goes first, so that no order is ever final without it. Both fit in the room of the longest action.
+        if (decidesGuard(attempt) && !guards.hear(action.session, attempt.graceMs)) {
+            append(new Setting.Guard(action.session, attempt.graceMs));
+        }
+        makeRoomInBatch();
+        action.tellsOwner = action.kind == ActionKind.REPLACE;
+        action.write(out);
+        ids.add(attempt);
+        attempt.from.direct.noteAppended(attempt.number);
+        attemptsInBatch++;
+    }
+
+    /** Needs {@link #hasRoom}. Returns the offset of the control's batch. */
+    long append(Control control) {
+        makeRoomInBatch();
+        control.write(out);
+        note(control, journal.end());
+        return journal.end();
+    }
+
+    /** Appends what has been sequenced as one batch. */
+    public void seal() {
+        if (out.offset() > Batch.HEADER_LENGTH && leadsStill()) {
+            journal.stampAndAppend(batch, out.offset(), epoch, loop.wallMicros());
+            unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), loop.nanoTime());
+        }
+        startBatch();
+    }
+
+    /** Only a new order switches it off. A cancel is not fenced, so it may be from a connection that has been left. */
+    private boolean decidesGuard(Attempt attempt) {
+        ActionKind kind = attempt.action.kind;
+        return !attempt.isShared
+                && (attempt.graceMs != 0 ? kind != ActionKind.CANCEL : kind == ActionKind.NEW && !guards.isEmpty());
+    }
+
+    private void startBatch() {
+        out.wrap(batch, Batch.HEADER_LENGTH);
+        attemptsInBatch = 0;
+    }
+
+    private void makeRoomInBatch() {
+        if (out.offset() + Action.MAX_ENCODED_LENGTH > batch.capacity()) {
+            seal();
+        }
+    }
+
+    private void note(Control control, long batchOffset) {
+        guards.note(control);
+        oldBands.note(control);
+        sweepRoom.note(control, batchOffset);
+        if (control instanceof Control.StartMassCancel start) {
+            var standIn = new Action();
+            start.request().toStandIn(start.session(), standIn);
+            ids.add(standIn);
+        }
+    }
+
+    private boolean leadsStill() {
+        return replication.isPrimary() && replication.epoch() == epoch;
+    }
+
+    private void followMatcher() {
+        unmatched.advance(journal.knownFinal(), matcher.offset());
+        ids.onMatched(unmatched.firstUnmatchedId(), matcher.progress.historyOffset);
+    }
+
+    private void inherit() {
+        while (idsKnownUpTo < journal.end()) {
+            followMatcher();
+            int at = tail.find(idsKnownUpTo);
+            int length = at < 0 ? 0 : Batch.length(tail.buffer(), at);
+            if (at < 0 || !ids.hasRoomFor(length / SHORTEST_ENTRY)) {
+                return;
+            }
+            int start = Batch.entriesStart(tail.buffer(), at);
+            inherited.wrap(tail.buffer(), at + start, length - start);
+            while (inherited.hasMore()) {
+                if (Control.isNext(inherited)) {
+                    note(Control.read(inherited), idsKnownUpTo);
+                } else {
+                    inheritedAction.read(inherited);
+                    ids.add(inheritedAction);
+                    room.inherit(inheritedAction);
+                }
+            }
+            idsKnownUpTo += length;
+            unmatched.add(idsKnownUpTo, 0, ids.nextNumber(), loop.nanoTime());
+        }
+        state = State.RENEWING_BANDS;
+    }
+
+    private void renewBands() {
+        followMatcher();
+        while (!oldBands.isEmpty() && hasRoom(true)) {
+            append(oldBands.nextRenewal());
+        }
+        state = oldBands.isEmpty() ? State.READY : state;
+    }
+}

@@ -1,0 +1,204 @@
+package halyard.engine.matcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.book.BookMemory;
+import halyard.engine.ReplicaSettings;
+import halyard.engine.TestShard;
+import halyard.events.EventBlock;
+import halyard.fakeruntime.FakeWorld;
+import halyard.history.History;
+import halyard.journal.Batch;
+import halyard.orders.Action;
+import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
+import halyard.orders.Control;
+import halyard.orders.Fill;
+import halyard.orders.MassCancel;
+import halyard.orders.Result;
+import halyard.orders.SessionKey;
+import halyard.orders.Side;
+import halyard.shardprotocol.Topic;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A dealer that takes the matcher's notes must deal the same bytes as one that reads the blocks. */
+class EventFanOutTest implements BatchMatcher.Sink {
+    private static final int INSTRUMENTS = 3;
+    private static final int DEEP_BOOK = 1500;
+    private static final int BATCH_LENGTH_AT = 8;
+
+    private final EventFanOut noting = new EventFanOut();
+    private final EventFanOut reading = new EventFanOut();
+    private final List<Long> seats = new ArrayList<>();
+    private final MatchedState state = MatchedState.empty(1, BookMemory.UNBOUNDED);
+    private final BatchMatcher matcher = new BatchMatcher(this);
+    private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
+    private final ByteWriter entries = new ByteWriter().wrap(batch, Batch.HEADER_LENGTH);
+    private final ExpandableArrayBuffer undealt = new ExpandableArrayBuffer();
+    /** It stays empty, so the noting dealer can only deal from its notes. */
+    private final History history = emptyHistory();
+
+    private SplittableRandom random = new SplittableRandom(0);
+    private int undealtLength;
+    private int ids;
+    private int continuedBlocks;
+    private int massCancels;
+    private int shortExcerpts;
+
+    static LongStream seeds() {
+        return LongStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void notesGiveTheSameExcerptsAsReading(long seed) {
+        random = new SplittableRandom(seed);
+        for (int firm = 1; firm <= 2; firm++) {
+            seatFor(SessionKey.of(firm, 1));
+            seatFor(SessionKey.of(firm, 2));
+        }
+        for (int round = 0; round < 200; round++) {
+            switch (random.nextInt(12)) {
+                case 0 -> massCancel();
+                case 1 -> sweepADeepBook();
+                case 2 -> changeATopic();
+                default -> trade(1 << random.nextInt(10));
+            }
+            if (random.nextBoolean() || undealtLength > 32 << 10) {
+                compareExcerpts();
+            }
+        }
+
+        assertThat(List.of(continuedBlocks, massCancels, shortExcerpts)).allMatch(count -> count > 0);
+    }
+
+    @Override
+    public void note(Action action, Result result, int startInBlock) {
+        massCancels += MassCancel.isStandIn(action) ? 1 : 0;
+        noting.note(action, result, startInBlock);
+    }
+
+    @Override
+    public void note(Fill fill, int startInBlock) {
+        noting.note(fill);
+    }
+
+    @Override
+    public void onBlock(DirectBuffer block, int length, long historyOffset) {
+        continuedBlocks += EventBlock.continuesGroup(block, 0) ? 1 : 0;
+        noting.onBlock(block, length, historyOffset);
+        undealt.putBytes(undealtLength, block, 0, length);
+        undealtLength += length;
+    }
+
+    private void compareExcerpts() {
+        if (undealtLength == 0) {
+            return;
+        }
+        long offset = state.historyOffset - undealtLength;
+        reading.load(offset, undealt, undealtLength);
+        assertThat(noting.load(history, offset, undealtLength)).isEqualTo(undealtLength);
+        for (long seat : seats) {
+            byte[] expected = excerpts(reading, seat);
+            assertThat(excerpts(noting, seat)).isEqualTo(expected);
+            shortExcerpts += expected.length < undealtLength ? 1 : 0;
+        }
+        undealtLength = 0;
+    }
+
+    private static byte[] excerpts(EventFanOut eventFanOut, long seat) {
+        var into = new ExpandableArrayBuffer();
+        int length = eventFanOut.deal(seat, into, 0);
+        return Arrays.copyOf(into.byteArray(), length);
+    }
+
+    private void seatFor(int topic) {
+        long seat = noting.takeSeat();
+        assertThat(reading.takeSeat()).isEqualTo(seat);
+        seats.add(seat);
+        want(seat, topic, true);
+    }
+
+    /** Mostly drops one, so that there are spells without a wide topic. */
+    private void changeATopic() {
+        compareExcerpts();
+        int topic = random.nextBoolean() ? Topic.ofInstrument(1) : SessionKey.of(1, 0);
+        want(seats.get(random.nextInt(2, 4)), topic, random.nextInt(3) == 0);
+    }
+
+    private void want(long seat, int topic, boolean wanted) {
+        noting.want(seat, topic, wanted);
+        reading.want(seat, topic, wanted);
+    }
+
+    private void trade(int count) {
+        for (int i = 0; i < count; i++) {
+            Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+            add(anySession(), 1 + random.nextInt(INSTRUMENTS), side, random.nextInt(1, 9), random.nextInt(98, 103));
+            if (random.nextInt(300) == 0) {
+                new Control.EndSweep(0).write(entries);
+            }
+        }
+        match();
+    }
+
+    private void sweepADeepBook() {
+        int maker = anySession();
+        int depth = random.nextInt(1, DEEP_BOOK);
+        for (int i = 0; i < depth; i++) {
+            add(maker, INSTRUMENTS + 1, Side.SELL, 1, 100);
+        }
+        add(anySession(), INSTRUMENTS + 1, Side.BUY, depth, 100);
+        trade(random.nextInt(3));
+    }
+
+    /** Its start, the venue's cancel and its end each come in a batch with orders. */
+    private void massCancel() {
+        int session = anySession();
+        Action resting = add(session, 1, Side.BUY, 1, 1);
+        new Control.StartMassCancel(session, MassCancel.ofFirm(0, ClientId.of("mass-" + ids))).write(entries);
+        long sweep = state.position + 2;
+        trade(2);
+        new Control.CancelOrder(sweep, resting.account, 1, resting.clientId).write(entries);
+        trade(2);
+        new Control.EndSweep(sweep).write(entries);
+        trade(2);
+    }
+
+    private int anySession() {
+        return SessionKey.of(random.nextInt(1, 4), random.nextInt(1, 3));
+    }
+
+    private Action add(int session, int instrument, Side side, long quantity, long price) {
+        Action order = TestShard.order(1 + side.ordinal(), "order-" + ++ids, side, quantity, price);
+        order.session = session;
+        order.instrument = instrument;
+        order.write(entries);
+        return order;
+    }
+
+    private void match() {
+        batch.putInt(BATCH_LENGTH_AT, entries.offset());
+        matcher.match(state, batch, 0);
+        entries.wrap(batch, Batch.HEADER_LENGTH);
+    }
+
+    private static History emptyHistory() {
+        var world = new FakeWorld(1);
+        return new History(
+                world.newLoop("matcher", 0),
+                world.newDisk(),
+                ReplicaSettings.tiny().history(),
+                1,
+                1,
+                0);
+    }
+}

@@ -1,0 +1,64 @@
+package halyard.gateway.core.orders;
+
+import halyard.gateway.core.Context;
+import halyard.gateway.core.Shard;
+import halyard.gateway.core.uplink.ReplicaLink;
+import halyard.orders.ActionKind;
+
+/** The three ways on for a shard's attempt, once it is decided: to a replica, into the {@link Backlog}, or out of the table. */
+public final class Dispatch {
+    final AttemptTable table;
+    final Backlog backlog;
+
+    private final Context context;
+    private final int shard;
+    private final SessionOrderQueue sessionOrderQueue;
+    private final ConnectionFence connectionFence;
+
+    public Dispatch(Context context, Shard parts) {
+        this.context = context;
+        shard = parts.index;
+        sessionOrderQueue = parts.sessionOrderQueue;
+        connectionFence = parts.connectionFence;
+        backlog = new Backlog(context.clock(), shard, parts.soughtCancels);
+        table = new AttemptTable(
+                shard,
+                context.settings().pendingAttempts(),
+                context.loop().random().nextLong());
+        sessionOrderQueue.findAttemptsWith(table::find);
+    }
+
+    void send(Attempt attempt, ReplicaLink to, int epoch) {
+        send(attempt, to, epoch, context.loop().nanoTime());
+    }
+
+    void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
+        table.renumber(attempt);
+        attempt.epoch = epoch;
+        attempt.wordFrom = to;
+        attempt.wordGeneration = to.generation;
+        if (epoch != Attempt.LOOKUP) {
+            attempt.sentAfter = Math.min(attempt.sentAfter, to.position);
+        }
+        boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
+        attempt.connection = isOrdered ? connectionFence.announcementOf(attempt.owner(), to) : 0;
+        attempt.followsMassCancel = isOrdered && sessionOrderQueue.hasMassCancelBefore(attempt);
+        to.requests.submit(attempt, nowNs);
+    }
+
+    void enqueue(Attempt attempt, boolean held) {
+        table.renumber(attempt);
+        attempt.epoch = Attempt.HELD;
+        backlog.add(attempt, held);
+    }
+
+    void forget(Attempt attempt) {
+        backlog.remove(attempt);
+        table.remove(attempt);
+    }
+
+    /** For what is sent without credit. */
+    boolean hasRoom(ReplicaLink link) {
+        return link.requests.backlog() < context.settings().replicaBacklogBytes();
+    }
+}

@@ -1,0 +1,271 @@
+package halyard.gateway.core.orders;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.Context;
+import halyard.gateway.core.Shard;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Streams;
+import halyard.gateway.core.uplink.ReplicaLink;
+import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.Action;
+import halyard.orders.Control;
+import halyard.orders.MassCancelResult;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes mass cancels to one shard. Each is sent again after a reject or a takeover until its time is up, which is safe
+ * because its ID is sequenced only once. It goes on if its session closes, as a client may cancel all and leave. It keeps
+ * its place: the primary refuses what follows it if it refuses it, and the {@link SessionOrderQueue} keep the rest until it is sent again.
+ */
+public final class MassCancels {
+    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
+    private static final long RETRY_NS = 20_000_000;
+    private static final int MAX_PENDING = 4096;
+    private static final int MAX_OF_A_SESSION = 256;
+    /** Its attempts' numbers count up from here, far below those of the {@link Lookups}. */
+    private static final long FIRST_NUMBER = Long.MIN_VALUE;
+
+    private final class Part implements SessionOrderQueue.MassCancel {
+        final MassCancelCall call;
+        final Action standIn = new Action();
+        final long turn = sessionOrderQueue.nextTurn();
+        /** The stream has shown its start, so where it is sent from now on no longer matters. */
+        boolean started;
+        /** Its session has gone on elsewhere, so it is not sent again. */
+        boolean passed;
+
+        long number;
+        /** Where it is waiting for an answer, if anywhere. */
+        @Nullable
+        ReplicaLink link;
+
+        int generation;
+        int epoch;
+        long notBeforeNs;
+
+        /** Its sendings that may have been sequenced. */
+        int unrefuted;
+
+        Part(MassCancelCall call) {
+            this.call = call;
+            call.cancel.toStandIn(call.session.key, standIn);
+        }
+
+        @Override
+        public long turn() {
+            return turn;
+        }
+
+        @Override
+        public Session session() {
+            return call.session;
+        }
+
+        @Override
+        public boolean isOnItsWay() {
+            return awaitsPrimary(this);
+        }
+
+        void count(int sendings) {
+            unrefuted += sendings;
+            call.unrefuted += sendings;
+        }
+
+        boolean isFor(Action ended) {
+            return standIn.account == ended.account
+                    && standIn.instrument == ended.instrument
+                    && standIn.clientId.equals(ended.clientId);
+        }
+    }
+
+    private final Context context;
+    private final int shard;
+    private final Replicas replicas;
+    private final Router router;
+    private final SessionOrderQueue sessionOrderQueue;
+    private final ConnectionFence connectionFence;
+    private final Action startedStandIn = new Action();
+    private final List<Part> parts = new ArrayList<>();
+    private final Long2ObjectHashMap<Part> sent = new Long2ObjectHashMap<>();
+    private long lastNumber = FIRST_NUMBER;
+    private long nextLookNs;
+
+    public MassCancels(Context context, Shard owner) {
+        this.context = context;
+        shard = owner.index;
+        replicas = owner.replicas;
+        router = owner.router;
+        sessionOrderQueue = owner.sessionOrderQueue;
+        connectionFence = owner.connectionFence;
+    }
+
+    public static boolean owns(long number) {
+        return number < FIRST_NUMBER / 2;
+    }
+
+    /** A session may have only as many as are still free. */
+    public boolean admits(Session session) {
+        return session.pendingMassCancels < Math.min(MAX_OF_A_SESSION, MAX_PENDING - parts.size());
+    }
+
+    public void submit(MassCancelCall call) {
+        var part = new Part(call);
+        parts.add(part);
+        if (isNamed(part)) {
+            connectionFence.onUse(call.session);
+            sessionOrderQueue.add(part);
+        }
+        send(part);
+    }
+
+    public void onReject(long number) {
+        Part part = sent.remove(number);
+        if (part != null) {
+            part.count(part.epoch == Attempt.LOOKUP ? 0 : -1);
+            part.link = null;
+            part.notBeforeNs =
+                    part.epoch == Attempt.LOOKUP ? 0 : context.clock().nowNs() + RETRY_NS;
+        }
+    }
+
+    public void onRepeat(long number, EventReader event) {
+        Part part = sent.get(number);
+        Control.Swept swept = event.endedMassCancel();
+        if (part != null && swept != null && part.isFor(event.action)) {
+            parts.remove(part);
+            finish(part, swept, event);
+        }
+    }
+
+    /** Hears each control of the live stream. */
+    public void onEvent(EventReader event) {
+        if (event.control instanceof Control.StartMassCancel start) {
+            onStart(start);
+        }
+        Control.Swept swept = event.endedMassCancel();
+        if (swept == null) {
+            return;
+        }
+        for (Iterator<Part> each = parts.iterator(); each.hasNext(); ) {
+            Part part = each.next();
+            if (part.isFor(event.action)) {
+                each.remove();
+                finish(part, swept, event);
+            }
+        }
+    }
+
+    /** Returns how long it can wait for its next turn. */
+    public long work() {
+        if (parts.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (context.clock().nowNs() >= nextLookNs) {
+            nextLookNs = context.clock().nowNs() + Streams.POLL_NS;
+            parts.removeIf(this::endsNow);
+            parts.forEach(this::send);
+        }
+        return Streams.POLL_NS;
+    }
+
+    private void onStart(Control.StartMassCancel start) {
+        start.request().toStandIn(start.session(), startedStandIn);
+        boolean awaited = false;
+        for (Part part : parts) {
+            if (part.isFor(startedStandIn)) {
+                part.started = true;
+                sessionOrderQueue.remove(part);
+                awaited |= part.session().key == start.session();
+            }
+        }
+        if (!awaited) {
+            connectionFence.onForeignMassCancel(start.session());
+        }
+    }
+
+    private static boolean isNamed(Part part) {
+        return SessionKey.number(part.call.session.key) != 0;
+    }
+
+    private boolean endsNow(Part part) {
+        boolean late = context.clock().busyNs() - part.call.arrivedNs > ANSWER_LIMIT_NS
+                || (part.passed && part.unrefuted == 0)
+                || part.call.isRejected();
+        if (!late) {
+            return false;
+        }
+        RejectCause cause = replicas.primary() == null ? replicas.absenceCause() : RejectCause.OVERLOAD;
+        part.call.giveUp(cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
+        sent.remove(part.number);
+        sessionOrderQueue.remove(part);
+        return true;
+    }
+
+    /** Without a primary, one replica is asked whether an earlier sending has ended. */
+    private void send(Part part) {
+        ReplicaLink primary = replicas.primary();
+        ReplicaLink to = primary != null ? primary : part.number == 0 ? replicas.source() : null;
+        int epoch = primary != null ? primary.epoch : Attempt.LOOKUP;
+        if (to == null
+                || (to.equals(part.link) && to.generation == part.generation && epoch == part.epoch)
+                || context.clock().nowNs() < part.notBeforeNs
+                || to.requests.backlog() > 2L * context.settings().replicaBacklogBytes()
+                || part.call.isRejected()) {
+            return;
+        }
+        boolean takesPlace = primary != null && isNamed(part) && !part.started;
+        if (takesPlace && !clearWay(part, to)) {
+            return;
+        }
+        sent.remove(part.number);
+        part.number = ++lastNumber;
+        part.link = to;
+        part.generation = to.generation;
+        part.epoch = epoch;
+        part.count(primary != null ? 1 : 0);
+        sent.put(part.number, part);
+        long connection = takesPlace ? connectionFence.announcementOf(part.session(), to) : 0;
+        boolean follows = !takesPlace || sessionOrderQueue.followsMassCancel(part.session().key, part.turn);
+        to.requests.massCancel(part.number, epoch, part.call.session.key, part.call.cancel, connection, follows);
+    }
+
+    /** Returns whether it would now be sequenced in its place. Later ones that followed a refused sending must come back first. */
+    private boolean clearWay(Part part, ReplicaLink primary) {
+        ConnectionFence.Verdict verdict =
+                part.passed ? ConnectionFence.Verdict.REFUSE : connectionFence.judgeUrgent(part.session(), primary);
+        if (verdict == ConnectionFence.Verdict.REFUSE) {
+            part.passed = true;
+            sessionOrderQueue.remove(part);
+        }
+        boolean clear = verdict == ConnectionFence.Verdict.GO
+                && !router.awaitsSuccessor()
+                && !sessionOrderQueue.blocks(part.session().key, part.turn)
+                && !sessionOrderQueue.hasLaterOnItsWay(part);
+        if (clear) {
+            router.clearWayFor(part.session(), part.turn);
+        }
+        return clear;
+    }
+
+    private boolean awaitsPrimary(Part part) {
+        ReplicaLink primary = replicas.primary();
+        return primary != null
+                && primary.equals(part.link)
+                && primary.generation == part.generation
+                && primary.epoch == part.epoch;
+    }
+
+    private void finish(Part part, Control.Swept swept, EventReader end) {
+        sent.remove(part.number);
+        sessionOrderQueue.remove(part);
+        part.call.onSwept(
+                new MassCancelResult.Shard(shard, swept.sweep(), end.position, end.epoch, swept.cancelled()),
+                swept.request().mark() != part.call.cancel.mark());
+    }
+}

@@ -1,0 +1,138 @@
+package halyard.gateway.core.orders;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.Context;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.ReplicaLink;
+import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
+
+/** Ends a shard's attempts that were not sequenced, with the right cause. A cancel or a resubmission gets another chance first. */
+final class Rejects {
+    /** A client's IDs may form a ring. Its retry starts with an {@link OrderSearch}, which has no such limit. */
+    private static final int MAX_LINKS = 8;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final Dispatch dispatch;
+    private final AttemptTable table;
+    private long lackedPrimaryNs = Long.MIN_VALUE;
+
+    Rejects(Context context, Replicas replicas, Dispatch dispatch) {
+        this.context = context;
+        this.replicas = replicas;
+        this.dispatch = dispatch;
+        table = dispatch.table;
+    }
+
+    /** A resubmission is looked up all the same, so that it gets its first outcome if it has one. */
+    void turnAway(Attempt attempt, RejectCause cause) {
+        ReplicaLink source = replicas.index();
+        if (attempt.resubmission && source != null && dispatch.hasRoom(source)) {
+            attempt.lookupCause = cause;
+            dispatch.send(attempt, source, Attempt.LOOKUP);
+        } else {
+            holdOrReject(attempt, cause);
+        }
+    }
+
+    /** The primary may know the ID that this cancel guessed at. If so it goes again, by the ID that that action named. */
+    void lookUpRef(Attempt cancel) {
+        if (++cancel.linksFollowed > MAX_LINKS) {
+            reject(cancel, RejectCause.OVERLOAD);
+            return;
+        }
+        table.renumber(cancel);
+        cancel.epoch = Attempt.LOOKUP;
+        cancel.lookupCause = RejectCause.OVERLOAD;
+        long number = cancel.number;
+        Action probe = Lookup.probe(cancel.action, cancel.action.refId);
+        cancel.owner().lookUp(probe, new Lookup() {
+            @Override
+            public void onFound(EventReader event) {
+                if (table.find(number) != null) {
+                    cancel.action.refId.set(event.action.hasRef() ? event.action.refId : event.action.clientId);
+                    cancel.action.guessesRef = !OrderSearch.givesFirstId(event);
+                    dispatch.enqueue(cancel, false);
+                }
+            }
+
+            @Override
+            public void onMissing() {
+                onFailed(RejectCause.OVERLOAD);
+            }
+
+            @Override
+            public void onFailed(RejectCause cause) {
+                if (table.find(number) != null) {
+                    reject(cancel, cause);
+                }
+            }
+        });
+    }
+
+    /** Only the primary's miss counts, since a backup may be lagging. A cancel goes on to the primary anyway. */
+    void onMiss(Attempt attempt, ReplicaLink from) {
+        ReplicaLink primary = replicas.primary();
+        if (attempt.action.kind != ActionKind.CANCEL
+                && primary != null
+                && !primary.equals(from)
+                && dispatch.hasRoom(primary)) {
+            dispatch.send(attempt, primary, Attempt.LOOKUP);
+        } else {
+            holdOrReject(attempt, causeOfUnsent(attempt));
+        }
+    }
+
+    /** A cancel names its order, so it may be late or early. A held reduce could swap places with a replace. */
+    void holdOrReject(Attempt attempt, RejectCause cause) {
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            dispatch.enqueue(attempt, cause != RejectCause.OVERLOAD);
+        } else {
+            reject(attempt, cause);
+        }
+    }
+
+    void reject(Attempt attempt, RejectCause cause) {
+        reject(attempt.owner(), attempt.request, attempt.action, cause);
+        dispatch.forget(attempt);
+    }
+
+    void reject(Session session, long request, Action action, RejectCause cause) {
+        if (cause == RejectCause.OVERLOAD && !action.kind.isUrgent()) {
+            session.shed(request);
+        } else {
+            session.reject(request, cause, cause == RejectCause.UNREACHABLE ? replicas.trySite() : null);
+        }
+    }
+
+    /** Why this gateway itself did not send an attempt to be sequenced. */
+    RejectCause ownCause() {
+        return replicas.primary() == null ? replicas.absenceCause() : RejectCause.OVERLOAD;
+    }
+
+    /** A primary that has appeared since an attempt came doesn't make its fate a matter of load. */
+    RejectCause causeOfUnsent(Attempt attempt) {
+        if (replicas.primary() == null) {
+            return ownCause();
+        }
+        if (attempt.epoch == Attempt.LOOKUP) {
+            return attempt.lookupCause;
+        }
+        return attempt.arrivedNs <= lackedPrimaryNs ? RejectCause.NO_PRIMARY : RejectCause.OVERLOAD;
+    }
+
+    /** Whether its own ID's lookup is still out, and a reject would blame load. That would pass for a miss. */
+    boolean wouldShedUnseen(Attempt attempt) {
+        RejectCause cause = causeOfUnsent(attempt);
+        return attempt.epoch == Attempt.LOOKUP
+                && attempt.linksFollowed == 0
+                && (cause == RejectCause.OVERLOAD || cause == RejectCause.RATE_LIMIT);
+    }
+
+    void onNoPrimary() {
+        lackedPrimaryNs = context.clock().busyNs();
+    }
+}

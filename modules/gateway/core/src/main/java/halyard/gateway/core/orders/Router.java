@@ -1,0 +1,438 @@
+package halyard.gateway.core.orders;
+
+import halyard.gateway.core.Context;
+import halyard.gateway.core.Shard;
+import halyard.gateway.core.directory.ShardRules;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.ReplicaLink;
+import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.RejectCause;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a shard's attempts go to a primary, through overload and takeovers. Each gets exactly one answer, from the
+ * {@link Acks}, the {@link Rejects} or the time limit here. It says "not sequenced" only when that is certain.
+ */
+public final class Router {
+    // Clients are promised an explicit answer within two seconds.
+    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
+
+    /** As long as the primary lets an order wait aside. */
+    private static final long LINE_LIMIT_NS = 400_000_000;
+
+    private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
+
+    private final Context context;
+    private final int shard;
+    private final Replicas replicas;
+    private final Int2ObjectHashMap<Session> sessions;
+    private final Dispatch dispatch;
+    private final Rejects rejects;
+    private final AttemptTable table;
+    private final ShardRules rules;
+    private final Backlog backlog;
+    private final Handover handover;
+    private final SessionOrderQueue sessionOrderQueue;
+    private final ConnectionFence connectionFence;
+    private final SoughtCancels soughtCancels;
+    private final Predicate<Attempt> leavesLine = this::leavesLine;
+    private final Lane.Exit sendWaiting = this::sendWaiting;
+    private final Lane.Exit shedOrder = this::shedOrder;
+
+    private int newestEpoch;
+    private boolean hadPrimary;
+    private @Nullable ReplicaLink lastPrimary;
+    private @Nullable ReplicaLink lastIndex;
+    private int lastIndexGeneration;
+
+    public Router(Context context, Shard parts, Dispatch dispatch, Int2ObjectHashMap<Session> sessions) {
+        this.context = context;
+        shard = parts.index;
+        rules = parts.rules;
+        replicas = parts.replicas;
+        sessionOrderQueue = parts.sessionOrderQueue;
+        connectionFence = parts.connectionFence;
+        soughtCancels = parts.soughtCancels;
+        this.sessions = sessions;
+        this.dispatch = dispatch;
+        table = dispatch.table;
+        backlog = dispatch.backlog;
+        rejects = new Rejects(context, replicas, dispatch);
+        handover = new Handover(context.clock());
+    }
+
+    /**
+     * Takes an action that its session has admitted.
+     *
+     * @param givenUp why an adapter has let it expire, or null */
+    public void submit(
+            Session session,
+            long request,
+            Action action,
+            boolean resubmission,
+            long markedExpiryNs,
+            @Nullable RejectCause givenUp) {
+        long nowNs = context.loop().recentNanoTime();
+        long expiresNs = Expiry.of(action.kind, markedExpiryNs);
+        boolean urgent = action.kind.isUrgent();
+        boolean withinRate = urgent || rules.passes(session);
+        boolean admitted = withinRate && isInTime(session, action, expiresNs - nowNs) && table.admits(session, urgent);
+        int hash = table.hashOf(action);
+        if (!(admitted || (resubmission && table.admitsLookup(session)))
+                || table.isCrowded(action, hash, MAX_ATTEMPTS_AT_ONE_ACTION)) {
+            rejects.reject(session, request, action, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
+            return;
+        }
+        Attempt attempt = table.add(session, action, hash);
+        attempt.request = request;
+        attempt.resubmission = resubmission;
+        attempt.graceMs = session.graceMs;
+        attempt.doubtfulEpoch = 0;
+        attempt.linksFollowed = 0;
+        attempt.arrivedNs = context.clock().busyNs();
+        attempt.receivedNs = nowNs;
+        attempt.expiresNs = expiresNs;
+        attempt.isShared = !session.livenessProof.hasBegun();
+        attempt.turn = sessionOrderQueue.nextTurn();
+        if (action.kind == ActionKind.CANCEL) {
+            soughtCancels.remove(action);
+        } else {
+            connectionFence.onUse(session);
+        }
+        if (givenUp != null) {
+            rejects.turnAway(attempt, givenUp);
+        } else if (!admitted) {
+            rejects.turnAway(attempt, withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
+        } else if (!route(attempt, nowNs)) {
+            hold(attempt);
+        }
+    }
+
+    /** Until then, a session's attempts may be parked, and its mass cancel would pass them. */
+    boolean awaitsSuccessor() {
+        return handover.isUnderWay();
+    }
+
+    /** A mass cancel may pass nothing of its own session's. What waits is rejected if it adds risk, and else sent. */
+    void clearWayFor(Session session, long turn) {
+        session.onPassing(shard, turn);
+        for (Attempt attempt = backlog.firstOf(session);
+                attempt != null && replicas.primary() != null;
+                attempt = backlog.firstOf(session)) {
+            if (attempt.action.kind.isUrgent()) {
+                sendWaiting(attempt);
+            } else {
+                shedOrder(attempt);
+            }
+        }
+    }
+
+    public void onReject(ReplicaLink from, long number, RejectCause cause) {
+        Attempt attempt = table.find(number);
+        if (attempt == null) {
+            return;
+        }
+        if (attempt.doubtfulEpoch != 0) {
+            // Only the second sending is known to be dead.
+            attempt.wordFrom = null;
+            attempt.epoch = attempt.doubtfulEpoch;
+            attempt.doubtfulEpoch = 0;
+        } else if (attempt.epoch == Attempt.LOOKUP) {
+            rejects.onMiss(attempt, from);
+        } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
+            if (attempt.epoch == from.epoch) {
+                from.refusing = true;
+                replicas.choose();
+            }
+            onLostWithPrimary(attempt, cause);
+        } else if (cause == RejectCause.OVERLOAD
+                && attempt.action.guessesRef
+                && attempt.action.kind == ActionKind.CANCEL) {
+            rejects.lookUpRef(attempt);
+        } else {
+            rejects.reject(attempt, cause);
+        }
+        serveBacklog();
+    }
+
+    /**
+     * What its session sent behind this reduce has missed the fence too. So it can have its place back, as long as nothing
+     * has been let go since, or is in the backlog.
+     */
+    public void onFenced(long number) {
+        Attempt reduce = table.find(number);
+        if (reduce == null) {
+            return;
+        }
+        if (connectionFence.mayBeNewer(reduce.owner()) && backlog.firstOf(reduce.owner()) == null) {
+            table.renumber(reduce);
+            reduce.sentAfter = Attempt.NOT_SEQUENCED;
+            hold(reduce);
+        } else {
+            rejects.turnAway(reduce, RejectCause.OVERLOAD);
+        }
+    }
+
+    /** The stream, read without a gap, has left earlier epochs behind. What it didn't show of them is dead. */
+    public void onEpochStart(int epoch) {
+        for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
+            next = attempt.newer;
+            attempt.doubtfulEpoch = attempt.doubtfulEpoch < epoch ? 0 : attempt.doubtfulEpoch;
+            if (attempt.epoch > Attempt.LOOKUP && attempt.epoch < epoch) {
+                if (!attempt.owner().isOpen()) {
+                    dispatch.forget(attempt);
+                } else {
+                    onLostWithPrimary(attempt, RejectCause.EPOCH_ENDED);
+                }
+            }
+        }
+        handover.onStreamEpoch(epoch);
+        serveBacklog();
+    }
+
+    /** Too late once the successor may have been sent something, which nothing earlier may then follow. */
+    public void onHandover(int endedEpoch) {
+        if (endedEpoch == newestEpoch) {
+            handover.begin(endedEpoch);
+        }
+    }
+
+    /** Sends what is waiting, as far as there is a primary and credit. Only cancels outlast a primary. */
+    public void serveBacklog() {
+        ReplicaLink primary = replicas.primary();
+        if (primary == null) {
+            rejects.onNoPrimary();
+            if (hadPrimary) {
+                hadPrimary = false;
+                backlog.forEach(this::keepOnlyCancel);
+            }
+            return;
+        }
+        if (!hadPrimary || primary.epoch > newestEpoch) {
+            soughtCancels.onPrimary();
+            if (!handover.isUnderWay()) {
+                handover.onPassingPossible();
+            }
+        }
+        hadPrimary = true;
+        if (primary.epoch > newestEpoch) {
+            newestEpoch = primary.epoch;
+
+            resendDoubtfulCancels(primary);
+        }
+        if (handover.isCompletedBy(primary)) {
+            endHandover(true);
+        }
+        backlog.serve(primary.requests, sendWaiting);
+    }
+
+    /** Returns how long it can wait for its next turn. */
+    public long work() {
+        for (Attempt attempt = table.oldest();
+                attempt != null && context.clock().busyNs() - attempt.arrivedNs > ANSWER_LIMIT_NS;
+                attempt = table.oldest()) {
+            if (attempt.epoch <= Attempt.LOOKUP && !rejects.wouldShedUnseen(attempt)) {
+                rejects.reject(attempt, rejects.causeOfUnsent(attempt));
+            } else {
+                attempt.owner().unknown(attempt.request);
+                dispatch.forget(attempt);
+            }
+        }
+        repeatLostLookups();
+        if (handover.isOverdue()) {
+            endHandover(false);
+        }
+        serveBacklog();
+        if (!sessionOrderQueue.isEmpty()) {
+            sessionOrderQueue.release(leavesLine);
+        }
+        backlog.forEachOverdue(context.clock().turnNs(), shedOrder);
+
+        return sessionOrderQueue.isEmpty() && (backlog.isEmpty() || !hadPrimary) ? Long.MAX_VALUE : Backlog.LOOK_NS;
+    }
+
+    /** A replica that resubmissions were looked up in may have been left because it answers nothing. */
+    private void repeatLostLookups() {
+        ReplicaLink index = replicas.index();
+        // A link that ends is no longer the primary's, so that needs no generation.
+        boolean lostPrimary = lastPrimary != null && !lastPrimary.equals(replicas.primary());
+        lastPrimary = replicas.primary();
+        if (index == null || (!lostPrimary && index.equals(lastIndex) && index.generation == lastIndexGeneration)) {
+            return;
+        }
+        lastIndex = index;
+        lastIndexGeneration = index.generation;
+        for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
+            next = attempt.newer;
+            if (attempt.epoch == Attempt.LOOKUP && attempt.linksFollowed == 0) {
+                rejects.turnAway(attempt, attempt.lookupCause);
+            }
+        }
+    }
+
+    /** Returns false, having done nothing, if it must wait in the {@link SessionOrderQueue}. */
+    private boolean route(Attempt attempt, long nowNs) {
+        ReplicaLink primary = replicas.primary();
+        if (handover.isUnderWay() && attempt.action.kind != ActionKind.CANCEL) {
+            if (sessionOrderQueue.hasMassCancelBefore(attempt)
+                    || sessionOrderQueue.blocks(attempt.action.session, attempt.turn)) {
+                return false;
+            }
+            if (!parks(attempt)) {
+                rejects.turnAway(attempt, RejectCause.EPOCH_ENDED);
+            }
+            return true;
+        }
+        if (primary == null) {
+            rejects.turnAway(attempt, rejects.ownCause());
+            return true;
+        }
+        ConnectionFence.Verdict verdict = judge(attempt, primary);
+        if (verdict == ConnectionFence.Verdict.WAIT) {
+            return false;
+        }
+        if (verdict == ConnectionFence.Verdict.REFUSE) {
+            rejects.turnAway(attempt, RejectCause.OVERLOAD);
+        } else if (primary.requests.credit(attempt.action.kind.isUrgent()) > 0 && backlog.isClearFor(attempt)) {
+            dispatch.send(attempt, primary, primary.epoch, nowNs);
+        } else {
+            dispatch.enqueue(attempt, false);
+        }
+        return true;
+    }
+
+    /** Whether sending it now would keep its session's order. A connection that has been replaced here never does. */
+    private ConnectionFence.Verdict judge(Attempt attempt, ReplicaLink primary) {
+        Session owner = attempt.owner();
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            return ConnectionFence.Verdict.GO;
+        }
+        if (!owner.isOpen() && sessions.containsKey(owner.key)) {
+            return ConnectionFence.Verdict.REFUSE;
+        }
+        if (sessionOrderQueue.blocks(owner.key, attempt.turn)) {
+            return ConnectionFence.Verdict.WAIT;
+        }
+        return attempt.action.kind.isUrgent()
+                ? connectionFence.judgeUrgent(owner, primary)
+                : connectionFence.judge(owner, primary);
+    }
+
+    private void hold(Attempt attempt) {
+        attempt.epoch = Attempt.IN_LINE;
+        sessionOrderQueue.add(attempt);
+    }
+
+    private boolean leavesLine(Attempt attempt) {
+        long nowNs = context.loop().nanoTime();
+        if (nowNs >= attempt.expiresNs
+                || (!attempt.action.kind.isUrgent() && context.clock().busyNs() - attempt.arrivedNs > LINE_LIMIT_NS)
+                || !attempt.owner().isOpen()) {
+            rejects.turnAway(attempt, rejects.ownCause());
+            return true;
+        }
+        return route(attempt, nowNs);
+    }
+
+    /**
+     * A new primary takes orders before its start is final, so cancels that waited to be proved dead would come
+     * behind those. Sending one twice is safe, because its ID is sequenced only once.
+     */
+    private void resendDoubtfulCancels(ReplicaLink primary) {
+        for (Attempt attempt = table.oldest(); attempt != null && dispatch.hasRoom(primary); attempt = attempt.newer) {
+            if (attempt.action.kind == ActionKind.CANCEL
+                    && attempt.epoch > Attempt.LOOKUP
+                    && attempt.epoch < primary.epoch
+                    && attempt.owner().isOpen()) {
+                attempt.doubtfulEpoch = attempt.epoch;
+                dispatch.send(attempt, primary, primary.epoch);
+            }
+        }
+    }
+
+    private boolean isInTime(Session session, Action action, long lifeNs) {
+        if (action.kind.isUrgent()) {
+            return action.kind == ActionKind.CANCEL || lifeNs > 0;
+        }
+        return lifeNs > 0
+                && (!replicas.isStreamBehind() || table.isQuiet(session))
+                && !backlog.turnsAway(session, action.instrument);
+    }
+
+    private void sendWaiting(Attempt attempt) {
+        ReplicaLink primary = Objects.requireNonNull(replicas.primary());
+        long nowNs = context.loop().nanoTime();
+        // A closed connection is told of no rival, so only its cancels, which undo nothing, may still go.
+        boolean wanted = attempt.action.kind == ActionKind.CANCEL
+                || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
+                        && attempt.owner().isOpen());
+        backlog.remove(attempt);
+        if (wanted && judge(attempt, primary) == ConnectionFence.Verdict.GO) {
+            dispatch.send(attempt, primary, primary.epoch, nowNs);
+        } else {
+            rejects.turnAway(attempt, RejectCause.OVERLOAD);
+        }
+    }
+
+    private void shedOrder(Attempt attempt) {
+        if (!attempt.action.kind.isUrgent()) {
+            backlog.remove(attempt);
+            rejects.turnAway(attempt, RejectCause.OVERLOAD);
+        }
+    }
+
+    /** This attempt was not sequenced, but an earlier one with its ID may have been. */
+    private void onLostWithPrimary(Attempt attempt, RejectCause cause) {
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            rejects.holdOrReject(attempt, cause);
+        } else if (!parks(attempt)) {
+            rejects.turnAway(attempt, cause);
+        }
+    }
+
+    private void keepOnlyCancel(Attempt attempt) {
+        if (attempt.action.kind == ActionKind.CANCEL) {
+            backlog.markAsHeld(attempt);
+        } else {
+            backlog.remove(attempt);
+            if (!parks(attempt)) {
+                rejects.turnAway(attempt, rejects.ownCause());
+            }
+        }
+    }
+
+    /** Cancels are held anyway. */
+    private boolean parks(Attempt attempt) {
+        boolean parks = handover.keeps(attempt) && attempt.action.kind != ActionKind.CANCEL && !isPassed(attempt);
+        if (parks) {
+            table.renumber(attempt);
+            attempt.epoch = Attempt.PARKED;
+        }
+        return parks;
+    }
+
+    /** The old primary may have turned it away and gone on, without its reject having come. */
+    private boolean isPassed(Attempt attempt) {
+        return attempt.turn <= attempt.owner().passingTurns[shard];
+    }
+
+    private void endHandover(boolean completed) {
+        for (Attempt attempt = handover.isUnderWay() ? table.oldest() : null, next; attempt != null; attempt = next) {
+            next = attempt.newer;
+            if (attempt.epoch == Attempt.PARKED && completed && !isPassed(attempt)) {
+                dispatch.enqueue(attempt, false);
+            } else if (attempt.epoch == Attempt.PARKED) {
+                rejects.turnAway(attempt, replicas.primary() == null ? rejects.ownCause() : RejectCause.EPOCH_ENDED);
+            }
+        }
+        if (handover.isUnderWay() && !completed) {
+            handover.onPassingPossible();
+        }
+        handover.end();
+    }
+}

@@ -1,0 +1,59 @@
+package halyard.gateway.core.queries;
+
+import halyard.gateway.core.Shard;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.ReplicaRequests;
+import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.RejectCause;
+
+/** Asks for the position that an answer must reach, so as to reflect all that was acked before now. */
+final class FreshQuery extends Query {
+    private final Session session;
+    private final Replicas replicas;
+    private final Freshness listener;
+
+    private FreshQuery(Session session, Replicas replicas, Freshness listener) {
+        this.session = session;
+        this.replicas = replicas;
+        this.listener = listener;
+    }
+
+    /** The listener may hear a failure during this call, and hears nothing once the session has ended. */
+    static void start(Session session, Shard shard, Freshness listener) {
+        shard.queries.start(new FreshQuery(session, shard.replicas, listener));
+    }
+
+    @Override
+    public boolean isPatient() {
+        return false;
+    }
+
+    @Override
+    public int firm() {
+        return session.firmId();
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return !session.isOpen();
+    }
+
+    @Override
+    public void ask(ReplicaRequests replica, long id) {
+        replica.queryFresh(id);
+    }
+
+    @Override
+    void onFresh(long position) {
+        finish();
+        listener.onConfirmed(position);
+    }
+
+    @Override
+    public void onFailed(RejectCause cause) {
+        finish();
+        // A replica doesn't say why it failed. Without a primary in reach, load is not the likely cause.
+        boolean cutOff = cause == RejectCause.OVERLOAD && replicas.primary() == null;
+        listener.onUnconfirmed(cutOff ? replicas.absenceCause() : cause, replicas.trySite());
+    }
+}

@@ -1,0 +1,13 @@
+package halyard.gateway.core.queries;
+
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import org.jspecify.annotations.Nullable;
+
+/** Hears of a position that covers all that a shard had acked, in any site, when it was asked for. */
+public interface Freshness {
+    void onConfirmed(long position);
+
+    /** No second replica confirmed a position in time. */
+    void onUnconfirmed(RejectCause cause, @Nullable Site trySite);
+}

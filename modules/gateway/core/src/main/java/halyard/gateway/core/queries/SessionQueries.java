@@ -1,0 +1,85 @@
+package halyard.gateway.core.queries;
+
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Shard;
+import halyard.gateway.core.directory.Permissions;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.StatusWatch;
+import halyard.orders.AccessHistory;
+import halyard.orders.ClientId;
+import halyard.orders.RejectCause;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts one session's queries, within its permissions and its share of the places. */
+public final class SessionQueries {
+    private final GatewayCore core;
+    private final Session session;
+    private final Permissions permissions;
+
+    public SessionQueries(GatewayCore core, Session session, Permissions permissions) {
+        this.core = core;
+        this.session = session;
+        this.permissions = permissions;
+    }
+
+    public void order(long request, int account, int instrument, ClientId id, long from) {
+        if (id.isEmpty()) {
+            session.client.onInvalid(request, "the client ID must be 1 to 36 printable ASCII characters");
+        } else if (permissions.admitAccount(request, account)
+                && permissions.admitInstrument(request, instrument)
+                && admit(request, core.shardOf(instrument))) {
+            new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy()).start(from);
+        }
+    }
+
+    public void openOrders(long request, int account, int instrument) {
+        if (!(account == 0 ? permissions.admitFirm(request) : permissions.admitAccount(request, account))
+                || (instrument != 0 && !permissions.admitInstrument(request, instrument))) {
+            return;
+        }
+        List<Shard> shards = core.shardsOf(instrument);
+        int[] instruments = instrument == 0 ? new int[0] : new int[] {instrument};
+        Supplier<AccessHistory.Range> accounts = () -> account != 0
+                ? new AccessHistory.Range(account, account)
+                : shards.stream()
+                        .map(shard -> core.accountsOf(session.login.firm(), shard))
+                        .reduce(AccessHistory.Range::spanning)
+                        .orElseThrow();
+        if (admit(request, shards.get(0))) {
+            new OpenOrdersQuery(session, request, accounts, instruments, shards).start();
+        }
+    }
+
+    public void tradingStatus(int instrument, StatusListener listener, @Nullable StatusWatch watch) {
+        List<Shard> shards = core.shardsOf(instrument);
+        if (hasRoom(shards.get(0))) {
+            new TradingStatusQuery(session, core.instruments(), instrument, shards, listener, watch).start();
+        } else {
+            listener.onFailed(RejectCause.OVERLOAD, null);
+        }
+    }
+
+    public void fresh(Shard shard, Freshness listener) {
+        if (shard.queries.admits(session.firmId())) {
+            FreshQuery.start(session, shard, listener);
+        } else {
+            listener.onUnconfirmed(RejectCause.OVERLOAD, null);
+        }
+    }
+
+    private boolean hasRoom(Shard shard) {
+        return session.pendingQueries < core.context.settings().queries() / 16
+                && shard.queries.admits(session.firmId());
+    }
+
+    private boolean admit(long request, Shard shard) {
+        if (!hasRoom(shard)) {
+            session.reject(request, RejectCause.OVERLOAD, null);
+            return false;
+        }
+        session.pendingQueries++;
+        return true;
+    }
+}

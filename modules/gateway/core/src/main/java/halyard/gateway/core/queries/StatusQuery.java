@@ -1,0 +1,103 @@
+package halyard.gateway.core.queries;
+
+import halyard.gateway.core.Shard;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.ReplicaRequests;
+import halyard.orders.ByteReader;
+import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.OrderStateDecoder;
+import org.jspecify.annotations.Nullable;
+
+/** Asks what has become of one order, once a fresh position is known. */
+final class StatusQuery extends Query implements Freshness {
+    private static final OrderStatus[] STATUSES = OrderStatus.values();
+
+    private final Session session;
+    private final Shard shard;
+    private final long request;
+    private final int account;
+    private final int instrument;
+    private final ClientId clientId;
+
+    StatusQuery(Session session, Shard shard, long request, int account, int instrument, ClientId clientId) {
+        this.session = session;
+        this.shard = shard;
+        this.request = request;
+        this.account = account;
+        this.instrument = instrument;
+        this.clientId = clientId;
+    }
+
+    void start(long from) {
+        if (from == Session.NO_POSITION) {
+            FreshQuery.start(session, shard, this);
+        } else {
+            onConfirmed(from);
+        }
+    }
+
+    @Override
+    public void onConfirmed(long position) {
+        freshPosition = position;
+        shard.queries.start(this);
+    }
+
+    @Override
+    public void onUnconfirmed(RejectCause cause, @Nullable Site trySite) {
+        session.pendingQueries--;
+        session.reject(request, cause, trySite);
+    }
+
+    @Override
+    public boolean isPatient() {
+        return false;
+    }
+
+    @Override
+    public boolean needsIndex() {
+        return true;
+    }
+
+    @Override
+    public int firm() {
+        return session.firmId();
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return !session.isOpen();
+    }
+
+    @Override
+    public void ask(ReplicaRequests replica, long id) {
+        replica.queryOrder(id, account, instrument, clientId);
+    }
+
+    @Override
+    public void onOrderState(OrderStateDecoder state, ByteReader openOrder) {
+        OrderStatus status = ByteReader.constant(STATUSES, state.state());
+        finish();
+        session.pendingQueries--;
+        var order = new OpenOrder();
+        if (status == OrderStatus.OPEN) {
+            order.read(openOrder);
+        } else {
+            order.orderId = state.orderId();
+            order.filledQuantity = state.filledQuantity();
+            if (openOrder.hasMore()) {
+                order.trail.value.read(openOrder);
+            }
+        }
+        session.client.onOrderStatus(request, state.position(), status, order);
+    }
+
+    @Override
+    public void onFailed(RejectCause cause) {
+        finish();
+        onUnconfirmed(cause, null);
+    }
+}

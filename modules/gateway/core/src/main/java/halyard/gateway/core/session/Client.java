@@ -1,0 +1,102 @@
+package halyard.gateway.core.session;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.queries.ViewPart;
+import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.Sequences;
+import halyard.orders.InstrumentStatus;
+import halyard.orders.MassCancelResult;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.orders.StatusChange;
+import halyard.venue.Instrument;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A protocol adapter's end of a {@link Session}. Arguments are valid only during a call. Only {@link #onTick} may call
+ * back into the session.
+ */
+public interface Client {
+    /** Bytes that the client has yet to take. The core paces streams by it. */
+    int backlog();
+
+    /** Comes every 100 ms, for heartbeats. */
+    void onTick();
+
+    /**
+     * The final answer to {@code event.action}, or a cancel that the venue made, which has no client ID. A repeat is
+     * outside the session's stream of reports.
+     */
+    void onAck(EventReader event, boolean repeat);
+
+    /** In place of a repeat's {@link #onAck}, if the ID had been used before that request. */
+    default void onRepeat(long request, EventReader event) {
+        onAck(event, true);
+    }
+
+    /** In place of a repeat's {@link #onAck}, if the ID was new: the session's own report of it is still far off. */
+    default void onOriginalAck(EventReader event) {
+        onAck(event, true);
+    }
+
+    /** In place of a report's {@link #onAck}, if it may be of an earlier use of the ID. Any attempt gets another answer. */
+    default void onEarlierAck(EventReader event) {
+        onAck(event, false);
+    }
+
+    /** Whether it waits for that other answer. Only then does an ack wait for the primary's word on whose attempt it was. */
+    default boolean heedsEarlier() {
+        return false;
+    }
+
+    /** Whether its client is promised every report from its logon on, and resumes them by cursors of its own. */
+    default boolean keepsCursors() {
+        return false;
+    }
+
+    /** One party's side of {@code event.fill}. */
+    void onFill(EventReader event, OwnFill own, boolean repeat);
+
+    /** The final answer to {@link Session#massCancel}. Each order's cancel is an ack in its own session's reports. */
+    default void onMassCancelled(long request, MassCancelResult result) {}
+
+    /** An operator has listed an instrument. */
+    default void onListed(List<Instrument> instruments) {}
+
+    /** Whether the client has shown signs of life lately. For cancel-on-disconnect, one that hasn't is away. */
+    default boolean isResponsive() {
+        return true;
+    }
+
+    void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite);
+
+    void onInvalid(long request, String reason);
+
+    void onUnknown(long request);
+
+    /** Of {@code order}, the price, side and open quantity are zero unless it is open. */
+    void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order);
+
+    void onOpenOrders(long request, ViewPart part, boolean last);
+
+    void onSubscribed(long request);
+
+    void onSnapshot(ViewPart part);
+
+    /** Between a snapshot's first and last part: some of its instruments that are not open without limits. */
+    default void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {}
+
+    void onFeedUpdate(FeedUpdate update);
+
+    /** A subscribed instrument's listing, or a change of its state or limits, in its place among the updates. */
+    default void onStatusChange(StatusChange change) {}
+
+    void onFeedHeartbeat(Sequences idle);
+
+    /** The core has ended the session. */
+    void onEnded(EndCause cause, String reason);
+}

@@ -1,0 +1,130 @@
+package halyard.gateway.core.session;
+
+import halyard.gateway.core.directory.Login;
+import halyard.orders.SessionKey;
+import java.util.function.LongSupplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each session to its client that started last, or else to its connection that was opened last. A logon can be read
+ * long after it was sent, when its program has ended or dialled again, and a client that it superseded would stop for a
+ * rival that isn't there.
+ */
+public final class LogonOrder {
+    /** A client pings at least once a second. */
+    public static final long RESPONSIVE_NS = 1_500_000_000;
+
+    /** A dead client's last bytes may arrive this long after its successor's logon. */
+    private static final long IN_FLIGHT_NS = 100_000_000;
+
+    /** Of one session's superseded connections, no more than this wait to be told why. The oldest must dial again. */
+    private static final int MAX_WAITING = 8;
+
+    /** Why a logon doesn't get its session. */
+    public record Refusal(EndCause cause, String reason) {}
+
+    /** What a connection that has lost its session knows of the client that took it. */
+    public enum Rival {
+        ALIVE,
+        GONE,
+        UNPROVEN
+    }
+
+    private static final Refusal OUTRUN =
+            new Refusal(EndCause.UNAVAILABLE, "a newer connection has this session; to take it, connect again");
+    private static final Refusal DISPUTED =
+            new Refusal(EndCause.UNAVAILABLE, "a client that started later has this session, unless it has ended");
+    private static final Refusal REPLACED =
+            new Refusal(EndCause.SUPERSEDED, "a client that started later has this session");
+
+    private final Int2ObjectHashMap<Ticket> holders = new Int2ObjectHashMap<>();
+    private long lastSerial;
+
+    /** For a connection that has just opened. {@code silenceNs} is the time since it last brought anything. */
+    public Ticket issue(LongSupplier silenceNs) {
+        return new Ticket(silenceNs);
+    }
+
+    /** One connection's place in the order. */
+    public final class Ticket {
+        private final long serial = ++lastSerial;
+        private final LongSupplier silenceNs;
+        private int key;
+        private long startedMicros;
+        // The latest client to be refused for this one's sake, and since when.
+        private long refusedStartMicros;
+        private long refusedNs;
+        /** The connection that took its session. */
+        private @Nullable Ticket taker;
+
+        private long holdsSinceNs;
+
+        private Ticket(LongSupplier silenceNs) {
+            this.silenceNs = silenceNs;
+        }
+
+        /** Returns null if it now has the session. {@code startedMicros} is 0 for a client that doesn't say. */
+        public @Nullable Refusal take(Login login, int number, long startedMicros, long nowNs) {
+            if (number == 0) {
+                return null;
+            }
+            key = SessionKey.of(login.firm().id(), number);
+            this.startedMicros = startedMicros;
+            Ticket holder = holders.get(key);
+            Refusal refusal = holder == null ? null : holder.judge(this, nowNs);
+            if (refusal == null) {
+                holders.put(key, this);
+                holdsSinceNs = nowNs;
+            }
+            if (refusal == null && holder != null) {
+                holder.taker = this;
+            }
+            return refusal;
+        }
+
+        public void release() {
+            holders.remove(key, this);
+        }
+
+        /** For one that was superseded. Unless the holder says that it started later, its logon may be a dead program's. */
+        public Rival rival(long nowNs) {
+            Ticket holder = holders.get(key);
+            if (holder == null || !isShortlyBefore(holder)) {
+                return Rival.GONE;
+            }
+            if ((startedMicros != 0 && holder.startedMicros >= startedMicros)
+                    || holder.hasLivedSince(holder.holdsSinceNs, nowNs)) {
+                return Rival.ALIVE;
+            }
+            return holder.silenceNs.getAsLong() > RESPONSIVE_NS ? Rival.GONE : Rival.UNPROVEN;
+        }
+
+        private boolean isShortlyBefore(Ticket holder) {
+            Ticket next = taker;
+            for (int i = 1; i < MAX_WAITING && next != null && !next.equals(holder); i++) {
+                next = next.taker;
+            }
+            return holder.equals(next);
+        }
+
+        private boolean hasLivedSince(long sinceNs, long nowNs) {
+            return nowNs - sinceNs - silenceNs.getAsLong() > IN_FLIGHT_NS;
+        }
+
+        /** Clients' clocks may be wrong, so a holder stops another for good only by a sign of life since it came. */
+        private @Nullable Refusal judge(Ticket other, long nowNs) {
+            if (startedMicros == 0 || other.startedMicros == 0 || startedMicros == other.startedMicros) {
+                return serial > other.serial ? OUTRUN : null;
+            }
+            if (other.startedMicros > startedMicros || silenceNs.getAsLong() > RESPONSIVE_NS) {
+                return null;
+            }
+            if (refusedStartMicros != other.startedMicros) {
+                refusedStartMicros = other.startedMicros;
+                refusedNs = nowNs;
+            }
+            return hasLivedSince(refusedNs, nowNs) ? REPLACED : DISPUTED;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package halyard.gateway.core.session;
+
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.orders.Router;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import java.util.ArrayDeque;
+
+/**
+ * Has the journal say that a session's number is no FIX name's, and never will be. Until then the session has no reports,
+ * and its actions wait here.
+ */
+public final class NumberClaim {
+    /** West needs three trips. With the {@link Router}'s own 1.5 s for an answer, it must stay under the promised 2. */
+    private static final long WAIT_LIMIT_NS = 350_000_000;
+
+    private static final int MAX_WAITING = 4096;
+
+    private record Waiting(long request, long sinceNs, Runnable send) {}
+
+    private final GatewayCore core;
+    private final Session session;
+    private final int number;
+    private final Runnable onGranted;
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private final VenueNote claim;
+    private final String ownText;
+
+    NumberClaim(GatewayCore core, Session session, Runnable onGranted) {
+        this.core = core;
+        this.session = session;
+        this.onGranted = onGranted;
+        number = SessionKey.number(session.key);
+        claim = new VenueNote(core, session, Notes.idOfClaim(session.login.firm(), number), core.context.loop()::wake);
+        ownText = Notes.textOfClaim(Integer.toString(number));
+    }
+
+    void hold(long request, Runnable send) {
+        if (waiting.size() < MAX_WAITING) {
+            waiting.add(new Waiting(request, core.awakeNs(), send));
+        } else {
+            session.reject(request, RejectCause.OVERLOAD, null);
+        }
+    }
+
+    /** Returns whether it is over. */
+    public boolean work() {
+        if (claim.keep(ownText)) {
+            if (ownText.equals(claim.text())) {
+                onGranted.run();
+                waiting.forEach(each -> each.send.run());
+            } else {
+                refuse(Notes.refusalOf(number));
+            }
+            return true;
+        }
+        while (!waiting.isEmpty() && core.awakeNs() - waiting.element().sinceNs > WAIT_LIMIT_NS) {
+            session.reject(waiting.remove().request, core.absenceCause(0), null);
+        }
+        return !session.isOpen() && waiting.isEmpty();
+    }
+
+    private void refuse(String reason) {
+        if (session.isOpen()) {
+            waiting.forEach(each -> session.client.onInvalid(each.request, reason));
+        }
+        if (session.isOpen()) {
+            session.end(EndCause.REVOKED, reason);
+        }
+    }
+}

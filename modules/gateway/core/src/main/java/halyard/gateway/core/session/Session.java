@@ -1,0 +1,493 @@
+package halyard.gateway.core.session;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Shard;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.directory.Permissions;
+import halyard.gateway.core.orders.Attempt;
+import halyard.gateway.core.orders.AttemptTable;
+import halyard.gateway.core.orders.Backlog;
+import halyard.gateway.core.orders.ConnectionFence;
+import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.orders.FirstIdQuery;
+import halyard.gateway.core.orders.Lookup;
+import halyard.gateway.core.orders.MassCancelCall;
+import halyard.gateway.core.queries.Freshness;
+import halyard.gateway.core.queries.SessionQueries;
+import halyard.gateway.core.queries.StatusListener;
+import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.Reader;
+import halyard.gateway.core.streams.ReportsQuery;
+import halyard.gateway.core.streams.StatusWatch;
+import halyard.gateway.core.streams.Streams;
+import halyard.gateway.core.streams.Subscription;
+import halyard.gateway.core.uplink.RepeatedGroup;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.orders.Site;
+import halyard.venue.Firm;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One logged-on client, as a protocol adapter sees it. Every request is answered through its {@link Client}. */
+public final class Session {
+    /** In place of a position that is not known. */
+    public static final long NO_POSITION = -1;
+
+    public final GuardedClient client;
+    public final Login login;
+    public final int key;
+    /** By shard. */
+    public final int[] pendingAttempts;
+
+    public final Backlog.@Nullable Lines[] lines;
+    public final AttemptTable.@Nullable Share[] shares;
+
+    public final ConnectionFence.@Nullable News[] rivals;
+    /** The turn of the latest mass cancel that was sent, or action that was sequenced. Nothing earlier may follow it. */
+    public final long[] passingTurns;
+
+    public final LivenessProof livenessProof;
+    public final Outflow outflow;
+    public final Set<StatusWatch> watches = new LinkedHashSet<>();
+
+    public int pendingQueries;
+    public int pendingMassCancels;
+    /** For cancel-on-disconnect, or 0. */
+    public int graceMs;
+    /** Until its rate limit lets another order pass. */
+    public int rateWaitMs;
+
+    public long nextTickNs;
+
+    private final GatewayCore core;
+    private final Firm firm;
+    private final Permissions permissions;
+    private final SessionQueries queries;
+    private final RetryAdvice advice = new RetryAdvice();
+    private final Reader[] reports;
+    private @Nullable Subscription subscription;
+    private @Nullable NumberClaim claim;
+    private boolean open = true;
+
+    public Session(GatewayCore core, Login login, int key, List<Cursor> cursors, Client client) {
+        this.core = core;
+        this.login = login;
+        this.firm = login.firm();
+        this.key = key;
+        this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure), this::admitReport);
+        outflow = new Outflow(core, this.client, firm.id());
+        permissions = new Permissions(core, this, firm);
+        queries = new SessionQueries(core, this, permissions);
+        pendingAttempts = new int[core.shards.length];
+        rivals = new ConnectionFence.News[core.shards.length];
+        passingTurns = new long[core.shards.length];
+        livenessProof =
+                new LivenessProof(core.context.clock(), core.context.loop().nanoTime());
+        lines = new Backlog.Lines[core.shards.length];
+        shares = new AttemptTable.Share[core.shards.length];
+        reports = new Reader[core.shards.length];
+        for (int shard = 0; shard < reports.length; shard++) {
+            Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;
+            reports[shard] = Reader.ofReports(this, shard, cursor);
+            if (isNamed() && cursor == null && this.client.keepsCursors()) {
+                core.shards[shard].cursors.markNow(reports[shard], core.wallMicros());
+            }
+        }
+    }
+
+    public void startReports(List<Cursor> cursors) {
+        for (int shard = 0; isNamed() && shard < reports.length; shard++) {
+            core.shards[shard].cursors.admit(reports[shard], Cursor.find(cursors, shard));
+        }
+    }
+
+    /** In place of {@link #startReports}, for a number that may be a FIX name's. The caller gives it turns. */
+    public NumberClaim claimNumber(List<Cursor> cursors) {
+        claim = new NumberClaim(core, this, () -> {
+            claim = null;
+            if (open) {
+                startReports(cursors);
+                if (graceMs != 0) {
+                    core.presence.add(this);
+                }
+            }
+        });
+        return claim;
+    }
+
+    /**
+     * Call it for the logon, and then for each message of the connection, before acting on it. A session that
+     * never does is taken to be shared by many callers: it is not fenced, and leaves cancel-on-disconnect as it is.
+     *
+     * @param sinceNs on the loop's clock; the message reached this host no earlier
+     */
+    public void onInput(long sinceNs) {
+        livenessProof.onRead(sinceNs);
+    }
+
+    /** For an adapter whose connection has ended, but which has actions to pass on before it closes the session. */
+    public void onInputEnded() {
+        livenessProof.end();
+    }
+
+    /**
+     * Makes one attempt at an action, whose session is set here.
+     *
+     * @param expiresNs on the loop's clock; anything but a cancel that is not sequenced by then is rejected
+     */
+    public void submit(long request, Action action, boolean resubmission, long expiresNs) {
+        submit(request, action, resubmission, expiresNs, null);
+    }
+
+    /**
+     * For a resubmission, other than a cancel, that an adapter has given up on. It is never sequenced, and gets its ID's
+     * first outcome or else a reject with this cause.
+     */
+    public void recall(long request, Action action, RejectCause cause) {
+        submit(request, action, true, Expiry.PAST, cause);
+    }
+
+    private void submit(
+            long request, Action action, boolean resubmission, long expiresNs, @Nullable RejectCause givenUp) {
+        String problem = isNamed() ? action.problem() : "session 0 can't send actions";
+        if (problem != null) {
+            client.onInvalid(request, problem);
+        } else if (Notes.areTouchedBy(action)) {
+            client.onInvalid(request, Notes.KEPT_IDS);
+        } else if (claim != null) {
+            var copy = new Action();
+            copy.set(action);
+            claim.hold(request, () -> submit(request, copy, resubmission, expiresNs, givenUp));
+        } else if (!core.repeats.mayAskFor(firm.id(), action)) {
+            unknown(request);
+        } else if (permissions.admitAccount(request, action.account)
+                && permissions.admitInstrument(request, action.instrument)) {
+            action.session = key;
+            action.reservation = false;
+            core.shardOf(action.instrument).router.submit(this, request, action, resubmission, expiresNs, givenUp);
+        }
+    }
+
+    /**
+     * Cancels resting orders of the firm. The answer is {@link Client#onMassCancelled}, or a reject, an invalid or an
+     * unknown. Sending it again is always safe. Session 0 may send it too.
+     */
+    public void massCancel(long request, MassCancel cancel) {
+        massCancel(request, cancel, 0);
+    }
+
+    /** The same for one that has waited in the adapter, which counts towards its time limit. */
+    public void massCancel(long request, MassCancel cancel, long waitedNs) {
+        String problem = cancel.problem();
+        if (problem != null) {
+            client.onInvalid(request, problem);
+            return;
+        }
+        if (claim != null) {
+            claim.hold(request, () -> massCancel(request, cancel, waitedNs));
+            return;
+        }
+        if (!permissions.admitMassCancel(request, cancel)) {
+            return;
+        }
+        List<Shard> shards = core.shardsOf(cancel.instrument());
+        if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
+            long mark = core.context.loop().random().nextLong(1, MassCancel.MARK_LIMIT);
+            var call = new MassCancelCall(
+                    this,
+                    request,
+                    permissions.narrowed(cancel).marked(mark),
+                    shards.size(),
+                    core.context.clock().busyNs() - waitedNs);
+            shards.forEach(shard -> shard.massCancels.submit(call));
+        } else {
+            reject(request, RejectCause.OVERLOAD, null);
+        }
+    }
+
+    /**
+     * Has the session's orders cancelled once it has been connected nowhere for this long. Call it before the first
+     * order. Returns why that can't be done, or null.
+     */
+    public @Nullable String cancelOnDisconnect(long graceMs) {
+        String problem = isNamed() ? Setting.Guard.problem(graceMs) : "session 0 has no orders to cancel on disconnect";
+        if (problem == null && open) {
+            this.graceMs = (int) graceMs;
+            if (claim == null) {
+                core.presence.add(this);
+            }
+        }
+        return problem;
+    }
+
+    public void queryOrder(long request, int account, int instrument, ClientId id) {
+        queryOrder(request, account, instrument, id, NO_POSITION);
+    }
+
+    /** The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later. */
+    public void queryOrder(long request, int account, int instrument, ClientId id, long from) {
+        queries.order(request, account, instrument, id, from);
+    }
+
+    /**
+     * Asks for the trading status of a listed instrument, or with 0 of all. The listener may hear a failure during this
+     * call.
+     */
+    public void queryTradingStatus(int instrument, StatusListener listener) {
+        queries.tradingStatus(instrument, listener, null);
+    }
+
+    /** The same for one instrument, and then its changes until the watch or the session ends. The caller bounds how many. */
+    public StatusWatch watchTradingStatus(int instrument, StatusListener listener) {
+        var watch = new StatusWatch(this, core.shardOf(instrument), instrument, listener);
+        watches.add(watch);
+        queries.tradingStatus(instrument, listener, watch);
+        return watch;
+    }
+
+    /** For answers that are made from the feed. The listener may hear a failure during this call. */
+    public void queryFresh(int shard, Freshness listener) {
+        queries.fresh(core.shards[shard], listener);
+    }
+
+    /**
+     * Finds the first outcome of an action's ID, and never sequences it. The listener may hear a failure during this
+     * call. The caller checks that the account is the firm's.
+     */
+    public void lookUp(Action action, Lookup listener) {
+        core.shardOf(action.instrument).lookups.find(unreported(action), listener);
+    }
+
+    /** Like {@link #lookUp}, for an ID that names an order. If it is that of the order's new, no more may be said. */
+    public void lookUpOrder(Action action, Runnable ifFirstId, Lookup otherwise) {
+        new FirstIdQuery(core.shardOf(action.instrument), unreported(action), ifFirstId, otherwise).start();
+    }
+
+    /**
+     * Like {@link #lookUp}, but sequences the action if its ID is new. It is in no session's reports, so an adapter
+     * can keep a note of its own as a cancel of nothing.
+     */
+    public void keep(Action action, Lookup listener) {
+        if (ownsItsId()) {
+            core.shardOf(action.instrument).lookups.sequence(unreported(action), listener);
+        } else {
+            listener.onFailed(core.absenceCause(0));
+        }
+    }
+
+    /** Finds a position that none of its reports on a shard lie before or at. It is 0 if it has had any, or is a drop copy. */
+    public void findStartOfReports(int shard, LongConsumer listener) {
+        if (isNamed()) {
+            core.shards[shard].queries.start(new ReportsQuery(this, listener));
+        } else {
+            listener.accept(0);
+        }
+    }
+
+    /** Starts a shard's reports anew. Session 0 gets those of all its firm's sessions: a drop copy. */
+    public void restartReports(Cursor cursor) {
+        Shard shard = core.shards[cursor.shard()];
+        shard.streams.remove(reports[shard.index]);
+        reports[shard.index] = Reader.ofReports(this, shard.index, cursor);
+        reports[shard.index].isCopy = !isNamed();
+        shard.cursors.admit(reports[shard.index], cursor);
+    }
+
+    /** Account 0 means all of the firm's, and instrument 0 all instruments. */
+    public void queryOpenOrders(long request, int account, int instrument) {
+        queries.openOrders(request, account, instrument);
+    }
+
+    /**
+     * Starts the public feed, in place of any earlier subscription.
+     *
+     * @param instruments none means all
+     * @param snapshot whether shards without a cursor start with a snapshot, or just from now
+     */
+    public void subscribe(long request, int[] instruments, List<Cursor> cursors, boolean snapshot) {
+        String problem = problemOfFeed(instruments, cursors);
+        if (problem != null) {
+            client.onInvalid(request, problem);
+            return;
+        }
+        unsubscribe();
+        client.onSubscribed(request);
+        subscription = new Subscription(this, request, core.shards, instruments, cursors, snapshot);
+    }
+
+    /** Why {@link #subscribe} would refuse, or null. */
+    public @Nullable String problemOfFeed(int[] instruments, List<Cursor> cursors) {
+        return Arrays.stream(instruments).allMatch(core::mayBeListed)
+                ? Cursor.problem(cursors, core.shards.length)
+                : Permissions.NOT_LISTED;
+    }
+
+    /** Whether it has no name and is owed nothing, so that a new session on another core could take its place. */
+    public boolean holdsNothing() {
+        return !isNamed() && subscription == null && pendingQueries == 0 && pendingMassCancels == 0;
+    }
+
+    public void unsubscribe() {
+        if (subscription != null) {
+            subscription.end();
+            subscription = null;
+        }
+    }
+
+    /** All of the shard's reports up to here have been sent. {@link #NO_POSITION} until they have started. */
+    public long reportPosition(int shard) {
+        if (client.hasFailed()) {
+            return NO_POSITION;
+        }
+        Streams streams = core.shards[shard].streams;
+        return isNamed() || reports[shard].isCopy ? streams.positionOf(reports[shard]) : streams.position();
+    }
+
+    /** The number of the last report that was sent or named in the cursor, or 0. */
+    public long reportNumber(int shard) {
+        return reports[shard].reportNumber;
+    }
+
+    /** All of the shard's feed updates up to here have been sent, or {@link #NO_POSITION}. */
+    public long feedPosition(int shard) {
+        return subscription == null || client.hasFailed() ? NO_POSITION : subscription.position(shard);
+    }
+
+    /** Ends the session from the adapter's side. Its attempts go on, unanswered. */
+    public void close() {
+        if (open) {
+            open = false;
+            livenessProof.end();
+            unsubscribe();
+            List.copyOf(watches).forEach(StatusWatch::end);
+            for (int shard = 0; shard < reports.length; shard++) {
+                core.shards[shard].streams.remove(reports[shard]);
+            }
+            outflow.close();
+            core.onClosed(this);
+        }
+    }
+
+    /** Closes it without touching the shards, which are about to be replaced. */
+    public void forsake() {
+        open = false;
+        subscription = null;
+    }
+
+    public void onPassing(int shard, long turn) {
+        passingTurns[shard] = Math.max(passingTurns[shard], turn);
+    }
+
+    public int firmId() {
+        return firm.id();
+    }
+
+    boolean ownsItsId() {
+        return permissions.ownsItsId();
+    }
+
+    public boolean isOpen() {
+        return open;
+    }
+
+    public Reader reports(int shard) {
+        return reports[shard];
+    }
+
+    public boolean isAnsweredBy(int shard, EventReader report) {
+        return core.shards[shard].acks.isAnswer(this, report);
+    }
+
+    /** Whether an answer that can't be paced may be sent. If not, the session ends at its next tick. */
+    boolean takesAnswers() {
+        return open && !outflow.isOverrun();
+    }
+
+    /** Rejects a new order for want of time, so an adapter need not even read it. */
+    public void shed(long request) {
+        reject(request, RejectCause.OVERLOAD, advice.pauseMsAfterShedding(core.awakeNs()), null);
+    }
+
+    public void reject(long request, RejectCause cause, @Nullable Site trySite) {
+        reject(request, cause, RetryAdvice.pauseMs(cause, rateWaitMs), trySite);
+    }
+
+    private void reject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        if (open) {
+            core.context.meters().onReject(cause);
+            client.onReject(request, cause, retryAfterMs, trySite);
+        }
+    }
+
+    public void repeat(Attempt attempt, RepeatedGroup group) {
+        if (takesAnswers()) {
+            core.repeats.send(attempt, group);
+        }
+    }
+
+    public void unknown(long request) {
+        if (open) {
+            core.context.meters().onUnknown();
+            client.onUnknown(request);
+        }
+    }
+
+    public void tick() {
+        outflow.count();
+        if (outflow.isTooSlow()) {
+            end(EndCause.TOO_SLOW, "the client is not reading; resume from its cursors");
+            return;
+        }
+        if (subscription != null) {
+            subscription.tick();
+        }
+        client.onTick();
+    }
+
+    /** A feed's cursor costs only the subscription. */
+    public void refuseCursor(Reader reader, String reason) {
+        if (reader.isFeed) {
+            long request = Objects.requireNonNull(subscription).request;
+            unsubscribe();
+            client.onInvalid(request, reason + "; subscribe without it, for a snapshot");
+        } else {
+            end(EndCause.BAD_CURSOR, reason);
+        }
+    }
+
+    public void end(EndCause cause, String reason) {
+        close();
+        client.onEnded(cause, reason);
+    }
+
+    private boolean admitReport() {
+        if (!ownsItsId()) {
+            core.onReportWithheld(this);
+        }
+        return ownsItsId();
+    }
+
+    private Action unreported(Action action) {
+        if (action.problem() != null) {
+            throw new IllegalArgumentException(action.problem());
+        }
+        action.session = SessionKey.of(firm.id(), 0);
+        action.reservation = false;
+        return action;
+    }
+
+    private boolean isNamed() {
+        return SessionKey.number(key) != 0;
+    }
+}

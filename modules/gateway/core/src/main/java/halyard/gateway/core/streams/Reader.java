@@ -1,0 +1,158 @@
+package halyard.gateway.core.streams;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.EventFilter;
+import halyard.orders.StatusChange;
+import halyard.shardprotocol.Topic;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One session's reports from one shard, or its feed from one shard. */
+public final class Reader {
+    private static final long UNREADABLE_LIMIT_S = 10;
+
+    final Session session;
+    public final boolean isFeed;
+    /** The feed's instruments on this shard. Null means all. */
+    final int @Nullable [] instruments;
+
+    /**
+     * Nothing behind this is sent again. It stands still while the reader is in a scan. Null means "from now", until
+     * the stream has a now.
+     */
+    @Nullable
+    Place place;
+
+    /** With no place, the time of day that it must start from, or 0 if any "now" will do. */
+    long sinceMicros;
+    /** Up to this position, its place may lie before that time. */
+    long skipsUpTo;
+
+    public long reportNumber;
+    /** Its cursor's report number, until a report has been sent. */
+    CursorCheck.@Nullable Claim claim;
+
+    /** It has yet to pass the {@link CursorCheck}, so it is in no stream. */
+    boolean doubted;
+
+    /** How far its cursor claims to have seen. Until the live stream is there too, the cursor may yet be refused. */
+    long seen;
+
+    /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
+    public boolean isCopy;
+
+    /** The version of the {@link EventFilter} that has its topics, or 0 if it is not counted in them. */
+    long version;
+    /** From here on the live stream has all that it wants. Null until the replica has confirmed that. */
+    @Nullable
+    Place coveredFrom = Place.START;
+
+    /** If set, it takes only status changes, and they go here and not to its session's client. */
+    @Nullable
+    Consumer<StatusChange> watcher;
+
+    boolean live;
+    public boolean ended;
+    /** It must leave its scan at the end of the block. */
+    boolean backedUp;
+
+    private final int shard;
+    // The last position that a read of history failed at, and when one first did.
+    private long unreadPosition = Session.NO_POSITION;
+    private long unreadSinceNs;
+
+    private Reader(Session session, int shard, boolean isFeed, int @Nullable [] instruments, @Nullable Cursor cursor) {
+        this.session = session;
+        this.shard = shard;
+        this.isFeed = isFeed;
+        this.instruments = instruments;
+        if (cursor != null) {
+            place = Place.after(cursor.position());
+            reportNumber = cursor.reportNumber();
+        }
+    }
+
+    public static Reader ofReports(Session session, int shard, @Nullable Cursor cursor) {
+        var reader = new Reader(session, shard, false, null, cursor);
+        reader.doubted = true; // Its session may first have to claim its number.
+        return reader;
+    }
+
+    static Reader ofFeed(Session session, int shard, int @Nullable [] instruments, @Nullable Cursor cursor) {
+        return new Reader(session, shard, true, instruments, cursor);
+    }
+
+    static Reader ofStatus(Session session, int shard, int instrument, Consumer<StatusChange> watcher) {
+        var reader = new Reader(session, shard, true, new int[] {instrument}, null);
+        reader.watcher = watcher;
+        return reader;
+    }
+
+    int[] topics() {
+        if (watcher != null) {
+            return new int[0]; // Every excerpt has the controls.
+        }
+        if (!isFeed) {
+            return new int[] {session.key};
+        }
+        return instruments == null
+                ? new int[] {Topic.EVERYTHING}
+                : Arrays.stream(instruments).map(Topic::ofInstrument).toArray();
+    }
+
+    /** Whether the live stream has left out nothing that it lacks. */
+    boolean isCovered() {
+        return coveredFrom != null && place().isReachedFrom(coveredFrom);
+    }
+
+    Place place() {
+        return Objects.requireNonNull(place);
+    }
+
+    boolean lacks(long position, long blockOffset) {
+        return position > place().position() && blockOffset >= place().offset();
+    }
+
+    boolean isFromBeforeItsLogon(EventReader event) {
+        return event.position <= skipsUpTo && event.timeMicros < sinceMicros && reportNumber == 0;
+    }
+
+    /** Whether the history that it lacks next has failed to come. */
+    boolean isStuck() {
+        return unreadPosition == place().position() + 1;
+    }
+
+    /** A read that it waits for has failed. When that goes on, its client must not take the silence for no news. */
+    void onUnreadable(long position, long nowNs) {
+        if (position != unreadPosition) {
+            unreadPosition = position;
+            unreadSinceNs = nowNs;
+        } else if (!ended && nowNs - unreadSinceNs > TimeUnit.SECONDS.toNanos(UNREADABLE_LIMIT_S)) {
+            session.end(
+                    EndCause.UNAVAILABLE,
+                    "shard " + shard + "'s history at position " + position + " has been unreadable for "
+                            + UNREADABLE_LIMIT_S + " s; log on again with the cursors");
+        }
+    }
+
+    void tellAck(EventReader event) {
+        if (!event.action.isByVenue() && !session.isAnsweredBy(shard, event)) {
+            session.client.onEarlierAck(event);
+        } else {
+            session.client.onAck(event, false);
+        }
+    }
+
+    void tell(StatusChange change) {
+        if (watcher == null) {
+            session.client.onStatusChange(change);
+        } else {
+            watcher.accept(change);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package halyard.gateway.core.streams;
+
+import halyard.events.EventBlock;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.gateway.core.GroupReader;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.directory.ShardRules;
+import halyard.gateway.core.session.Session;
+import halyard.orders.Setting;
+import halyard.orders.StatusChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks blocks of history in order, and sends each reader in its audience what it lacks. The live stream and every
+ * catch-up go through this same code.
+ */
+public final class Scan {
+    /** Hears each action, fill and control, which lies in the buffer from {@code start}, after its reports have gone. */
+    public interface Observer {
+        void onEvent(EventReader event, DirectBuffer buffer, int start);
+    }
+
+    private final Audience audience = new Audience();
+    private final GroupReader group = new GroupReader();
+    private final EventReader event = group.event;
+    private final FeedUpdate update;
+    private final ShardRules rules;
+    private final Observer observer;
+
+    private final Consumer<Reader> onBackedUp;
+    private final List<Reader> backedUp = new ArrayList<>();
+    private long position = Session.NO_POSITION;
+    private long offset = Place.NO_OFFSET;
+    private boolean insideGroup;
+    private boolean sentAck;
+    private long updates;
+    private @Nullable Place place;
+
+    /** {@code onBackedUp} gets the readers that had to leave, with their places brought up to date. */
+    Scan(FeedUpdate update, ShardRules rules, Observer observer, Consumer<Reader> onBackedUp) {
+        this.update = update;
+        this.rules = rules;
+        this.observer = observer;
+
+        this.onBackedUp = onBackedUp;
+    }
+
+    /** The last position whose group has been read to its end. */
+    long position() {
+        return position;
+    }
+
+    /** Of the block being read, or else of the next. */
+    long offset() {
+        return offset;
+    }
+
+    boolean isInsideGroup() {
+        return insideGroup;
+    }
+
+    /** Whether the ack of the latest action went to its session. */
+    boolean sentAck() {
+        return sentAck;
+    }
+
+    /** The feed updates sent since the last call. */
+    long takeUpdates() {
+        long taken = updates;
+        updates = 0;
+        return taken;
+    }
+
+    List<Reader> wholeFeeds() {
+        return audience.wholeFeeds();
+    }
+
+    /** Where the scan stands between blocks. */
+    Place place() {
+        if (place == null) {
+            place = new Place(position, offset, insideGroup ? group.save() : null);
+        }
+        return place;
+    }
+
+    void seek(Place start) {
+        place = start;
+        position = start.position();
+        offset = start.offset();
+        insideGroup = start.group() != null;
+        if (start.group() != null) {
+            group.restore(start.group());
+        }
+    }
+
+    void join(Reader reader) {
+        reader.backedUp = false;
+        audience.add(reader);
+    }
+
+    void leave(Reader reader) {
+        audience.remove(reader);
+        reader.place = reader.place().advancedTo(place());
+    }
+
+    void read(DirectBuffer buffer, int block) {
+        event.wrapBlock(buffer, block);
+        for (int start = nextStart(); group.next(); start = nextStart()) {
+            if (event.kind == EventKind.CONTROL) {
+                observer.onEvent(event, buffer, start);
+                publishStatus();
+            } else if (event.kind != EventKind.EPOCH_START) {
+                report();
+                observer.onEvent(event, buffer, start);
+                feed(event.offset() == block + EventBlock.length(buffer, block));
+            }
+        }
+        position = EventBlock.lastCompletePosition(buffer, block);
+        offset += EventBlock.span(buffer, block);
+        insideGroup = !event.endsGroup;
+        place = null;
+        for (int i = 0; i < backedUp.size(); i++) {
+            leave(backedUp.get(i));
+            onBackedUp.accept(backedUp.get(i));
+        }
+        backedUp.clear();
+    }
+
+    private int nextStart() {
+        event.skipOmitted();
+
+        return event.offset();
+    }
+
+    private void report() {
+        if (event.kind == EventKind.ACTION) {
+            Reader reader = audience.reportsOf(event.action.session);
+            sentAck = reader != null && takes(reader, event.reportNumber);
+            if (reader != null && sentAck) {
+                reader.tellAck(event);
+                checkBacklog(reader);
+            }
+            copy(event.action.session, null);
+        } else if (event.owner != EventReader.NO_OWNER) {
+            // A drop copy gets each side of a trade once, so not the replacer's.
+            sendFill(group.taker());
+            reportFill(group.owner());
+            reportFill(group.maker());
+        } else {
+            // When both orders are one session's, its reports must still go in the order of their numbers.
+            boolean takerFirst = event.reportNumber < event.makerReportNumber;
+            reportFill(takerFirst ? group.taker() : group.maker());
+            reportFill(takerFirst ? group.maker() : group.taker());
+        }
+    }
+
+    private void reportFill(OwnFill own) {
+        sendFill(own);
+        copy(own.session, own);
+    }
+
+    private void sendFill(OwnFill own) {
+        Reader reader = audience.reportsOf(own.session);
+        if (reader != null && takes(reader, own.reportNumber)) {
+            reader.session.client.onFill(event, own, false);
+            checkBacklog(reader);
+        }
+    }
+
+    /** Sends a fill, or else the ack, to the drop copies of the session's firm. */
+    private void copy(int session, @Nullable OwnFill own) {
+        List<Reader> copies = audience.copiesOf(session);
+        for (int i = 0; i < copies.size(); i++) {
+            Reader reader = copies.get(i);
+            if (!reader.lacks(event.position, offset)) {
+                continue;
+            }
+            if (own == null) {
+                reader.session.client.onAck(event, false);
+            } else {
+                reader.session.client.onFill(event, own, false);
+            }
+            checkBacklog(reader);
+        }
+    }
+
+    private boolean takes(Reader reader, long reportNumber) {
+        if (!reader.lacks(event.position, offset) || reader.isFromBeforeItsLogon(event)) {
+            return false;
+        }
+        if (reportNumber <= reader.reportNumber) {
+            if (reader.claim != null) {
+                reader.claim.onSkipped(event.position, reportNumber);
+            }
+            return false;
+        }
+        reader.claim = null;
+        reader.reportNumber = reportNumber;
+        return true;
+    }
+
+    /** An update ends with its block, so that a reader can stop there. */
+    private void feed(boolean endsBlock) {
+        List<Reader> filtered = audience.feedsOf(event.action.instrument);
+        if (filtered.isEmpty() && audience.wholeFeeds().isEmpty()) {
+            return;
+        }
+        update.add(event);
+        if (event.endsGroup || endsBlock) {
+            update.seal(event);
+            publish(audience.wholeFeeds());
+            publish(filtered);
+            update.eventCount = 0;
+        }
+    }
+
+    private void publish(List<Reader> readers) {
+        for (int i = 0; i < readers.size(); i++) {
+            Reader reader = readers.get(i);
+            if (reader.lacks(event.position, offset)) {
+                reader.session.client.onFeedUpdate(update);
+                updates++;
+                checkBacklog(reader);
+            }
+        }
+    }
+
+    private void publishStatus() {
+        if (!(event.control instanceof Setting setting) || !rules.isNews(setting)) {
+            return;
+        }
+        var change = new StatusChange(event.position, event.epoch, event.timeMicros, setting);
+        for (Reader reader : audience.statusReadersOf(change.instrument())) {
+            if (reader.lacks(event.position, offset)) {
+                reader.tell(change);
+                checkBacklog(reader);
+            }
+        }
+    }
+
+    private void checkBacklog(Reader reader) {
+        if (!reader.backedUp && reader.session.outflow.isBackedUp()) {
+            reader.backedUp = true;
+            backedUp.add(reader);
+        }
+    }
+}

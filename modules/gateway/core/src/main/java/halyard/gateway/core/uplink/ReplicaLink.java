@@ -1,0 +1,338 @@
+package halyard.gateway.core.uplink;
+
+import halyard.gateway.core.AwakeClock;
+import halyard.gateway.core.Context;
+import halyard.orders.ByteReader;
+import halyard.orders.Era;
+import halyard.orders.MalformedDataException;
+import halyard.orders.RejectCause;
+import halyard.orders.Setting;
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.runtime.Dials;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.ReplicaFrames;
+import halyard.shardprotocol.sbe.AppendedDecoder;
+import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.CreditDecoder;
+import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.FenceDecoder;
+import halyard.shardprotocol.sbe.FencedDecoder;
+import halyard.shardprotocol.sbe.FencesToldDecoder;
+import halyard.shardprotocol.sbe.FilteredDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.shardprotocol.sbe.PingEncoder;
+import halyard.shardprotocol.sbe.RefusalDecoder;
+import halyard.shardprotocol.sbe.RejectDecoder;
+import halyard.shardprotocol.sbe.RepeatDecoder;
+import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.ShardRulesDecoder;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a link to one replica, remembers its last status, and decodes what it sends. */
+public final class ReplicaLink implements LinkHandler {
+    // The listings of a million instruments come in one frame.
+    private static final int MAX_FRAME_LENGTH = 80 << 20;
+    private static final long MAX_PING_INTERVAL_NS = 300_000_000;
+    private static final RejectCause[] CAUSES = RejectCause.values();
+    private static final long UNKNOWN = PingEncoder.aheadNsNullValue();
+    private static final String SILENT = "it is silent";
+    private static final String CLOSED = "it closed";
+
+    final Site site;
+    public final ReplicaRequests requests;
+    /** Drawn at random, so that the replica can tell this gateway's links from others'. */
+    public final long dialer;
+
+    Phase phase = Phase.RECOVERING;
+    public int epoch;
+    public long position;
+    public long historyOffset;
+    long statusNs;
+    /** Of the {@link EventFilter} that its events now obey. */
+    public long filterVersion;
+    /** It has turned an attempt away since it last said that it leads. */
+    public boolean refusing;
+    /** Its lookups may wait. */
+    boolean lacksIndex;
+    /** It led its epoch, and has named a successor. */
+    public boolean hasHandedOver;
+    /** Counts the links that have ended. What was asked on one is never answered on the next. */
+    public int generation;
+    /** It has told of every fence since this time on the loop's clock. */
+    public long fencesSinceNs = Long.MIN_VALUE;
+    /** By this position, a stream in its epoch has shown all that was sequenced before that time. */
+    public long fencesPosition;
+
+    private final Context context;
+    private final AwakeClock clock;
+    private final int shard;
+    private final ReplicaListener listener;
+    private final Dials dials;
+    private final RepeatedGroup repeated = new RepeatedGroup();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
+    private final EventsDecoder events = new EventsDecoder();
+    private final RejectDecoder reject = new RejectDecoder();
+    private final AppendedDecoder appended = new AppendedDecoder();
+    private final CreditDecoder credit = new CreditDecoder();
+    private final RepeatDecoder repeat = new RepeatDecoder();
+    private @Nullable Link link;
+    private long heardNs;
+    /** When the replica last said that it hears this gateway. */
+    private long answeredNs;
+    /** On the loop's own clock, since a replica counts this gateway's long turns as silence. */
+    private long pingedNs;
+
+    /** Its last status said that this gateway's pings are overdue. */
+    private boolean isUnheard;
+
+    /** How far the replica's clock is ahead of this loop's, at least. */
+    private long aheadNs = UNKNOWN;
+
+    private long repeatedAttempt = -1;
+    private String lastTrouble = "";
+
+    ReplicaLink(Context context, int shard, Site site, EventFilter eventFilter, ReplicaListener listener) {
+        this.context = context;
+        this.clock = context.clock();
+        this.shard = shard;
+        this.listener = listener;
+        this.site = site;
+        dialer = context.loop().random().nextLong();
+        requests = new ReplicaRequests(context.loop(), eventFilter, context.creditWith(site));
+        Address address = context.venue().route(context.site(), context.venue().replicaAddress(shard, site));
+        dials = new Dials(
+                () -> context.loop().connect(address, MAX_FRAME_LENGTH, this),
+                2 * clock.timeoutNs(),
+                8 * clock.timeoutNs());
+    }
+
+    /** Whether each end hears the other. A status comes every third of a timeout, so this leaves room for a pause of a whole one. */
+    public boolean isHeard() {
+        return requests.isOpen() && clock.since(isUnheard ? answeredNs : heardNs) <= clock.timeoutNs() * 3 / 2;
+    }
+
+    public boolean isServing() {
+        return isHeard() && answersClients();
+    }
+
+    /** A replica that is still in an earlier era may hold what the shard has since lost. */
+    boolean answersClients() {
+        return isInServingPhase() && Era.of(epoch) == listener.era();
+    }
+
+    private boolean isInServingPhase() {
+        return phase == Phase.PRIMARY || phase == Phase.BACKUP || phase == Phase.SEEKING;
+    }
+
+    void work() {
+        if (link == null) {
+            dials.work(clock.nowNs());
+        } else if (clock.since(heardNs) > 5 * clock.timeoutNs()) {
+            drop(SILENT);
+        } else if (requests.isOpen() && clock.turnNs() - pingedNs >= pingIntervalNs()) {
+            ping();
+        }
+    }
+
+    private long pingIntervalNs() {
+        return Math.min(MAX_PING_INTERVAL_NS, clock.timeoutNs() / 3);
+    }
+
+    private void ping() {
+        pingedNs = clock.turnNs();
+        requests.ping(context.loop().nanoTime(), aheadNs);
+    }
+
+    /** Gives the link up. Another is tried soon. */
+    public void drop(String trouble) {
+        boolean stillAway = !lastTrouble.isEmpty() && isAbsence(trouble);
+        if (!trouble.equals(lastTrouble) && !stillAway && requests.isOpen()) {
+            lastTrouble = trouble;
+            listener.log("dropped the link to the replica in " + site + ": " + trouble);
+        }
+        close();
+        generation++;
+        filterVersion = 0;
+        phase = Phase.RECOVERING;
+        aheadNs = UNKNOWN;
+        repeatedAttempt = -1;
+        dialSoon();
+        listener.onReplicaChanged(this);
+    }
+
+    private void dialSoon() {
+        dials.dialNextAt(clock.nowNs() + clock.timeoutNs() / 2);
+    }
+
+    /** While a site is away, each new dial fails in one of these ways. Only the first is worth a line. */
+    private static boolean isAbsence(String trouble) {
+        return trouble.equals(SILENT) || trouble.equals(CLOSED);
+    }
+
+    void close() {
+        dials.closeAll();
+        if (link != null) {
+            link.close();
+        }
+        link = null;
+        requests.use(null);
+    }
+
+    @Override
+    public void onOpen(Link opened) {
+        if (dials.remove(opened)) {
+            dials.closeAll();
+            link = opened;
+            heardNs = clock.nowNs();
+            requests.use(opened);
+            requests.hello(context.venue(), shard);
+            requests.identify(dialer, generation);
+            ping(); // By it, the replica can tell whether the first attempt was held up.
+        }
+    }
+
+    @Override
+    public void onClosed(Link closed) {
+        if (closed.equals(link)) {
+            drop(CLOSED);
+        } else if (dials.remove(closed)) {
+            dialSoon();
+        }
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer frame, int length) {
+        if (!from.equals(link)) {
+            return;
+        }
+        heardNs = clock.nowNs();
+        if (!ReplicaFrames.isWellFormed(frame, header)) {
+            drop("it does not speak the shard protocol");
+        } else if (header.templateId() == EventsDecoder.TEMPLATE_ID) {
+            onEvents(frame); // Outside the try: the live stream can't go on from half a block.
+        } else {
+            try {
+                onAnswer(frame);
+            } catch (MalformedDataException e) {
+                drop("it sent a malformed frame: " + e.getMessage());
+            }
+        }
+    }
+
+    /** Whatever throws {@link MalformedDataException} does so before it acts. */
+    private void onAnswer(DirectBuffer frame) {
+        switch (header.templateId()) {
+            case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame);
+            case RejectDecoder.TEMPLATE_ID -> {
+                reject.wrapAndApplyHeader(frame, 0, header);
+                listener.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
+            }
+            case AppendedDecoder.TEMPLATE_ID -> onAppended(frame);
+            case CreditDecoder.TEMPLATE_ID -> requests.onCredit(credit.wrapAndApplyHeader(frame, 0, header));
+            case FenceDecoder.TEMPLATE_ID -> onFence(new FenceDecoder().wrapAndApplyHeader(frame, 0, header));
+            case FencedDecoder.TEMPLATE_ID ->
+                listener.onFenced(
+                        new FencedDecoder().wrapAndApplyHeader(frame, 0, header).attempt());
+            case FencesToldDecoder.TEMPLATE_ID ->
+                onFencesTold(new FencesToldDecoder().wrapAndApplyHeader(frame, 0, header));
+            case FilteredDecoder.TEMPLATE_ID -> {
+                filterVersion = Math.max(
+                        filterVersion,
+                        new FilteredDecoder()
+                                .wrapAndApplyHeader(frame, 0, header)
+                                .version());
+                listener.onFiltered(filterVersion);
+            }
+            case RepeatDecoder.TEMPLATE_ID -> onRepeat(frame);
+            case ShardRulesDecoder.TEMPLATE_ID -> onRules(new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, header));
+            case RefusalDecoder.TEMPLATE_ID -> drop(ReplicaFrames.reasonOfRefusal(frame, header));
+            default -> listener.onQueryAnswer(header, frame);
+        }
+    }
+
+    private void onAppended(DirectBuffer frame) {
+        appended.wrapAndApplyHeader(frame, 0, header);
+        int start = appended.limit() + AppendedDecoder.attemptsHeaderLength();
+        for (int i = 0; i < appended.attemptsLength() / Long.BYTES; i++) {
+            listener.onAppended(frame.getLong(start + i * Long.BYTES, ByteOrder.LITTLE_ENDIAN));
+        }
+    }
+
+    private void onFence(FenceDecoder fence) {
+        requests.onFence(fence.number());
+        listener.onFence(this, fence.session(), fence.connection(), fence.epoch(), timeAgo(fence.ageNs()));
+    }
+
+    private void onFencesTold(FencesToldDecoder told) {
+        requests.onFence(told.number());
+        fencesSinceNs = timeAgo(told.ageNs());
+        fencesPosition = told.position();
+    }
+
+    /** It is late by the message's trip, which only makes more input doubtful. */
+    private long timeAgo(long ageNs) {
+        return context.loop().nanoTime() - Math.max(0, ageNs);
+    }
+
+    private void onStatus(DirectBuffer frame) {
+        status.wrapAndApplyHeader(frame, 0, header);
+        if (status.epoch() < 0 || status.position() < 0 || status.historyOffset() < 0) {
+            throw new MalformedDataException("a status has a negative number");
+        }
+        phase = status.phase();
+        epoch = status.epoch();
+        position = status.position();
+        historyOffset = status.historyOffset();
+        statusNs = clock.nowNs();
+        isUnheard = status.silenceNs() > 2 * pingIntervalNs();
+        answeredNs = isUnheard ? answeredNs : statusNs;
+        boolean isFirst = aheadNs == UNKNOWN;
+        aheadNs = status.clockNs() - context.loop().nanoTime();
+        if (isFirst) {
+            ping(); // Ahead of any attempt, whose deadline it makes true.
+        }
+        lacksIndex = status.lacksIndex() == Bool.YES;
+        refusing = false;
+        hasHandedOver = status.handedOver() == Bool.YES && site == Site.owning(epoch);
+        lastTrouble = isAbsence(lastTrouble) ? "" : lastTrouble;
+        if (isInServingPhase()) {
+            listener.onEpoch(epoch);
+        }
+        listener.onReplicaChanged(this);
+    }
+
+    private void onEvents(DirectBuffer frame) {
+        events.wrapAndApplyHeader(frame, 0, header);
+        int start = events.limit() + EventsDecoder.blocksHeaderLength();
+        if (answersClients()) {
+            listener.onEvents(this, events.historyOffset(), frame, start, start + events.blocksLength());
+        }
+    }
+
+    private void onRules(ShardRulesDecoder rules) {
+        int start = rules.limit() + ShardRulesDecoder.settingsHeaderLength();
+        List<Setting> settings = Setting.readAll(new ByteReader().wrap(rules.buffer(), start, rules.settingsLength()));
+        if (answersClients()) {
+            listener.onRules(rules.position(), rules.lastUsedInstrument(), settings);
+        }
+    }
+
+    private void onRepeat(DirectBuffer frame) {
+        repeat.wrapAndApplyHeader(frame, 0, header);
+        if (repeat.attempt() != repeatedAttempt) {
+            repeatedAttempt = repeat.attempt();
+            repeated.begin(repeat.position(), repeat.epoch(), repeat.timeMicros());
+        }
+        if (repeated.append(frame, repeat.limit() + RepeatDecoder.eventsHeaderLength(), repeat.eventsLength())) {
+            listener.onRepeat(repeatedAttempt, repeated);
+            repeatedAttempt = -1;
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package halyard.gateway.core.uplink;
+
+import halyard.orders.RejectCause;
+import halyard.orders.Setting;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import java.util.List;
+import org.agrona.DirectBuffer;
+
+/** All that the links to a shard's replicas know of the rest of the gateway. Arguments are valid only during a call. */
+public interface ReplicaListener {
+    /** Of the history that is being followed. Replicas in another are not believed. */
+    int era();
+
+    /** The last position that the live stream has shown. */
+    long streamPosition();
+
+    /** Where the live stream goes on in the history. */
+    long streamOffset();
+
+    /** A serving replica has named an epoch. */
+    void onEpoch(int epoch);
+
+    /** A replica's link, phase or epoch may have changed. */
+    void onReplicaChanged(ReplicaLink replica);
+
+    void onEvents(ReplicaLink from, long historyOffset, DirectBuffer buffer, int start, int end);
+
+    /** Events obey this version of the {@link EventFilter} from here on. */
+    void onFiltered(long version);
+
+    void onAppended(long attempt);
+
+    void onReject(ReplicaLink from, long attempt, RejectCause cause);
+
+    void onRepeat(long attempt, RepeatedGroup group);
+
+    /** Another connection has acted for a session, at {@code raisedNs} on the loop's clock. */
+    void onFence(ReplicaLink from, int session, long connection, int epoch, long raisedNs);
+
+    /** An attempt was sent before this gateway had heard of a fence. */
+    void onFenced(long attempt);
+
+    void onRules(long position, int lastUsedInstrument, List<Setting> settings);
+
+    void onQueryAnswer(MessageHeaderDecoder header, DirectBuffer frame);
+
+    void log(String line);
+}

@@ -1,0 +1,242 @@
+package halyard.gateway.core.uplink;
+
+import halyard.gateway.core.AwakeClock;
+import halyard.gateway.core.Context;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which of a shard's replicas is the primary, and which to take events from. */
+public final class Replicas {
+    private final AwakeClock clock;
+    private final EventFilter eventFilter;
+    private final ReplicaListener listener;
+    /** The local one first, then by distance. */
+    private final ReplicaLink[] links = new ReplicaLink[Site.COUNT];
+
+    private final Pace[] paces = new Pace[Site.COUNT];
+    private final Pace streamPace;
+    private boolean streamIsBehind;
+    private @Nullable ReplicaLink primary;
+    private @Nullable ReplicaLink source;
+    private int streamEpoch;
+    private int latestEpoch;
+    private long hadPrimaryNs;
+    /** Where the primary was when it last came into reach. */
+    private long rejoinedAt;
+
+    public Replicas(Context context, int shard, EventFilter eventFilter, ReplicaListener listener) {
+        this.clock = context.clock();
+        this.eventFilter = eventFilter;
+        this.listener = listener;
+        var sites = EnumSet.allOf(Site.class);
+        sites.removeAll(List.of(context.site(), context.site().nearest()));
+        List<Site> byDistance = List.of(
+                context.site(), context.site().nearest(), sites.iterator().next());
+        Arrays.setAll(links, i -> new ReplicaLink(context, shard, byDistance.get(i), eventFilter, listener));
+        Arrays.setAll(paces, i -> new Pace(clock, 2));
+        // Longer, so that a replica that lags is left before the stream is blamed.
+        streamPace = new Pace(clock, 3);
+        streamPace.lagging = false;
+    }
+
+    /** Where attempts go. */
+    @Nullable
+    public ReplicaLink primary() {
+        return primary;
+    }
+
+    /** Where events come from, and where queries go. */
+    @Nullable
+    public ReplicaLink source() {
+        return source;
+    }
+
+    /** Where IDs are looked up first. */
+    @Nullable
+    public ReplicaLink index() {
+        return source != null && source.lacksIndex && primary != null ? primary : source;
+    }
+
+    /** Whether this gateway can't read events as fast as they are made. Loud sessions must then not add to them. */
+    public boolean isStreamBehind() {
+        return streamIsBehind;
+    }
+
+    /** Whether a primary is in reach, and the stream has shown what it did while it wasn't. */
+    public boolean isCurrent() {
+        return primary != null && source != null && Math.min(source.position, listener.streamPosition()) >= rejoinedAt;
+    }
+
+    public void work() {
+        for (ReplicaLink link : links) {
+            link.work();
+        }
+        choose();
+        if (source != null) {
+            eventFilter.sendChanges(source.requests);
+        }
+    }
+
+    public void flushAttempts() {
+        for (ReplicaLink link : links) {
+            link.requests.flushAttempts();
+        }
+    }
+
+    public void releaseAttempts(long coveredVersion) {
+        for (ReplicaLink link : links) {
+            link.requests.release(coveredVersion);
+        }
+    }
+
+    /** Returns whether the stream has just reached a later epoch. */
+    public boolean onStreamEpoch(int epoch) {
+        if (epoch <= streamEpoch) {
+            return false;
+        }
+        streamEpoch = epoch;
+        choosePrimary();
+        return true;
+    }
+
+    public boolean hasStreamed(int epoch) {
+        return streamEpoch >= epoch;
+    }
+
+    public void choose() {
+        choosePrimary();
+        chooseSource();
+    }
+
+    public boolean allServe() {
+        return Arrays.stream(links).allMatch(ReplicaLink::isServing);
+    }
+
+    public void close() {
+        for (ReplicaLink link : links) {
+            link.close();
+        }
+    }
+
+    /** Why there is no primary to send to. */
+    public RejectCause absenceCause() {
+        boolean isolated = !links[1].isHeard() && !links[2].isHeard();
+        return isolated || trySite() != null ? RejectCause.UNREACHABLE : RejectCause.NO_PRIMARY;
+    }
+
+    /** Another site that reaches a primary that this gateway can't. */
+    @Nullable
+    public Site trySite() {
+        Site owner = Site.owning(latestEpoch);
+        for (ReplicaLink link : links) {
+            if (link.site == owner && link.isHeard()) {
+                return null;
+            }
+        }
+        for (int i = 1; i < links.length; i++) {
+            if (stillHearsPrimary(links[i])) {
+                return links[i].site;
+            }
+        }
+        return stillHearsPrimary(links[0]) ? owner : null;
+    }
+
+    /** A backup takes a timeout to notice that its primary died. Until then its word would send clients astray. */
+    private boolean stillHearsPrimary(ReplicaLink link) {
+        return link.isHeard()
+                && link.phase == Phase.BACKUP
+                && link.epoch == latestEpoch
+                && link.statusNs - hadPrimaryNs > 3 * clock.timeoutNs();
+    }
+
+    private void choosePrimary() {
+        latestEpoch = streamEpoch;
+        for (ReplicaLink link : links) {
+            if (link.answersClients()) {
+                latestEpoch = Math.max(latestEpoch, link.epoch);
+            }
+        }
+        ReplicaLink best = null;
+        for (ReplicaLink link : links) {
+            if (link.phase == Phase.PRIMARY && link.epoch == latestEpoch && link.isHeard() && !link.refusing) {
+                best = link;
+                hadPrimaryNs = clock.nowNs();
+            }
+        }
+        if (!Objects.equals(best, primary)) {
+            listener.log(best == null ? "no primary in reach" : "sending to " + best.site + " in epoch " + best.epoch);
+            rejoinedAt = best == null ? rejoinedAt : best.position;
+        }
+        primary = best;
+    }
+
+    private void chooseSource() {
+        long front = 0;
+        for (ReplicaLink link : links) {
+            front = link.isServing() ? Math.max(front, link.position) : front;
+        }
+        streamIsBehind = !streamPace.keepsUp(listener.streamPosition(), front);
+        ReplicaLink best = null;
+        for (int i = links.length - 1; i >= 0; i--) {
+            if (!links[i].isServing()) {
+                paces[i].forget(front);
+            } else if (paces[i].keepsUp(links[i].position, front)) {
+                best = links[i];
+            }
+        }
+        if (!Objects.equals(best, source)) {
+            listener.log(best == null ? "no replica to follow" : "following " + best.site);
+            if (source != null) {
+                source.requests.unfollow();
+            }
+            source = best;
+            if (best != null) {
+                eventFilter.sendAll(best.requests);
+                best.requests.follow(listener.streamOffset());
+            }
+        }
+    }
+
+    /** Judges a replica by how long it takes to reach a position that another has reported. */
+    private static final class Pace {
+        private final AwakeClock clock;
+        private final int timeouts;
+        private long target;
+        private long targetNs;
+        private boolean lagging = true;
+
+        /** It lags once it takes so many timeouts. */
+        Pace(AwakeClock clock, int timeouts) {
+            this.timeouts = timeouts;
+            this.clock = clock;
+        }
+
+        void forget(long front) {
+            lagging = true;
+            aimAt(front);
+        }
+
+        boolean keepsUp(long position, long front) {
+            long tookNs = clock.since(targetNs);
+            if (position >= target) {
+                // The two thresholds differ, so that a replica on the edge doesn't flap.
+                lagging &= tookNs > clock.timeoutNs();
+                aimAt(front);
+            } else if (tookNs > timeouts * clock.timeoutNs()) {
+                lagging = true;
+            }
+            return !lagging || position >= front;
+        }
+
+        private void aimAt(long front) {
+            target = front;
+            targetNs = clock.nowNs();
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package halyard.gateway.core.uplink;
+
+import halyard.orders.Action;
+
+/** An action, and what a replica is told with it. Mutable and reused. */
+public class Submission {
+    /** In place of an epoch: any replica just looks the ID up. */
+    public static final int LOOKUP = 0;
+
+    public final Action action = new Action();
+
+    /** Unique to each sending. */
+    public long number;
+
+    public int epoch;
+    /** On the loop's own clock. Only a cancel is sequenced after it. */
+    public long expiresNs;
+
+    // As in SubmitEntry, for its latest sending.
+    public boolean resubmission;
+    public int graceMs;
+    public long connection;
+    public boolean isShared;
+    public boolean followsMassCancel;
+}

@@ -1,0 +1,403 @@
+package halyard.fix.orders;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.adapter.QuietClient;
+import halyard.events.EventReader;
+import halyard.fix.reports.HeldReports;
+import halyard.fix.reports.Order;
+import halyard.fix.reports.OrderQueries;
+import halyard.fix.reports.Orders;
+import halyard.fix.reports.ReportWriter;
+import halyard.fix.reports.ReportWriter.Delivery;
+import halyard.fix.reports.ReportedIds;
+import halyard.fix.reports.Reports;
+import halyard.fix.resume.Marks;
+import halyard.fix.resume.ShardCursor;
+import halyard.fix.session.SessionContext;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.orders.Name;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.Session;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancelResult;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.orders.Site;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A session's business. It turns requests into calls on the core, and the core's answers into messages. */
+public final class OrderEntry extends QuietClient {
+    public static final String RESUMED = "an operator has resumed a shard; log on again";
+
+    private static final int PAUSES_STREAMS = GatewaySettings.DEFAULT.streamBacklogBytes() + 1;
+
+    public final Refusals refusals;
+    public final Marks marks;
+    public final Requests requests;
+    public final SecurityLists lists;
+
+    private final SessionContext context;
+    private final Runnable onTick;
+    private final BooleanSupplier responsive;
+    private final Session session;
+    private final Orders orders;
+    private final OpenRequests openRequests;
+    private final FirstIds firstIds;
+    private final OrderQueries queries;
+    private final HeldReports heldReports;
+    private final ReportedIds reportedIds;
+    private final RequestReader reader;
+    private final InvalidRequests invalidRequests;
+    private final ReportWriter writer;
+    private final Reports reports;
+    private final SecurityStatuses statuses;
+    /** The repeat that is being read is not sent. */
+    private boolean withholdsRepeat;
+
+    private boolean pausesStreams;
+
+    public OrderEntry(SessionContext context, Runnable onTick, BooleanSupplier responsive) {
+        this.responsive = responsive;
+        this.context = context;
+        this.onTick = onTick;
+        int number = context.logon().dropCopy() ? 0 : context.logon().session();
+        session = context.core().openClaimed(context.login(), number, this);
+        session.onInput(context.connection().logonSinceNs());
+        if (context.logon().graceMs() > 0) {
+            session.cancelOnDisconnect(context.logon().graceMs());
+        }
+        refusals = new Refusals(context);
+        orders = new Orders(context);
+        marks = new Marks(context, session, orders);
+        queries = new OrderQueries(context, session);
+        heldReports = new HeldReports(context, orders, marks, queries, this::deliver);
+        reportedIds = new ReportedIds(context);
+        openRequests = new OpenRequests(context.server().sharedCaches);
+        reader = new RequestReader(context);
+        firstIds = new FirstIds(context, session, orders, openRequests, reader);
+        requests = new Requests(
+                context, session, orders, openRequests, firstIds, marks, refusals, queries, this::addInvalid);
+        invalidRequests = new InvalidRequests(context, session, requests, refusals);
+        writer = new ReportWriter(context);
+        reports = new Reports(context, orders, writer);
+        lists = new SecurityLists(context, refusals);
+        statuses = new SecurityStatuses(context, session, refusals);
+    }
+
+    public void onRequest(FIXMessage message, long number, long expiresNs) {
+        switch (MsgType.of(message)) {
+            case MsgType.SECURITY_LIST_REQUEST -> lists.onRequest(message, number);
+            case MsgType.SECURITY_STATUS_REQUEST -> statuses.onRequest(message, number);
+            default -> onOrderRequest(message, number, expiresNs);
+        }
+    }
+
+    private void onOrderRequest(FIXMessage message, long number, long expiresNs) {
+        if (context.logon().dropCopy()) {
+            refusals.unsupported(message, number, "a drop copy takes no requests about orders");
+            return;
+        }
+        if (number > context.logon().number()) {
+            reportedIds.onResendsOver();
+        }
+        firstIds.forgetEarlierUse(message);
+        // The core would reject it too, but a socket that is behind must be read out quickly.
+        if (context.server().loop.nanoTime() >= expiresNs && mayBeShed(message)) {
+            noteShed(message, number);
+            refusals.retry(message, number, RejectCause.OVERLOAD, "it may have been too long on its way");
+            return;
+        }
+        try {
+            switch (MsgType.of(message)) {
+                case MsgType.NEW_ORDER, MsgType.CANCEL, MsgType.REPLACE, MsgType.STATUS_REQUEST, MsgType.MASS_CANCEL ->
+                    add(reader.read(message, number), expiresNs);
+                default -> refusals.unsupported(message, number, "the venue has no such request");
+            }
+        } catch (Refusals.Invalid e) {
+            firstIds.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
+            refusals.invalid(message, number, e, isInUse(message));
+        }
+    }
+
+    /** For a message that is about to get a Reject in its turn. */
+    public void onMalformed(FIXMessage message) {
+        if (!context.logon().dropCopy()) {
+            firstIds.forgetEarlierUse(message);
+            firstIds.noteUnread(message, false);
+        }
+    }
+
+    /** Sends on what need not wait any longer. Returns whether any requests still do. */
+    public boolean release() {
+        boolean invalidWait = invalidRequests.advance();
+        lists.advance();
+        boolean requestsWait = requests.release();
+        return queries.advance() || requestsWait || invalidWait || lists.hasWork();
+    }
+
+    public void onInput(long sinceNs) {
+        session.onInput(sinceNs);
+    }
+
+    public void close() {
+        if (marks.owesWithdrawal()) {
+            marks.advance(false);
+        }
+        session.close();
+        orders.clear();
+        heldReports.clear();
+        firstIds.clear();
+    }
+
+    @Override
+    public int backlog() {
+        return Math.max(context.connection().outbox.backlog(), pausesStreams ? PAUSES_STREAMS : 0);
+    }
+
+    @Override
+    public void onTick() {
+        onTick.run();
+    }
+
+    @Override
+    public boolean isResponsive() {
+        return responsive.getAsBoolean();
+    }
+
+    @Override
+    public void onMassCancelled(long number, MassCancelResult result) {
+        Request request = requests.take(number);
+        if (request != null) {
+            writer.massCancelled(request, result);
+        }
+    }
+
+    @Override
+    public void onAck(EventReader event, boolean repeat) {
+        if (repeat) {
+            withholdsRepeat = wouldPassItsOrder(event);
+            if (withholdsRepeat) {
+                requests.leaveToReplay(event.action, event.position);
+            }
+        }
+        if (!prepare(event, repeat) || !isToldOf(event.action.account, event)) {
+            return;
+        }
+        if (heldReports.takes(event, null, writer.delivery)) {
+            requests.onAckHeld(event.action);
+            pausesStreams = heldReports.isFull();
+        } else {
+            deliverAck(event);
+        }
+    }
+
+    @Override
+    public void onFill(EventReader event, OwnFill own, boolean repeat) {
+        if (!prepare(event, repeat) || !isToldOf(own.account, event)) {
+            return;
+        }
+        if (heldReports.takes(event, own, writer.delivery)) {
+            pausesStreams = heldReports.isFull();
+        } else {
+            reports.onFill(event, own, repeat);
+        }
+    }
+
+    @Override
+    public void onReject(long number, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        queries.onFailed(number);
+        if (cause == RejectCause.DISK_FULL) {
+            marks.onFullDisk();
+        }
+        Request request = requests.take(number);
+        if (request != null) {
+            refusals.retry(request, cause, retryAfterMs, trySite);
+        }
+    }
+
+    @Override
+    public void onInvalid(long number, String reason) {
+        queries.onAnswer(number, OrderStatus.UNKNOWN, new OpenOrder());
+        Request request = requests.take(number);
+        if (request != null) {
+            refusals.invalid(request, reason);
+        }
+    }
+
+    @Override
+    public void onUnknown(long number) {
+        Request request = requests.take(number);
+        if (request != null) {
+            refusals.inDoubt(request);
+        }
+    }
+
+    @Override
+    public void onOrderStatus(long number, long position, OrderStatus status, OpenOrder state) {
+        if (OrderQueries.owns(number)) {
+            queries.onAnswer(number, status, state);
+            return;
+        }
+        if (state.orderId == 0 && requests.askAgain(number)) {
+            return;
+        }
+        Request request = openRequests.get(number);
+        if (request == null) {
+            return;
+        }
+        Name name = context.server()
+                .sharedCaches
+                .name(request.action.account, request.action.instrument, request.firstId());
+        Order seen = orders.anyNamed(name);
+        Order order = Order.asQueried(name, seen == null ? request.action.side : seen.side, status, state, position);
+        order.latestId = request.action.clientId;
+        Order meant = order.id == 0 ? orders.elsewhere(request.action, request.firstId()) : null;
+        if (request.flaw != null && meant != null) {
+            refuseWithStatusOf(meant.name, request);
+            return;
+        }
+        requests.take(number);
+        if (request.flaw != null) {
+            refusals.invalid(request, order.status, order.id);
+        } else if (meant != null) {
+            refusals.invalid(request, context.whereIs(meant));
+        } else {
+            writer.status(request, order, seen, position);
+        }
+    }
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        context.connection()
+                .logOut(
+                        switch (cause) {
+                            case TOO_SLOW -> "the client is not reading; log on again, and the reports are replayed";
+                            case OUTDATED -> RESUMED;
+                            default -> reason;
+                        });
+    }
+
+    /** A drop copy leaves out accounts that the firm has lost. A session always hears of the orders that it sent. */
+    private boolean isToldOf(int account, EventReader event) {
+        return !context.logon().dropCopy()
+                || !context.core().hasLost(context.login().firm(), account, event.action.instrument);
+    }
+
+    private void add(Request request, long expiresNs) {
+        request.expiresNs = expiresNs;
+        if (request.flaw == null) {
+            requests.add(request, context.core().awakeNs());
+        } else {
+            addInvalid(request);
+        }
+    }
+
+    private void addInvalid(Request request) {
+        invalidRequests.add(request);
+    }
+
+    /** The session's reports don't show whether another session has ended the order. */
+    private void refuseWithStatusOf(Name meant, Request invalid) {
+        queries.ask(meant, marks.of(meant.instrument).toldUpTo(), () -> openRequests.has(invalid), (status, state) -> {
+            if (requests.take(invalid.number) != null) {
+                refusals.invalid(invalid, Order.asQueried(meant, state.side, status, state, 0).status, 0);
+            }
+        });
+    }
+
+    private void deliver(HeldReports.Held held) {
+        EventReader event = held.event.unpack();
+        pausesStreams = heldReports.isFull();
+        writer.delivery = held.delivery;
+        if (held.own != null) {
+            reports.onFill(event, held.own, held.delivery == Delivery.REPEAT);
+        } else if (held.wasQueried) {
+            reports.onRefused(event, Objects.requireNonNullElse(answer(event), event.action.refId), held.order);
+        } else {
+            deliverAck(event);
+        }
+    }
+
+    private void deliverAck(EventReader event) {
+        boolean isSent = writer.delivery != Delivery.NONE;
+        if (isSent && !event.action.hasRef()) {
+            reportedIds.add(event.action.clientId);
+        }
+        reports.onAck(event, writer.delivery == Delivery.REPEAT, isSent ? answer(event) : null);
+    }
+
+    /** Forgets the request that an ack answers. Returns its OrigClOrdID, if it named the same order. */
+    private @Nullable ClientId answer(EventReader event) {
+        Request request = requests.take(event.action);
+        if (request == null) {
+            return null;
+        }
+        context.server().sharedCaches.chains.onAck(context.core(), event);
+        return request.action.guessesRef || request.action.refId.equals(event.action.refId) ? request.namedId : null;
+    }
+
+    /** Whether the client may take a report with the message's ClOrdID for one about another of the session's orders. */
+    private boolean isInUse(FIXMessage message) {
+        var id = new ClientId();
+        return Fields.readId(message, Tag.CL_ORD_ID, id)
+                && (orders.hasOpenOrderWithId(id) || openRequests.hasOrderWithId(id) || reportedIds.mayHave(id));
+    }
+
+    private void noteShed(FIXMessage message, long number) {
+        if (MsgType.of(message) == MsgType.REPLACE) {
+            try {
+                firstIds.note(reader.read(message, number));
+            } catch (Refusals.Invalid e) {
+                firstIds.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
+            } catch (Malformed e) {
+                firstIds.noteUnread(message, false); // It is told why when it comes again.
+            }
+        } else {
+            firstIds.noteUnread(message, false);
+        }
+    }
+
+    /**
+     * A client drops the second report with an ExecID. So an amendment's that came ahead of its place would be followed
+     * only by older ones, and the client would end with their state.
+     */
+    private boolean wouldPassItsOrder(EventReader event) {
+        return event.action.hasRef()
+                && event.action.session
+                        == SessionKey.of(
+                                context.login().firm().id(), context.logon().session())
+                && !marks.of(event.action.instrument).hasPassed(event.position);
+    }
+
+    /** Cancels are served first, and what is marked as sent again is always looked up. */
+    private static boolean mayBeShed(FIXMessage message) {
+        char type = MsgType.of(message);
+        return (type == MsgType.NEW_ORDER || type == MsgType.REPLACE) && !RequestReader.isResubmission(message);
+    }
+
+    /** Says how the event's reports go out. Returns false for one that is left to the replay. */
+    private boolean prepare(EventReader event, boolean repeat) {
+        ShardCursor shard = marks.of(event.action.instrument);
+        if (!shard.isStarted() || (repeat && withholdsRepeat)) {
+            return false;
+        }
+        if (repeat) {
+            shard.onRepeat(event.position);
+            writer.delivery = Delivery.REPEAT;
+        } else if (shard.takes(event.position)) {
+            writer.delivery = shard.mayRepeat(event.position) ? Delivery.REPLAY : Delivery.FIRST;
+        } else {
+            writer.delivery = Delivery.NONE;
+        }
+        return true;
+    }
+}

@@ -1,0 +1,129 @@
+package halyard.fix.orders;
+
+import halyard.fix.wire.MsgType;
+import halyard.gateway.core.orders.OrderSearch;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.RejectCause;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A client's message, from when it is read until it is answered. */
+public final class Request {
+    record Flaw(Refusals.Invalid problem, Echo echo) {}
+
+    /** Its MsgSeqNum, which is also its name in the core. */
+    final long number;
+
+    final char type;
+    /** For a status request, the client ID is the one asked about. {@code refId} becomes the order's first ID. */
+    public final Action action = new Action();
+
+    /** The ID by which it names an order: any of that order's chain. */
+    @Nullable
+    ClientId namedId;
+
+    @Nullable
+    public String statusRequestId;
+
+    @Nullable
+    MassCancel massCancel;
+
+    /** Of a replace, until they have been compared with its order's. */
+    @Nullable
+    Terms terms;
+
+    /** Becomes its flaw when its turn comes. */
+    @Nullable
+    Flaw misfit;
+
+    /** Set if it is invalid, though its account and instrument are known. Either of its IDs may then be empty. */
+    @Nullable
+    Flaw flaw;
+
+    /** Earlier requests with one of its IDs, where either is invalid or this asks for a status. Their answers decide its own. */
+    List<Request> after = List.of();
+
+    boolean resubmission;
+    long arrivedNs;
+    /** On the loop's own clock. */
+    long expiresNs;
+
+    @Nullable
+    OrderSearch search;
+
+    /** For a cancel that has stepped aside: the unanswered request whose ID it names, which must go first. */
+    @Nullable
+    Request follows;
+
+    /** The next older unanswered request with the same ID. */
+    @Nullable
+    Request twin;
+
+    /** An unanswered request that has the ID that this one names, but under another account or symbol. */
+    @Nullable
+    Request perhapsMeant;
+
+    OpenIds.@Nullable Entry<Request> byId;
+
+    // Of the lookup of its own ID, if it is from before the logon.
+    boolean awaitsLookup;
+    boolean missing;
+
+    /** The venue has been asked for its order's terms. */
+    boolean awaitsTerms;
+
+    /** It has left its line. */
+    boolean released;
+
+    /** It is a question, and the ID as it gave it is no order's. */
+    boolean askedOnce;
+
+    /** Where its report lies in the stream, if it has been left to the replay. */
+    long reportAt;
+
+    @Nullable
+    RejectCause failure;
+
+    /** Its failure stands only if its own ID has no outcome. */
+    boolean isRecalled;
+
+    Request(long number, char type) {
+        this.number = number;
+        this.type = type;
+    }
+
+    Request asInvalid(Flaw found) {
+        var invalid = new Request(number, type);
+        invalid.action.set(action);
+        invalid.namedId = namedId;
+        invalid.expiresNs = expiresNs;
+        invalid.flaw = found;
+        return invalid;
+    }
+
+    /** Whether an ack answers it. */
+    boolean isAction() {
+        return type != MsgType.STATUS_REQUEST && type != MsgType.MASS_CANCEL;
+    }
+
+    boolean isCancel() {
+        return isAction() && flaw == null && action.kind == ActionKind.CANCEL;
+    }
+
+    /** Whether it only needs its order's state: it asks for that, or is invalid and is refused with it. */
+    boolean isQuestion() {
+        return type == MsgType.STATUS_REQUEST || flaw != null;
+    }
+
+    boolean isUnresolved() {
+        return awaitsLookup || terms != null || (search != null && !search.isOver());
+    }
+
+    /** The ID of its order's NewOrderSingle. */
+    ClientId firstId() {
+        return namedId == null ? action.clientId : action.refId;
+    }
+}

@@ -1,0 +1,300 @@
+package halyard.fix.orders;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.orders.InvalidIds.ScopedId;
+import halyard.fix.orders.Refusals.Invalid;
+import halyard.fix.session.SessionContext;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.SessionKey;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import halyard.venue.Instrument;
+import halyard.venue.Step;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a client's request. It throws {@link Malformed} or {@link Invalid} for one that must not be sent on, unless its
+ * refusal could be about an order that exists. That one is returned with a {@link Request#flaw}.
+ */
+public final class RequestReader {
+    // Values of OrdType.
+    public static final char MARKET = '1';
+    public static final char LIMIT = '2';
+
+    // Values of MassCancelRequestType.
+    public static final char ONE_INSTRUMENT = '1';
+    public static final char ALL_INSTRUMENTS = '7';
+
+    private static final int[] REQUIRED = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL};
+    // What FIX doesn't allow gets a Reject. What only the venue doesn't allow is refused as an order.
+    private static final String ORD_TYPES_OF_FIX = "123456789ABCDEFGHIJKLMP";
+    private static final Pattern DECIMAL_OF_FIX = Pattern.compile("-?(\\d+(\\.\\d*)?|\\.\\d+)");
+
+    /** No listed one is longer. */
+    private static final int MAX_SYMBOL_LENGTH = 32;
+
+    private static final String ID_RULE = " must be 1 to 36 printable ASCII characters";
+
+    private final SessionContext context;
+
+    RequestReader(SessionContext context) {
+        this.context = context;
+    }
+
+    static boolean isResubmission(FIXMessage message) {
+        return Fields.flag(message, Tag.POSS_DUP_FLAG) || Fields.flag(message, Tag.POSS_RESEND);
+    }
+
+    Request read(FIXMessage message, long number) {
+        var request = new Request(number, MsgType.of(message));
+        AllowedTags.check(message, request.type);
+        if (request.type == MsgType.MASS_CANCEL) {
+            request.massCancel = readMassCancel(message, request.action);
+            return request;
+        }
+        for (int tag : REQUIRED) {
+            Fields.required(message, tag);
+        }
+        boolean amends = Echo.amends(request.type);
+        if (amends) {
+            Fields.required(message, Tag.ORIG_CL_ORD_ID);
+        }
+        Action action = request.action;
+        if (!amends || Fields.has(message, Tag.SIDE)) {
+            action.side = Fields.oneOf(message, Tag.SIDE, "12") == '1' ? Side.BUY : Side.SELL;
+        }
+        request.resubmission = isResubmission(message);
+        action.account = readAccount(message);
+        Instrument instrument = readInstrument(message);
+        action.instrument = instrument.id();
+        if (request.type == MsgType.STATUS_REQUEST) {
+            readClOrdId(message, action.clientId);
+            request.namedId = action.clientId;
+            if (Fields.has(message, Tag.ORD_STATUS_REQ_ID)) {
+                request.statusRequestId =
+                        Fields.required(message, Tag.ORD_STATUS_REQ_ID).toString();
+            }
+            return request;
+        }
+        try {
+            if (amends) {
+                readAmendment(message, request, instrument);
+            } else {
+                readClOrdId(message, action.clientId);
+                readOrder(message, action, instrument);
+            }
+        } catch (Invalid e) {
+            request.flaw = new Request.Flaw(e, Echo.of(message));
+        }
+        return request;
+    }
+
+    /** The ClOrdID that an order or amendment gives itself, whatever else is wrong with it. Null if there is none. */
+    @Nullable
+    ScopedId ownId(FIXMessage message) {
+        char type = MsgType.of(message);
+        ClientId id = idOrEmpty(message, Tag.CL_ORD_ID);
+        return (type == MsgType.NEW_ORDER || Echo.amends(type)) && !id.isEmpty()
+                ? new ScopedId(accountOrAny(message), symbolOrAny(message), id)
+                : null;
+    }
+
+    static ClientId idOrEmpty(FIXMessage message, int tag) {
+        var id = new ClientId();
+        try {
+            return Fields.readId(message, tag, id) ? id : new ClientId();
+        } catch (Malformed e) {
+            return id;
+        }
+    }
+
+    private int accountOrAny(FIXMessage message) {
+        try {
+            return readAccount(message);
+        } catch (Invalid | Malformed e) {
+            return ScopedId.ANY_ACCOUNT;
+        }
+    }
+
+    private String symbolOrAny(FIXMessage message) {
+        try {
+            return readInstrument(message).symbol();
+        } catch (Invalid e) {
+            String symbol = Fields.required(message, Tag.SYMBOL).toString();
+            return e.reason == Refusals.MAYBE_LISTED && symbol.length() <= MAX_SYMBOL_LENGTH
+                    ? symbol
+                    : ScopedId.ANY_SYMBOL;
+        } catch (Malformed e) {
+            return ScopedId.ANY_SYMBOL;
+        }
+    }
+
+    private MassCancel readMassCancel(FIXMessage message, Action action) {
+        boolean one = Fields.oneOf(message, Tag.MASS_CANCEL_REQUEST_TYPE, "17") == ONE_INSTRUMENT;
+        readClOrdId(message, action.clientId);
+        if (!one
+                && Fields.has(message, Tag.SYMBOL)
+                && !Fields.required(message, Tag.SYMBOL).contentEquals("[N/A]")) {
+            throw new Invalid(Refusals.OTHER, "MassCancelRequestType 7 (all) takes no Symbol; 1 does");
+        }
+        action.instrument = one ? readInstrument(message).id() : 0;
+        boolean namesSession = Fields.has(message, Tag.ORDER_SESSION);
+        if (Fields.has(message, Tag.ACCOUNT)) {
+            if (namesSession) {
+                throw new Invalid(Refusals.OTHER, "a mass cancel takes Account or OrderSession, not both");
+            }
+            return MassCancel.ofAccount(readAccount(message), action.instrument, action.clientId);
+        }
+        long session = namesSession
+                ? Fields.number(message, Tag.ORDER_SESSION)
+                : context.logon().session();
+        if (session > SessionKey.MAX_NUMBER) {
+            throw new Invalid(Refusals.OTHER, "OrderSession must be 1 to 65535, or 0 for the whole firm");
+        }
+        return session == 0
+                ? MassCancel.ofFirm(action.instrument, action.clientId)
+                : MassCancel.ofSession((int) session, action.instrument, action.clientId);
+    }
+
+    private int readAccount(FIXMessage message) {
+        long account = Fields.numberOrNegative(Fields.required(message, Tag.ACCOUNT));
+        if (account > Integer.MAX_VALUE
+                || !context.core().belongsTo(context.login().firm(), (int) account)) {
+            throw new Invalid(Refusals.UNKNOWN_ACCOUNT, "the account is not the firm's");
+        }
+        return (int) account;
+    }
+
+    private Instrument readInstrument(FIXMessage message) {
+        Instrument instrument = context.core()
+                .instruments()
+                .bySymbol(Fields.required(message, Tag.SYMBOL).toString());
+        if (instrument == null && !context.core().knowsAllListings()) {
+            throw new Invalid(Refusals.MAYBE_LISTED, "this gateway can't tell yet whether the symbol is listed");
+        }
+        if (instrument == null) {
+            throw new Invalid(Refusals.UNKNOWN_SYMBOL, "there is no such instrument");
+        }
+        return instrument;
+    }
+
+    private static void readClOrdId(FIXMessage message, ClientId id) {
+        if (!Fields.readId(message, Tag.CL_ORD_ID, id)) {
+            throw new Invalid(Refusals.OTHER, "ClOrdID" + ID_RULE);
+        }
+    }
+
+    private static void readOrder(FIXMessage message, Action action, Instrument instrument) {
+        Fields.oneOf(message, Tag.ORD_TYPE, ORD_TYPES_OF_FIX);
+        boolean market = choice(message, Tag.ORD_TYPE, "12", "OrdType must be 1 (market) or 2 (limit)") == MARKET;
+        action.timeInForce = timeInForce(message);
+        action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
+        if (market && Fields.has(message, Tag.PRICE) && !isZero(Fields.required(message, Tag.PRICE))) {
+            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a market order takes no Price but 0");
+        }
+        action.price = market ? Action.MARKET_PRICE : steps(message, Tag.PRICE, "Price", instrument.tick());
+        requireWellFormed(action);
+    }
+
+    private void readAmendment(FIXMessage message, Request request, Instrument instrument) {
+        Action action = request.action;
+        var namedId = new ClientId();
+        request.namedId = namedId;
+        boolean namesAnId = Fields.readId(message, Tag.ORIG_CL_ORD_ID, namedId);
+        action.kind = ActionKind.CANCEL;
+        action.refId.set(namedId);
+        readClOrdId(message, action.clientId);
+        if (!namesAnId) {
+            throw new Invalid(Refusals.OTHER, "OrigClOrdID" + ID_RULE);
+        }
+        if (request.type == MsgType.REPLACE) {
+            request.terms = readReplace(message, action, instrument);
+        } else if (Fields.has(message, Tag.REDUCE_QTY)) {
+            action.kind = ActionKind.REDUCE;
+            action.quantity = steps(message, Tag.REDUCE_QTY, "ReduceQty", instrument.lot());
+        }
+        requireWellFormed(action);
+    }
+
+    private static Terms readReplace(FIXMessage message, Action action, Instrument instrument) {
+        action.kind = ActionKind.REPLACE;
+        choice(message, Tag.ORD_TYPE, "2", "a replace's OrdType must be 2 (limit)");
+        TimeInForce asked = timeInForce(message);
+        if (!asked.mayRest()) {
+            throw Terms.problem();
+        }
+        action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
+        action.price = steps(message, Tag.PRICE, "Price", instrument.tick());
+        return new Terms(
+                Fields.has(message, Tag.SIDE) ? action.side : null,
+                asked.isPostOnly(),
+                !asked.isForTheDay() && Fields.has(message, Tag.TIME_IN_FORCE),
+                Echo.of(message));
+    }
+
+    private static boolean isZero(CharSequence decimal) {
+        return decimal.toString().matches("0+(\\.0*)?");
+    }
+
+    private static TimeInForce timeInForce(FIXMessage message) {
+        char code = Fields.has(message, Tag.TIME_IN_FORCE)
+                ? choice(message, Tag.TIME_IN_FORCE, "0134", "TimeInForce must be 0 (day), 1 (GTC), 3 (IOC) or 4 (FOK)")
+                : '1';
+        TimeInForce asked = switch (code) {
+            case '0' -> TimeInForce.DAY;
+            case '3' -> TimeInForce.IOC;
+            case '4' -> TimeInForce.FOK;
+            default -> TimeInForce.GTC;
+        };
+        if (!Fields.has(message, Tag.EXEC_INST)) {
+            return asked;
+        }
+        choice(message, Tag.EXEC_INST, "6", "ExecInst can only be 6 (post-only)");
+        if (!asked.mayRest()) {
+            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a post-only order can't be IOC or FOK");
+        }
+        return asked.isForTheDay() ? TimeInForce.DAY_POST : TimeInForce.POST;
+    }
+
+    private static char choice(FIXMessage message, int tag, String allowed, String rule) {
+        CharSequence value = Fields.required(message, tag);
+        if (value.length() != 1 || allowed.indexOf(value.charAt(0)) < 0) {
+            throw new Invalid(Refusals.UNSUPPORTED_TERMS, rule);
+        }
+        return value.charAt(0);
+    }
+
+    /** Never 0, which as a price would mean a market order. */
+    private static long steps(FIXMessage message, int tag, String name, Step step) {
+        int reason = tag == Tag.PRICE ? Refusals.OTHER : Refusals.WRONG_QUANTITY;
+        try {
+            long count = step.count(Fields.required(message, tag).toString());
+            if (count == 0) {
+                throw new Invalid(reason, name + " must be above 0");
+            }
+            return count;
+        } catch (IllegalArgumentException e) {
+            if (!DECIMAL_OF_FIX
+                    .matcher(Fields.required(message, tag).toString())
+                    .matches()) {
+                throw new Malformed(tag, Malformed.WRONG_FORMAT, "(" + name + "): " + e.getMessage());
+            }
+            throw new Invalid(reason, name + ": " + e.getMessage());
+        }
+    }
+
+    private static void requireWellFormed(Action action) {
+        String problem = action.problem();
+        if (problem != null) {
+            throw new Invalid(Refusals.OTHER, problem);
+        }
+    }
+}

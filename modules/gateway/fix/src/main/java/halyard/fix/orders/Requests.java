@@ -1,0 +1,378 @@
+package halyard.fix.orders;
+
+import halyard.fix.reports.OrderQueries;
+import halyard.fix.reports.Orders;
+import halyard.fix.resume.Marks;
+import halyard.fix.resume.ShardCursor;
+import halyard.fix.session.SessionContext;
+import halyard.gateway.core.session.Session;
+import halyard.orders.Action;
+import halyard.orders.RejectCause;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a session's requests to the core in the order that they came, each once it is known by which ID the venue names
+ * its order.
+ */
+public final class Requests {
+    private static final int MAX_WAITING = 16_384;
+    private static final int MAX_UNANSWERED = 131_072;
+    private static final long WAIT_LIMIT_NS = 400_000_000;
+
+    /** Long enough for a takeover, as in the core. */
+    private static final long CANCEL_WAIT_LIMIT_NS = 1_400_000_000;
+
+    /** The core's own 1.5 s start only when a wait here is over. */
+    private static final long ANSWER_LIMIT_NS = 1_600_000_000;
+
+    private static final long NOTABLE_WAIT_NS = 100_000_000;
+    private static final long LOOK_AGAIN_NS = 20_000_000;
+
+    private final SessionContext context;
+    private final Session session;
+    private final Marks marks;
+    private final Refusals refusals;
+    private final OpenRequests open;
+    private final FirstIds firstIds;
+    private final TermsCheck termsCheck;
+    /** Takes over a request that has turned out to have a flaw. */
+    private final Consumer<Request> onInvalid;
+
+    private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+    /** Each shard's cancels that can't go yet. The venue lets a cancel move either way, so they hold nothing else up. */
+    private final List<ArrayDeque<Request>> aside = new ArrayList<>();
+
+    /** Those that ask for an order's state, which need no place among the actions. */
+    private final ArrayDeque<Request> questions = new ArrayDeque<>();
+
+    /** Cancels that wait for a lookup, which is made again if it fails. */
+    private final ArrayDeque<Request> unresolvedCancels = new ArrayDeque<>();
+
+    private final ArrayDeque<Request> leftToReplay = new ArrayDeque<>();
+
+    /** Sent on after a wait. */
+    private final List<Request> delayed = new ArrayList<>();
+
+    private int waitingCount;
+    private long lookAgainNs;
+
+    Requests(
+            SessionContext context,
+            Session session,
+            Orders orders,
+            OpenRequests open,
+            FirstIds firstIds,
+            Marks marks,
+            Refusals refusals,
+            OrderQueries queries,
+            Consumer<Request> onInvalid) {
+        this.onInvalid = onInvalid;
+        termsCheck = new TermsCheck(context, session, orders, queries, open::newest);
+        this.context = context;
+        this.session = session;
+        this.marks = marks;
+        this.refusals = refusals;
+        this.open = open;
+        this.firstIds = firstIds;
+        for (int shard = 0; shard < context.shardCount(); shard++) {
+            aside.add(new ArrayDeque<>());
+        }
+    }
+
+    public boolean isEmpty() {
+        return open.size() == 0;
+    }
+
+    public long firstUnanswered(long nextNumber) {
+        return open.firstNumber(nextNumber);
+    }
+
+    void add(Request request, long arrivedNs) {
+        // Orders leave half of the room to cancels.
+        int share = request.action.kind.isUrgent() || request.massCancel != null ? 1 : 2;
+        if (waitingCount >= MAX_WAITING / share || open.size() >= MAX_UNANSWERED / share) {
+            firstIds.note(request);
+            refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
+            return;
+        }
+        request.arrivedNs = arrivedNs;
+        open.add(request);
+        if (request.isQuestion()) {
+            request.after = open.sharingAnId(request);
+            askAboutOrder(request);
+        } else if (request.isAction()) {
+            addAction(request);
+        } else {
+            enqueue(waiting, request);
+        }
+        if (release()) {
+            context.stir().run();
+        }
+    }
+
+    /** Has the state of the order that an unanswered request names come to {@link OrderEntry#onOrderStatus}. */
+    void askAboutOrder(Request request) {
+        request.action.refId.set(Objects.requireNonNull(request.namedId));
+        enqueue(questions, request);
+        context.stir().run();
+    }
+
+    /**
+     * The venue has no order with the ID that a question gave, which may be a later one of a chain. Returns false if
+     * that has been looked into. A search that begins only now finds all that was acked before the question.
+     */
+    boolean askAgain(long number) {
+        Request request = open.get(number);
+        if (request == null || request.askedOnce) {
+            return false;
+        }
+        request.askedOnce = true;
+        context.server().stir(() -> {
+            if (isUnanswered(request)) {
+                firstIds.seek(request);
+                enqueue(questions, request);
+                context.stir().run();
+            }
+        });
+        return true;
+    }
+
+    /** Leaves the requests with an action's ID to its report in the stream, which has yet to reach this position. */
+    void leaveToReplay(Action acked, long position) {
+        for (Request request = open.newest(acked, acked.clientId); request != null; request = request.twin) {
+            if (request.released && request.reportAt == 0) {
+                request.reportAt = position;
+                leftToReplay.add(request);
+                delayed.add(request);
+            }
+        }
+        context.stir().run();
+    }
+
+    /** Counts an invalid request as unanswered, without sending it on. Returns false if it was rejected instead. */
+    boolean setAside(Request request) {
+        firstIds.note(request);
+        if (open.invalidCount() >= MAX_WAITING) {
+            refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
+            return false;
+        }
+        request.arrivedNs = context.core().awakeNs();
+        request.after = open.sharingAnId(request);
+        open.add(request);
+        delayed.add(request);
+        return true;
+    }
+
+    boolean isUnanswered(Request request) {
+        return open.has(request);
+    }
+
+    boolean awaitsEarlier(Request request) {
+        return !request.after.isEmpty() && request.after.stream().anyMatch(this::isUnanswered);
+    }
+
+    /** Sends on what need not wait any longer. Returns whether any still do. */
+    boolean release() {
+        if (!unresolvedCancels.isEmpty() && context.core().awakeNs() >= lookAgainNs) {
+            lookAgainNs = context.core().awakeNs() + LOOK_AGAIN_NS;
+            unresolvedCancels.removeIf(cancel -> cancel.released || !cancel.isUnresolved());
+            unresolvedCancels.forEach(firstIds::lookAgainIfFailed);
+        }
+        for (int shard = 0; shard < aside.size(); shard++) {
+            release(aside.get(shard));
+        }
+        release(waiting);
+        release(questions);
+        repeatWhatTheReplayPassed();
+        return waitingCount > 0 || !leftToReplay.isEmpty();
+    }
+
+    /** Keeps the promise of an answer within 2 s for requests that spent part of that here. */
+    public void answerOverdue() {
+        delayed.removeIf(request -> {
+            boolean overdue = context.core().awakeNs() - request.arrivedNs > ANSWER_LIMIT_NS;
+            if (overdue && take(request.number) != null) {
+                refusals.inDoubt(request);
+            }
+            return !open.has(request);
+        });
+    }
+
+    /** The core has no more answers for the requests with an action's ID, and its ack has to wait. */
+    void onAckHeld(Action acked) {
+        for (Request request = open.newest(acked, acked.clientId); request != null; request = request.twin) {
+            delayed.add(request);
+        }
+    }
+
+    private void release(ArrayDeque<Request> queue) {
+        for (Request request = queue.peek(); request != null; request = queue.peek()) {
+            if (request.massCancel == null && mustWait(request)) {
+                return;
+            }
+            queue.remove();
+            waitingCount--;
+            request.released = true;
+            if (open.has(request)) {
+                send(request);
+            }
+        }
+    }
+
+    /** Forgets a request that is being answered. Null if it has been already. */
+    @Nullable
+    Request take(long number) {
+        Request request = open.remove(number);
+        if (request != null) {
+            marks.onAnswer(request.action.instrument);
+        }
+        return request;
+    }
+
+    /** The same, for the oldest request with an acked action's ID. One that has gone to the core comes first. */
+    @Nullable
+    Request take(Action acked) {
+        Request newest = open.newest(acked, acked.clientId);
+        Request answered = newest;
+        for (Request twin = newest; twin != null && answered != null; twin = twin.twin) {
+            answered = twin.released || !answered.released ? twin : answered;
+        }
+        // The ack may be that of another's attempt, and the core then has no second answer for that one.
+        for (Request twin = newest; twin != null && !twin.equals(answered); twin = twin.twin) {
+            delayed.add(twin);
+        }
+        return answered == null ? null : take(answered.number);
+    }
+
+    private void addAction(Request request) {
+        Action action = request.action;
+        Request invalid = open.invalidBefore(request);
+        if (invalid != null) {
+            request.after = List.of(invalid);
+        }
+        if (isFromBeforeLogon(request)) {
+            request.terms = null;
+            firstIds.note(request);
+            firstIds.lookUpOwnId(request);
+        } else if (request.namedId == null || firstIds.takeFromReports(request)) {
+            firstIds.note(request);
+        } else {
+            request.perhapsMeant = open.namedElsewhere(request);
+            firstIds.follow(request, () -> {
+                termsCheck.begin(request);
+                context.stir().run();
+            });
+        }
+        if (request.search == null || request.search.isOver()) {
+            termsCheck.begin(request);
+        }
+        if (request.isCancel()
+                && (request.isUnresolved() || !marks.of(action.instrument).isStarted())) {
+            request.follows = request.namedId == null ? null : open.newest(action, request.namedId);
+            unresolvedCancels.add(request);
+            enqueue(aside.get(context.shardOf(action.instrument)), request);
+        } else {
+            enqueue(waiting, request);
+        }
+        open.addOwnId(request);
+    }
+
+    private void enqueue(ArrayDeque<Request> queue, Request request) {
+        queue.add(request);
+        waitingCount++;
+    }
+
+    /** When it need not, its order's first ID or its failure is known. */
+    private boolean mustWait(Request request) {
+        ShardCursor shard = marks.of(request.action.instrument);
+        int index = context.shardOf(request.action.instrument);
+        boolean unresolved = request.isUnresolved();
+        RejectCause failure = request.search == null ? request.failure : request.search.failure();
+        boolean hopeless = (unresolved && failure != null)
+                || (!shard.isStarted() && !context.core().canReach(index));
+        // "No such order" would be taken for the end of one whose own shard is just slower to answer.
+        Request meant = request.action.guessesRef && !namesOwnRequest(request) ? request.perhapsMeant : null;
+        boolean premature = meant != null && isUnanswered(meant);
+        boolean early = awaitsEarlier(request);
+        boolean ready = !unresolved && !premature && !early && shard.takesRequests();
+        long waitedNs = context.core().awakeNs() - request.arrivedNs;
+        Request follows = request.follows;
+        boolean held = request.isCancel()
+                && (unresolved || !shard.isStarted() || (follows != null && !follows.released))
+                && waitedNs < CANCEL_WAIT_LIMIT_NS;
+        if (held || (!ready && !hopeless && waitedNs < WAIT_LIMIT_NS)) {
+            return true;
+        }
+        request.follows = null;
+        if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
+            // Only the primary can end these waits, and it answers lookups under overload too.
+            RejectCause delay = unresolved && request.search != null
+                    ? request.search.causeOfDelay()
+                    : context.core().absenceCause(index);
+            request.failure = Objects.requireNonNullElse(failure, delay);
+            request.isRecalled = unresolved
+                    && shard.isStarted()
+                    && request.resubmission
+                    && !request.isCancel()
+                    && !request.isQuestion();
+        } else if (meant != null && premature) {
+            request.failure = context.core().absenceCause(context.shardOf(meant.action.instrument));
+        }
+        return false;
+    }
+
+    private boolean namesOwnRequest(Request request) {
+        return request.perhapsMeant != null && open.newest(request.action, request.action.refId) != null;
+    }
+
+    /** It may have had a reject that the client has acted on, so it is never sequenced now. */
+    private boolean isFromBeforeLogon(Request request) {
+        return context.logon().follows(request.number, request.type);
+    }
+
+    /** The stream's report answers one request. Another with its ID can now have a repeat, which passes nothing. */
+    private void repeatWhatTheReplayPassed() {
+        for (Request request = leftToReplay.peek(); request != null; request = leftToReplay.peek()) {
+            boolean unanswered = isUnanswered(request);
+            if (unanswered && !marks.of(request.action.instrument).hasPassed(request.reportAt)) {
+                return;
+            }
+            leftToReplay.remove();
+            if (unanswered) {
+                session.submit(request.number, request.action, true, request.expiresNs);
+            }
+        }
+    }
+
+    private void send(Request request) {
+        Action action = request.action;
+        if (context.core().awakeNs() - request.arrivedNs > NOTABLE_WAIT_NS) {
+            delayed.add(request);
+        }
+        if (request.failure != null && request.isRecalled) {
+            session.recall(request.number, action, request.failure);
+        } else if (request.failure != null) {
+            take(request.number);
+            refusals.retry(request, request.failure, Refusals.RETRY_AFTER_MS, null);
+        } else if ((request.missing || request.massCancel != null) && isFromBeforeLogon(request)) {
+            take(request.number);
+            refusals.inDoubt(request);
+        } else if (request.misfit != null) {
+            take(request.number);
+            firstIds.withdraw(request);
+            onInvalid.accept(request.asInvalid(request.misfit));
+        } else if (request.massCancel != null) {
+            session.massCancel(request.number, request.massCancel);
+        } else if (request.isQuestion()) {
+            firstIds.takeFromReports(request);
+            session.queryOrder(request.number, action.account, action.instrument, action.refId);
+        } else {
+            session.submit(request.number, action, request.resubmission, request.expiresNs);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package halyard.fix.orders;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.session.SessionContext;
+import halyard.fix.wire.Draft;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.directory.Instruments;
+import halyard.orders.RejectCause;
+import halyard.venue.Instrument;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers SecurityListRequests. Each instrument has a message of its own, because FIX 4.4 has no field for the tick, and
+ * many engines can't read a group that holds a field they don't know.
+ */
+public final class SecurityLists {
+    private static final int MAX_UNFINISHED = 16;
+    /** A long list gives way to the session's reports, and to other sessions. */
+    private static final int MAX_BACKLOG = 32 << 10;
+
+    // Values of SecurityRequestResult.
+    private static final int VALID = 0;
+    private static final int UNSUPPORTED = 1;
+    private static final int NONE_FOUND = 2;
+
+    private static final class Answer {
+        final String requestId;
+        final List<Instrument> instruments;
+        int sent;
+
+        Answer(String requestId, List<Instrument> instruments) {
+            this.requestId = requestId;
+            this.instruments = instruments;
+        }
+    }
+
+    private final SessionContext context;
+    private final Refusals refusals;
+    private final Instruments listed;
+    private final ArrayDeque<Answer> unfinished = new ArrayDeque<>();
+    private final BitSet toldToSubscriber = new BitSet();
+    private @Nullable String subscription;
+    private int toldVersion;
+
+    SecurityLists(SessionContext context, Refusals refusals) {
+        this.context = context;
+        this.refusals = refusals;
+        listed = context.core().instruments();
+    }
+
+    void onRequest(FIXMessage message, long number) {
+        AllowedTags.check(message, MsgType.SECURITY_LIST_REQUEST);
+        String id = Fields.required(message, Tag.SECURITY_REQ_ID).toString();
+        char scope = Fields.oneOf(message, Tag.SECURITY_LIST_REQUEST_TYPE, "01234");
+        Interest interest = Interest.of(message);
+        Instrument one = scope == '0'
+                ? listed.bySymbol(Fields.required(message, Tag.SYMBOL).toString())
+                : null;
+        if (scope != '0' && scope != '4') {
+            sendEmpty(id, UNSUPPORTED);
+        } else if (interest == Interest.NO_MORE) {
+            subscription = null;
+            sendEmpty(id, VALID);
+        } else if (one == null && !context.core().knowsAllListings()) {
+            refusals.retryQuery(number, MsgType.SECURITY_LIST_REQUEST, id, RejectCause.UNREACHABLE, null);
+        } else if (one != null) {
+            sendNext(new Answer(id, List.of(one)));
+        } else if (scope == '0') {
+            sendEmpty(id, NONE_FOUND);
+        } else if (unfinished.size() >= MAX_UNFINISHED) {
+            refusals.retryQuery(number, MsgType.SECURITY_LIST_REQUEST, id, RejectCause.OVERLOAD, null);
+        } else {
+            listAll(id, interest == Interest.CHANGES_TOO);
+        }
+    }
+
+    public boolean hasWork() {
+        return !unfinished.isEmpty() || (subscription != null && toldVersion != listed.version());
+    }
+
+    void advance() {
+        if (unfinished.isEmpty() && subscription != null && toldVersion != listed.version()) {
+            queueNews(subscription);
+        }
+        while (!unfinished.isEmpty() && context.connection().outbox.backlog() < MAX_BACKLOG) {
+            Answer answer = unfinished.element();
+            sendNext(answer);
+            if (answer.sent == answer.instruments.size()) {
+                unfinished.remove();
+            }
+        }
+    }
+
+    private void listAll(String id, boolean subscribes) {
+        List<Instrument> all = listed.all();
+        if (all.isEmpty()) {
+            sendEmpty(id, NONE_FOUND);
+        }
+        if (subscribes) {
+            subscription = id;
+            toldToSubscriber.clear();
+            queueNews(id);
+        } else if (!all.isEmpty()) {
+            unfinished.add(new Answer(id, List.copyOf(all)));
+        }
+        context.stir().run();
+    }
+
+    private void queueNews(String id) {
+        toldVersion = listed.version();
+        List<Instrument> news = listed.all().stream()
+                .filter(instrument -> !toldToSubscriber.get(instrument.id()))
+                .toList();
+        news.forEach(instrument -> toldToSubscriber.set(instrument.id()));
+        if (!news.isEmpty()) {
+            unfinished.add(new Answer(id, news));
+        }
+    }
+
+    private void sendNext(Answer answer) {
+        Instrument instrument = answer.instruments.get(answer.sent++);
+        begin(answer.requestId, VALID, answer.instruments.size(), answer.sent == answer.instruments.size())
+                .put(Tag.TICK_SIZE, instrument.tick(), 1)
+                .put(Tag.NO_RELATED_SYM, 1)
+                .put(Tag.SYMBOL, instrument.symbol())
+                .put(Tag.SECURITY_ID, instrument.id())
+                .putChar(Tag.SECURITY_ID_SOURCE, '8')
+                .put(Tag.ROUND_LOT, instrument.lot(), 1);
+        context.sender().send();
+    }
+
+    private void sendEmpty(String id, int result) {
+        begin(id, result, 0, true);
+        context.sender().send();
+    }
+
+    private Draft begin(String id, int result, int total, boolean last) {
+        return context.sender()
+                .begin(MsgType.SECURITY_LIST)
+                .put(Tag.SECURITY_REQ_ID, id)
+                .put(Tag.SECURITY_RESPONSE_ID, context.sender().nextNumber())
+                .put(Tag.SECURITY_REQUEST_RESULT, result)
+                .put(Tag.TOT_NO_RELATED_SYM, total)
+                .putChar(Tag.LAST_FRAGMENT, last ? 'Y' : 'N');
+    }
+}

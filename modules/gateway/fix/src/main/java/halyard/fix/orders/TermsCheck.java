@@ -1,0 +1,77 @@
+package halyard.fix.orders;
+
+import halyard.fix.reports.Order;
+import halyard.fix.reports.OrderQueries;
+import halyard.fix.reports.Orders;
+import halyard.fix.session.SessionContext;
+import halyard.gateway.core.orders.Lookup;
+import halyard.gateway.core.orders.Name;
+import halyard.gateway.core.session.Session;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.OrderStatus;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a replace's {@link Terms} with its order's, and notes a misfit. */
+final class TermsCheck {
+    private final SessionContext context;
+    private final Session session;
+    private final Orders orders;
+    private final OrderQueries queries;
+    private final Function<Name, @Nullable Request> unanswered;
+
+    TermsCheck(
+            SessionContext context,
+            Session session,
+            Orders orders,
+            OrderQueries queries,
+            Function<Name, @Nullable Request> unanswered) {
+        this.context = context;
+        this.session = session;
+        this.orders = orders;
+        this.queries = queries;
+        this.unanswered = unanswered;
+    }
+
+    /** The replace must name its order by the first ID. Its terms are null once they have been compared. */
+    void begin(Request replace) {
+        Terms terms = replace.terms;
+        if (terms == null || replace.awaitsTerms) {
+            return;
+        }
+        Action action = replace.action;
+        Name name = context.server().sharedCaches.name(action.account, action.instrument, action.refId);
+        Order known = orders.anyNamed(name);
+        Request first = unanswered.apply(name);
+        if (!terms.saysAnything()) {
+            end(replace, terms, true);
+        } else if (known != null && known.timeInForce != null) {
+            end(replace, terms, terms.fit(known.side, known.timeInForce));
+        } else if (first != null && first.action.kind == ActionKind.NEW) {
+            end(replace, terms, terms.fit(first.action.side, first.action.timeInForce));
+        } else {
+            replace.awaitsTerms = true;
+            queries.ask(name, Session.NO_POSITION, () -> !replace.released, (status, state) -> {
+                boolean open = status == OrderStatus.OPEN;
+                end(replace, terms, !open || terms.fit(state.side, state.postOnly, state.forTheDay));
+            });
+            if (replace.resubmission) {
+                context.server().stir(() -> passIfRepeat(replace, terms));
+            }
+        }
+    }
+
+    /** A repeat is owed its first outcome even while no query is answered. */
+    private void passIfRepeat(Request replace, Terms terms) {
+        Lookup.ifUsed(session, replace.action, () -> {
+            end(replace, terms, true);
+            context.stir().run();
+        });
+    }
+
+    private static void end(Request replace, Terms terms, boolean fit) {
+        replace.terms = null;
+        replace.misfit = fit ? null : new Request.Flaw(Terms.problem(), terms.echo());
+    }
+}

@@ -1,0 +1,75 @@
+package halyard.fix.reports;
+
+import halyard.fix.session.SessionContext;
+import halyard.gateway.core.orders.Name;
+import halyard.gateway.core.session.Session;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Asks the venue about orders that the session's reports have not shown, until it answers. The numbers are negative,
+ * which tells their answers from those to the client's requests.
+ */
+public final class OrderQueries {
+    private static final long RETRY_NS = 20_000_000;
+    /** The core takes no more of one session, and the client's own need room. */
+    private static final int MAX_ASKED = 256;
+
+    private record Query(
+            Name order, long from, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {}
+
+    private final SessionContext context;
+    private final Session session;
+    private final ArrayDeque<Query> unasked = new ArrayDeque<>();
+    private final Long2ObjectHashMap<Query> asked = new Long2ObjectHashMap<>();
+    private long lastNumber;
+    private long retryNs = Long.MIN_VALUE;
+
+    public OrderQueries(SessionContext context, Session session) {
+        this.context = context;
+        this.session = session;
+    }
+
+    public static boolean owns(long number) {
+        return number < 0;
+    }
+
+    /** It may be called from inside the core. The caller bounds how many wait. See {@link Session#queryOrder} for {@code from}. */
+    public void ask(Name order, long from, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
+        unasked.add(new Query(order, from, isWanted, listener));
+        context.stir().run();
+    }
+
+    /** Returns whether any are still to be asked. */
+    public boolean advance() {
+        while (!unasked.isEmpty() && asked.size() < MAX_ASKED && context.core().awakeNs() >= retryNs) {
+            Query query = unasked.remove();
+            if (query.isWanted.getAsBoolean()) {
+                asked.put(--lastNumber, query);
+                session.queryOrder(lastNumber, query.order.account, query.order.instrument, query.order.id, query.from);
+            }
+        }
+        return !unasked.isEmpty();
+    }
+
+    public void onAnswer(long number, OrderStatus status, OpenOrder state) {
+        Query query = asked.remove(number);
+        if (query != null) {
+            query.listener.accept(status, state);
+            context.stir().run();
+        }
+    }
+
+    public void onFailed(long number) {
+        Query query = asked.remove(number);
+        if (query != null) {
+            unasked.add(query);
+            retryNs = context.core().awakeNs() + RETRY_NS;
+            context.stir().run();
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package halyard.fix.reports;
+
+import halyard.fix.orders.OpenIds;
+import halyard.fix.session.SessionContext;
+import halyard.fix.session.SharedCaches;
+import halyard.gateway.core.orders.Name;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The open orders that one session has seen in its reports, oldest first for each shard. */
+public final class Orders {
+    /** Beside the first, however short of memory the gateway is. */
+    private static final int MIN_LATER_IDS = 4;
+
+    private final SessionContext context;
+    private final SharedCaches sharedCaches;
+    private final OpenIds<Order> openIds;
+    private final List<Map<Name, Order>> byShard = new ArrayList<>();
+
+    public Orders(SessionContext context) {
+        this.context = context;
+        sharedCaches = context.server().sharedCaches;
+        openIds = sharedCaches.newOpenIds();
+        for (int shard = 0; shard < context.shardCount(); shard++) {
+            byShard.add(new LinkedHashMap<>());
+        }
+    }
+
+    /** By the ID of its NewOrderSingle. */
+    @Nullable
+    Order open(Name name) {
+        return shardOf(name).get(name);
+    }
+
+    /** By any of its IDs, open or not. One that is another session's may be out of date. */
+    @Nullable
+    public Order anyNamed(Name name) {
+        Order order = open(name);
+        return order != null ? order : sharedCaches.recall(name, eraOf(name));
+    }
+
+    /** The session whose order takes the gateway over its limit forgets its own oldest. */
+    void add(Order order) {
+        Map<Name, Order> orders = shardOf(order.name);
+        if (sharedCaches.isOverfull() && !orders.isEmpty()) {
+            finish(orders.values().iterator().next());
+        }
+        unlist(orders.put(order.name, order));
+        sharedCaches.addOpenOrders(1);
+        order.byFirstId = openIds.add(order.name.id, order.name, order);
+    }
+
+    /** For an open order whose latest ID has changed. */
+    void rename(Order order) {
+        sharedCaches.remember(
+                sharedCaches.name(order.name.account, order.name.instrument, order.latestId), order, eraOf(order.name));
+        if (order.byLaterIds == null) {
+            order.byLaterIds = new ArrayDeque<>(MIN_LATER_IDS);
+        } else if (order.byLaterIds.size() >= MIN_LATER_IDS && sharedCaches.hasTooManyLaterIds()) {
+            openIds.remove(order.byLaterIds.remove());
+            sharedCaches.addLaterIds(-1);
+        }
+        sharedCaches.addLaterIds(1);
+        order.byLaterIds.add(openIds.add(order.latestId, order.name, order));
+    }
+
+    void finish(Order order) {
+        unlist(shardOf(order.name).remove(order.name));
+        sharedCaches.remember(order.name, order, eraOf(order.name));
+    }
+
+    /** An open order of the session that has this ID, though not under the account and instrument of the request. */
+    @Nullable
+    public Order elsewhere(Action request, ClientId id) {
+        return openIds.elsewhere(request.account, request.instrument, id);
+    }
+
+    public boolean hasOpenOrderWithId(ClientId id) {
+        return openIds.elsewhere(0, 0, id) != null;
+    }
+
+    public long oldestPosition(int shard) {
+        Map<Name, Order> orders = byShard.get(shard);
+        return orders.isEmpty() ? Long.MAX_VALUE : orders.values().iterator().next().since;
+    }
+
+    public void clear() {
+        for (Map<Name, Order> orders : byShard) {
+            orders.values().forEach(this::unlist);
+            orders.clear();
+        }
+    }
+
+    private void unlist(@Nullable Order order) {
+        if (order != null) {
+            sharedCaches.addOpenOrders(-1);
+            openIds.remove(order.byFirstId);
+            if (order.byLaterIds != null) {
+                order.byLaterIds.forEach(openIds::remove);
+                sharedCaches.addLaterIds(-order.byLaterIds.size());
+            }
+            order.byFirstId = null;
+            order.byLaterIds = null;
+        }
+    }
+
+    private int eraOf(Name name) {
+        return context.core().era(context.shardOf(name.instrument));
+    }
+
+    private Map<Name, Order> shardOf(Name name) {
+        return byShard.get(context.shardOf(name.instrument));
+    }
+}

@@ -1,0 +1,290 @@
+package halyard.fix.reports;
+
+import halyard.events.EventReader;
+import halyard.fix.orders.Refusals;
+import halyard.fix.orders.Request;
+import halyard.fix.orders.RequestReader;
+import halyard.fix.session.SessionContext;
+import halyard.fix.wire.Draft;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.OwnFill;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancelResult;
+import halyard.orders.Outcome;
+import halyard.orders.SessionKey;
+import halyard.orders.Side;
+import halyard.venue.Instrument;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the messages that tell of something sequenced. */
+public final class ReportWriter {
+    // Values of ExecType.
+    static final char NEW = '0';
+    static final char CANCELLED = '4';
+    static final char REPLACED = '5';
+    public static final char REJECTED = '8';
+    static final char TRADE = 'F';
+    public static final char STATUS = 'I';
+
+    public static final String NO_ORDER = "NONE";
+
+    // Values of OrdRejReason and CxlRejReason.
+    private static final int EXCHANGE_CLOSED = 2;
+    private static final int EXCEEDS_LIMIT = 3;
+    private static final int TOO_LATE_TO_CANCEL = 0;
+    private static final int UNKNOWN_ORDER = 1;
+    private static final int OTHER = 99;
+
+    /** How the next reports go out. */
+    public enum Delivery {
+        /** The client has them, and they only rebuild the orders. */
+        NONE,
+        FIRST,
+        /** In the stream's order, but perhaps not for the first time. */
+        REPLAY,
+        /** Outside the stream, in answer to an ID that was sent again. */
+        REPEAT
+    }
+
+    public Delivery delivery = Delivery.NONE;
+
+    private final SessionContext context;
+    private final Sender sender;
+    private final StringBuilder execIdText = new StringBuilder();
+    private final StringBuilder orderIdText = new StringBuilder();
+
+    public ReportWriter(SessionContext context) {
+        this.context = context;
+        sender = context.sender();
+    }
+
+    static char sideCode(Side side) {
+        return side == Side.BUY ? '1' : '2';
+    }
+
+    /** FIX would have 0, but a client drops every report with an ExecID that it has had. */
+    public static String newStatusExecId() {
+        return "S-" + UUID.randomUUID();
+    }
+
+    void ack(EventReader event, Order order, char type, @Nullable ClientId previousId) {
+        if (delivery == Delivery.NONE) {
+            return;
+        }
+        Draft out = execution(order, type, execId(event));
+        if (previousId != null) {
+            out.put(Tag.ORIG_CL_ORD_ID, previousId);
+        }
+        if (type == REJECTED) {
+            out.put(Tag.ORD_REJ_REASON, rejectReason(event.result.outcome))
+                    .put(Tag.TEXT, explain(event.result.outcome));
+        }
+        if (event.action.isByVenue()) {
+            out.put(Tag.CANCEL_CAUSE, event.cancelCause.name());
+        }
+        putOutcome(out, event);
+        send(out, event, event.action.session, event.reportNumber);
+    }
+
+    void fill(EventReader event, Order order, OwnFill own) {
+        if (delivery == Delivery.NONE) {
+            return;
+        }
+        Instrument instrument = context.instrument(order.name.instrument);
+        Draft out = execution(
+                        order,
+                        TRADE,
+                        execId(event).append(own.maker ? "-M" : "-T").append(own.index))
+                .put(Tag.LAST_QTY, instrument.lot(), event.fill.quantity)
+                .put(Tag.LAST_PX, instrument.tick(), event.fill.price)
+                .put(Tag.LAST_LIQUIDITY_IND, own.maker ? 1 : 2)
+                .put(Tag.FILL_INDEX, own.index);
+        send(out, event, own.session, own.reportNumber);
+    }
+
+    /** It is no report of the venue's own, whose ack has said so already, and so has no number. */
+    void restCancelled(EventReader event, Order order) {
+        if (delivery != Delivery.NONE) {
+            Draft out = execution(order, CANCELLED, execId(event).append("-C"))
+                    .put(Tag.TEXT, explain(event.result.outcome))
+                    .put(Tag.OUTCOME, event.result.outcome.name());
+            send(out, event, event.action.session, 0);
+        }
+    }
+
+    /** {@code meant} is an open order that has the ID under another account or symbol. */
+    void refusedAmendment(EventReader event, ClientId previousId, @Nullable Order known, @Nullable Order meant) {
+        if (delivery == Delivery.NONE || context.logon().dropCopy()) {
+            return;
+        }
+        Action action = event.action;
+        boolean stays = event.result.openQuantity > 0;
+        Order finished = known != null && known.open == 0 ? known : null;
+        long id = known != null && !stays ? known.id : event.result.orderId;
+        char status = known != null ? known.status : Order.REJECTED;
+        if (stays && known == null) {
+            status = event.result.filledQuantity == 0 ? Order.NEW : Order.PARTLY_FILLED;
+        } else if (meant != null) {
+            status = meant.status;
+        }
+        boolean noOrder =
+                event.result.outcome == Outcome.RESERVED || event.result.outcome == Outcome.REFUSED_NO_OPEN_ORDER;
+        Instrument instrument = context.instrument(action.instrument);
+        Draft out = begin(MsgType.CANCEL_REJECT)
+                .put(Tag.ORDER_ID, orderId(action.instrument, id))
+                .put(Tag.CL_ORD_ID, action.clientId)
+                .put(Tag.ORIG_CL_ORD_ID, previousId)
+                .putChar(Tag.ORD_STATUS, status)
+                .put(Tag.ACCOUNT, action.account)
+                .put(Tag.ORDER_SYMBOL, instrument.symbol())
+                .put(Tag.CXL_REJ_RESPONSE_TO, action.kind == ActionKind.REPLACE ? 2 : 1)
+                .put(Tag.CXL_REJ_REASON, noOrder ? (finished != null ? TOO_LATE_TO_CANCEL : UNKNOWN_ORDER) : OTHER)
+                .put(Tag.TEXT, meant == null ? explain(event.result.outcome) : context.whereIs(meant))
+                .put(Tag.FIRST_CL_ORD_ID, action.refId);
+        if (stays) {
+            out.put(Tag.ORDER_LEAVES_QTY, instrument.lot(), event.result.openQuantity)
+                    .put(Tag.ORDER_CUM_QTY, instrument.lot(), event.result.filledQuantity);
+        }
+        putOutcome(out, event);
+        send(out, event, action.session, event.reportNumber);
+    }
+
+    /** {@code seen} is the order as the reports have shown it, which give its average price if the venue doesn't. */
+    public void status(Request request, Order order, @Nullable Order seen, long position) {
+        delivery = Delivery.FIRST;
+        Draft out = execution(order, seen == null || order.knowsValue() ? order : seen, STATUS, newStatusExecId())
+                .put(Tag.POSITION, position);
+        if (order.id == 0) {
+            out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER)
+                    .put(Tag.TEXT, "this account and symbol have no order with this ID");
+        }
+        if (request.statusRequestId != null) {
+            out.put(Tag.ORD_STATUS_REQ_ID, request.statusRequestId);
+        }
+        sender.send();
+    }
+
+    public void massCancelled(Request request, MassCancelResult result) {
+        int instrument = request.action.instrument;
+        char scope = instrument == 0 ? RequestReader.ALL_INSTRUMENTS : RequestReader.ONE_INSTRUMENT;
+        MassCancelResult.Shard first = result.shards().get(0);
+        delivery = result.repeat() ? Delivery.REPEAT : Delivery.FIRST;
+        Draft out = begin(MsgType.MASS_CANCEL_REPORT)
+                .put(Tag.ORDER_ID, "M" + first.shard() + "-" + first.start())
+                .put(Tag.CL_ORD_ID, request.action.clientId)
+                .putChar(Tag.MASS_CANCEL_REQUEST_TYPE, scope)
+                .putChar(Tag.MASS_CANCEL_RESPONSE, scope)
+                .put(Tag.TOTAL_AFFECTED_ORDERS, result.cancelled());
+        if (instrument != 0) {
+            out.put(Tag.SYMBOL, context.instrument(instrument).symbol());
+        }
+        sender.send();
+    }
+
+    private Draft execution(Order order, char type, CharSequence execId) {
+        return execution(order, order, type, execId);
+    }
+
+    private Draft execution(Order order, Order priced, char type, CharSequence execId) {
+        Instrument instrument = context.instrument(order.name.instrument);
+        Draft out = begin(MsgType.EXECUTION_REPORT)
+                .put(Tag.EXEC_ID, execId)
+                .put(Tag.ORDER_ID, orderId(instrument.id(), order.id))
+                .put(Tag.CL_ORD_ID, order.latestId)
+                .putChar(Tag.EXEC_TYPE, type)
+                .putChar(Tag.ORD_STATUS, order.status)
+                .put(Tag.ACCOUNT, order.name.account)
+                .put(Tag.SYMBOL, instrument.symbol())
+                .putChar(Tag.SIDE, sideCode(order.side));
+        if (order.quantity != Order.UNKNOWN) {
+            out.put(Tag.ORDER_QTY, instrument.lot(), order.quantity);
+        }
+        if (order.price == Action.MARKET_PRICE) {
+            out.putChar(Tag.ORD_TYPE, RequestReader.MARKET);
+        } else if (order.price != Order.UNKNOWN) {
+            out.putChar(Tag.ORD_TYPE, RequestReader.LIMIT).put(Tag.PRICE, instrument.tick(), order.price);
+        }
+        return out.put(Tag.LEAVES_QTY, instrument.lot(), order.open)
+                .put(Tag.CUM_QTY, instrument.lot(), order.filled)
+                .put(Tag.AVG_PX, priced.averagePrice(order.filled, instrument.tick()))
+                .put(Tag.FIRST_CL_ORD_ID, order.name.id);
+    }
+
+    private Draft begin(char type) {
+        return sender.begin(type).putFlag(Tag.POSS_RESEND, delivery != Delivery.FIRST);
+    }
+
+    private void send(Draft out, EventReader event, int session, long reportNumber) {
+        out.putTime(Tag.TRANSACT_TIME, event.timeMicros)
+                .put(Tag.TIME_MICROS, event.timeMicros)
+                .put(Tag.EPOCH, event.epoch)
+                .put(Tag.SEQUENCE, event.result.sequence)
+                .put(Tag.POSITION, event.position);
+        if (reportNumber > 0 && delivery != Delivery.REPEAT) {
+            out.put(Tag.REPORT_NUMBER, reportNumber);
+        }
+        if (context.logon().dropCopy()) {
+            out.put(Tag.ORDER_SESSION, SessionKey.number(session));
+        }
+        sender.send();
+    }
+
+    private static void putOutcome(Draft out, EventReader event) {
+        out.put(Tag.ACTION_KIND, event.action.kind.name()).put(Tag.OUTCOME, event.result.outcome.name());
+        if (event.result.fillCount > 0) {
+            out.put(Tag.FILL_COUNT, event.result.fillCount);
+        }
+    }
+
+    /** The epoch keeps it unique even when an operator's override gives sequence numbers out again. */
+    private StringBuilder execId(EventReader event) {
+        execIdText.setLength(0);
+        return execIdText
+                .append(event.action.instrument)
+                .append('-')
+                .append(event.epoch)
+                .append('-')
+                .append(event.result.sequence);
+    }
+
+    private CharSequence orderId(int instrument, long id) {
+        orderIdText.setLength(0);
+        return orderId(orderIdText, instrument, id);
+    }
+
+    public static CharSequence orderId(StringBuilder text, int instrument, long id) {
+        return id == 0 ? NO_ORDER : text.append(instrument).append('-').append(id);
+    }
+
+    private static int rejectReason(Outcome outcome) {
+        return switch (outcome) {
+            case REFUSED_HALTED, REFUSED_CANCEL_ONLY -> EXCHANGE_CLOSED;
+            case REFUSED_TOO_LARGE -> EXCEEDS_LIMIT;
+            default -> OTHER;
+        };
+    }
+
+    private static String explain(Outcome outcome) {
+        return switch (outcome) {
+            case CANCELLED_UNFILLED -> "the rest could not fill at once";
+            case CANCELLED_SELF_TRADE -> "it reached an order of its own account";
+            case CANCELLED_ON_ARRIVAL -> "a cancel had named its ClOrdID";
+            case RESERVED ->
+                "this account and symbol have no order with this ID, and a new order that comes with it will never trade";
+            case REFUSED_WOULD_CROSS -> "a post-only order would have crossed";
+            case REFUSED_NO_OPEN_ORDER -> "the order is finished, or was never made";
+            case REFUSED_HALTED -> "the instrument is halted";
+            case REFUSED_CANCEL_ONLY -> "the instrument takes only cancels";
+            case REFUSED_BLOCKED -> "the firm is blocked";
+            case REFUSED_TOO_LARGE -> "the quantity is over the instrument's limit";
+            case REFUSED_PRICE_BAND ->
+                "the price, or the best price on the other side, is outside the instrument's band";
+            default -> outcome.name();
+        };
+    }
+}

@@ -1,0 +1,2 @@
+/** Turns sequenced events into execution reports. */
+package halyard.fix.reports;

@@ -1,0 +1,60 @@
+package halyard.fix.resume;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a session has got on one shard. It is stored in the journal, as text that fits a client ID.
+ *
+ * @param position the client has confirmed every report up to here
+ * @param rebuildFrom reading on from here shows what the session's open orders had become at {@code position}
+ * @param firstUnanswered the client has confirmed the answers to all its messages before this MsgSeqNum
+ * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
+ * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
+ */
+public record Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling, boolean changeUntold) {
+    private static final String PLAIN = "~1";
+    private static final String CHANGE_UNTOLD = "~2";
+    private static final int RADIX = Character.MAX_RADIX;
+    /** More would not fit, and a lower number only makes the client send more again. */
+    private static final long MAX_NUMBER = 1L << 40;
+
+    private static final int CEILING_STEP = 1024;
+    private static final long MAX_CEILING = 1L << 35;
+
+    public Mark {
+        ceiling = Math.min(MAX_CEILING, (ceiling + CEILING_STEP - 1) / CEILING_STEP * CEILING_STEP);
+    }
+
+    public Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling) {
+        this(position, rebuildFrom, firstUnanswered, ceiling, false);
+    }
+
+    /** Null for a text that this release can't read. */
+    public static @Nullable Mark parse(String text) {
+        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,4}")) {
+            return null;
+        }
+        long[] numbers = Arrays.stream(text.split("\\.", -1))
+                .skip(1)
+                .mapToLong(digits -> Long.parseLong(digits, RADIX))
+                .toArray();
+        long ceiling = numbers.length > 3 ? Math.min(numbers[3], MAX_CEILING) * CEILING_STEP : 0;
+        return new Mark(
+                numbers[0], Math.max(0, numbers[0] - numbers[1]), numbers[2], ceiling, text.startsWith(CHANGE_UNTOLD));
+    }
+
+    Mark withCeiling(long number) {
+        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold);
+    }
+
+    public String text() {
+        return String.join(
+                ".",
+                changeUntold ? CHANGE_UNTOLD : PLAIN,
+                Long.toString(position, RADIX),
+                Long.toString(position - rebuildFrom, RADIX),
+                Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX),
+                Long.toString(ceiling / CEILING_STEP, RADIX));
+    }
+}

@@ -1,0 +1,227 @@
+package halyard.fix.resume;
+
+import halyard.fix.reports.Orders;
+import halyard.fix.session.SessionContext;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.session.Session;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a session's cursors for it, since a stock initiator has none. The Heartbeat that answers a TestRequest is a
+ * receipt for all that was sent before, and earns a mark on each shard that had anything to say.
+ */
+public final class Marks {
+    /** How far a mark's ceiling is ahead of the messages' numbers. It grows with what a connection has sent. */
+    public static final long MIN_HEADROOM = 1 << 16;
+
+    private static final long MAX_HEADROOM = 1 << 22;
+    private static final long PERIOD_NS = 1_000_000_000;
+    /** A firm's marks are then rationed, and its next logon needs one. */
+    private static final long FULL_DISK_PERIOD_NS = 30 * PERIOD_NS;
+    /** A shard that is this much slower than another doesn't hold up the logon. */
+    private static final long SEARCH_LIMIT_NS = 1_000_000_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long ASK_AGAIN_NS = 5_000_000_000L;
+
+    private final SessionContext context;
+    private final Orders orders;
+    private final List<ShardCursor> shards;
+    private final long openedNs;
+    private long searchEndsNs = NEVER;
+    private boolean begun;
+    private boolean isNew;
+    private long firstUnanswered = 1;
+    private long firstNumber;
+    private long ceiling;
+    private long receipts;
+    private boolean awaitsReceipt;
+    private long askedNs;
+    // The MsgSeqNums of the last TestRequest for a receipt, and of the last that was answered.
+    private long askedNumber;
+    private long confirmedNumber;
+    private boolean withdrawn;
+    private long periodNs = PERIOD_NS;
+
+    public Marks(SessionContext context, Session session, Orders orders) {
+        this.context = context;
+        this.orders = orders;
+        shards = IntStream.range(0, context.shardCount())
+                .mapToObj(shard -> new ShardCursor(context, session, shard))
+                .toList();
+        askedNs = context.core().awakeNs();
+        openedNs = context.server().loop.nanoTime();
+    }
+
+    public ShardCursor of(int instrument) {
+        return shards.get(context.shardOf(instrument));
+    }
+
+    /** Instrument 0 means all. */
+    public void onAnswer(int instrument) {
+        if (instrument == 0) {
+            shards.forEach(ShardCursor::onAnswer);
+        } else {
+            of(instrument).onAnswer();
+        }
+    }
+
+    public void onFullDisk() {
+        periodNs = FULL_DISK_PERIOD_NS;
+    }
+
+    public void advance(boolean loggedOn) {
+        for (int i = 0; i < shards.size(); i++) {
+            if (shards.get(i).hasWork()) {
+                shards.get(i).advance(loggedOn);
+            }
+        }
+        if (!begun && isSearchOver()) {
+            begin();
+            context.stir().run();
+        }
+    }
+
+    public boolean hasWork() {
+        return shards.stream().anyMatch(ShardCursor::hasWork);
+    }
+
+    /** Whether every shard's last mark is known or, when it is late, any one's. */
+    public boolean areFound(boolean late) {
+        return shards.stream().allMatch(shard -> shard.isUnused() || shard.atLogon() != null)
+                || (late && shards.stream().anyMatch(shard -> shard.atLogon() != null));
+    }
+
+    public boolean haveMetFullDisk() {
+        return shards.stream().anyMatch(ShardCursor::hasMetFullDisk);
+    }
+
+    /** Whether a resume may have lost reports, as far as the shards have answered. */
+    public boolean hasHistoryChanged() {
+        return shards.stream().anyMatch(ShardCursor::hasChanged);
+    }
+
+    public boolean areNew() {
+        return isNew && shards.stream().allMatch(shard -> shard.last() == null);
+    }
+
+    public boolean areSettled() {
+        return !awaitsReceipt && shards.stream().allMatch(ShardCursor::isSettled);
+    }
+
+    /** The first of the client's messages whose answer an earlier connection may have lost. */
+    public long firstUnanswered() {
+        return firstUnanswered;
+    }
+
+    /** Chooses the MsgSeqNum of the Logon's answer. */
+    public long startNumbers() {
+        firstNumber = shards.stream()
+                .mapToLong(ShardCursor::firstNumber)
+                .reduce(context.logon().firstNumberOfAnswers(0), Math::max);
+        ceiling = firstNumber + MIN_HEADROOM;
+        return firstNumber;
+    }
+
+    /**
+     * Nothing waits for this. If a burst passes the ceiling just before a site is lost, the client refuses the next
+     * Logon's answer as too low, which loses nothing, and each attempt raises the ceiling.
+     */
+    public void keepCeilingAhead() {
+        long next = context.sender().nextNumber();
+        long headroom = Math.min(MAX_HEADROOM, MIN_HEADROOM + next - firstNumber);
+        if (ceiling - next < headroom / 2) {
+            ceiling = next + headroom;
+        }
+        shards.forEach(shard -> shard.raiseCeiling(ceiling));
+    }
+
+    /** Asks if there is anything to confirm, and no more than once a second unless it is {@code urgent}. */
+    public void askForReceipt(long firstWithoutAnswer, boolean urgent) {
+        long waitedNs = context.core().awakeNs() - askedNs;
+        if (awaitsReceipt ? waitedNs < ASK_AGAIN_NS : waitedNs < periodNs && !urgent) {
+            return;
+        }
+        if (!awaitsReceipt) {
+            for (int i = 0; i < shards.size(); i++) {
+                awaitsReceipt |= shards.get(i).prepareMark(orders.oldestPosition(i), firstWithoutAnswer);
+            }
+        }
+        if (awaitsReceipt) {
+            askedNs = context.core().awakeNs();
+            periodNs = PERIOD_NS;
+            askedNumber = context.sender().nextNumber();
+            context.sender().begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, receiptId());
+            context.sender().send();
+        }
+    }
+
+    public void onTestAnswered(CharSequence id) {
+        if (awaitsReceipt && receiptId().contentEquals(id)) {
+            awaitsReceipt = false;
+            receipts++;
+            confirmedNumber = askedNumber;
+            withdrawn = false;
+            shards.forEach(ShardCursor::onReceipt);
+        }
+    }
+
+    /** Some engines answer a TestRequest that lies behind a gap. That is no receipt for what they then ask for. */
+    public void onResendRequest(long first) {
+        if (first < confirmedNumber) {
+            confirmedNumber = 0;
+            withdrawn = true;
+            awaitsReceipt = false;
+            receipts++;
+            shards.forEach(ShardCursor::withdrawReceipts);
+        } else if (awaitsReceipt && first < askedNumber) {
+            receipts++;
+            askedNs = context.core().awakeNs() - ASK_AGAIN_NS;
+        }
+    }
+
+    /** Whether the journal may still have a mark from a receipt that has turned out false. */
+    public boolean owesWithdrawal() {
+        return withdrawn && hasWork();
+    }
+
+    private boolean isSearchOver() {
+        if (searchEndsNs == NEVER && shards.stream().anyMatch(ShardCursor::isSearched)) {
+            searchEndsNs = context.core().awakeNs() + SEARCH_LIMIT_NS;
+        }
+        return areAllSearched() || context.core().awakeNs() > searchEndsNs;
+    }
+
+    private boolean areAllSearched() {
+        return shards.stream().allMatch(shard -> shard.isUnused() || shard.isSearched());
+    }
+
+    private void begin() {
+        begun = true;
+        // A shard that was away at a reset has a number of the old series, so the latest counts, and not the highest.
+        Optional<Mark> latest = shards.stream()
+                .map(ShardCursor::last)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(MarkStore.Stored::timeMicros))
+                .map(MarkStore.Stored::mark);
+        // A client whose numbers have started again must not be asked for messages by the old ones.
+        firstUnanswered = latest.map(Mark::firstUnanswered)
+                .filter(number -> number <= context.logon().number())
+                .orElse(1L);
+        boolean mayHaveLostAll = context.logon().number() > 1
+                && IntStream.range(0, shards.size())
+                        .anyMatch(shard -> context.core().era(shard) > 0);
+        isNew = latest.isEmpty() && areAllSearched() && !mayHaveLostAll;
+        shards.forEach(shard -> shard.begin(isNew, firstUnanswered));
+    }
+
+    /** It names the logon too, so that an answer which was meant for an earlier one confirms nothing. */
+    private String receiptId() {
+        return "receipt-" + Long.toString(openedNs, Character.MAX_RADIX) + "-" + receipts;
+    }
+}

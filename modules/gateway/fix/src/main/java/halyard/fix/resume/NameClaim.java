@@ -1,0 +1,148 @@
+package halyard.fix.resume;
+
+import halyard.adapter.QuietClient;
+import halyard.fix.FixServer;
+import halyard.fix.session.Connection;
+import halyard.fix.session.FixSession;
+import halyard.fix.session.Logon;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.Notes;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.VenueNote;
+import halyard.orders.SessionKey;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Finds the session's number for a SenderCompID that is a name. The name is journalled under the first free number from
+ * its hash on, as a mark is. An ID keeps its first use, so every gateway finds the same number, and no two names share one.
+ * A SenderCompID that is one of those numbers claims it likewise, since two that shared marks would lose reports.
+ */
+public final class NameClaim extends QuietClient {
+    public static final int FIRST_NUMBER = SessionKey.FIRST_FOR_NAMES;
+    public static final int NUMBERS = SessionKey.NUMBERS_FOR_NAMES;
+
+    /** Numbered names hash to runs, so a name may be hundreds of numbers from its first. */
+    private static final int MAX_AT_ONCE = 64;
+
+    private final FixServer server;
+    private final Connection connection;
+    private final GatewayCore core;
+    private final Login login;
+    private final Logon logon;
+    private final String owner;
+    private final IntConsumer onNumber;
+    private final Session session;
+    private final long startedNs;
+    /** The claims of the number in hand, and of the next few. */
+    private final ArrayDeque<VenueNote> claims = new ArrayDeque<>();
+    /** Of the number in hand, once it seems free. Its sessions for orders and for a drop copy each have their own. */
+    private List<VenueNote> firstMarks = List.of();
+
+    private int taken;
+    private boolean stirred;
+    private boolean ended;
+
+    public NameClaim(
+            FixServer server, Connection connection, GatewayCore core, Login login, Logon logon, IntConsumer onNumber) {
+        this.server = server;
+        this.connection = connection;
+        this.core = core;
+        this.login = login;
+        this.logon = logon;
+        this.onNumber = onNumber;
+        owner = logon.session() == 0 ? logon.senderCompId() : Integer.toString(logon.session());
+        startedNs = core.awakeNs();
+        session = core.open(login, 0, List.of(), this);
+        stir();
+    }
+
+    public static boolean isNeededFor(Logon logon) {
+        return logon.session() == 0 || SessionKey.mayBeGivenToAName(logon.session());
+    }
+
+    public void close() {
+        if (!ended) {
+            ended = true;
+            session.close();
+        }
+    }
+
+    @Override
+    public void onTick() {
+        stir();
+    }
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        connection.logOut(reason);
+    }
+
+    private void stir() {
+        if (!stirred) {
+            stirred = true;
+            server.stir(this::advance);
+        }
+    }
+
+    private void advance() {
+        stirred = false;
+        while (!ended && isDecided()) {
+            if (Notes.textOfClaim(owner).equals(claims.remove().text())) {
+                close();
+                onNumber.accept(numberAt(taken));
+            } else if (logon.session() != 0) {
+                connection.logOut(Notes.refusalOf(logon.session()));
+            } else if (++taken == NUMBERS) {
+                connection.logOut("the firm has used " + NUMBERS + " names; use one of them, or a number");
+            } else if (!firstMarks.isEmpty()) {
+                // Another took it just now, and may have taken the next ones too.
+                firstMarks = List.of();
+                claims.clear();
+            }
+        }
+        if (!ended && core.awakeNs() - startedNs > FixSession.LOGON_LIMIT_NS) {
+            connection.logOut("the shard that keeps sessions' names has not answered; log on again");
+        }
+    }
+
+    /** Whether the number in hand has an owner by now. Only one that seems free is written. */
+    private boolean isDecided() {
+        if (claims.isEmpty()) {
+            int end = Math.min(NUMBERS, taken + Math.min(MAX_AT_ONCE, 3 * taken + 1));
+            for (int step = taken; step < end; step++) {
+                claims.add(note(Notes.idOfClaim(login.firm(), numberAt(step))));
+            }
+        }
+        claims.forEach(VenueNote::find);
+        VenueNote claim = claims.element();
+        return claim.find() && (claim.text() != null || write(claim, numberAt(taken)));
+    }
+
+    /** Sessions of 0.1.0 have marks and no claim. A name that meets one makes that claim for it, and so moves on. */
+    private boolean write(VenueNote claim, int number) {
+        if (logon.session() == 0 && firstMarks.isEmpty()) {
+            firstMarks = Stream.of(false, true)
+                    .map(dropCopy -> note(Notes.stemOfMarks(login.firm(), dropCopy, number) + 1))
+                    .toList();
+        }
+        firstMarks.forEach(VenueNote::find);
+        boolean used = firstMarks.stream().anyMatch(mark -> mark.text() != null);
+        return firstMarks.stream().allMatch(VenueNote::find)
+                && claim.keep(Notes.textOfClaim(used ? Integer.toString(number) : owner));
+    }
+
+    private int numberAt(int step) {
+        return logon.session() != 0
+                ? logon.session()
+                : FIRST_NUMBER + Math.floorMod((long) logon.senderCompId().hashCode() + step, NUMBERS);
+    }
+
+    private VenueNote note(String id) {
+        return new VenueNote(core, session, id, this::stir);
+    }
+}

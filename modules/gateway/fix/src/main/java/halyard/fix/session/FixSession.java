@@ -1,0 +1,370 @@
+package halyard.fix.session;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXValue;
+import halyard.fix.FixServer;
+import halyard.fix.orders.AllowedTags;
+import halyard.fix.orders.OrderEntry;
+import halyard.fix.session.HeldMessages.Held;
+import halyard.fix.wire.Draft;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Header;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.orders.Expiry;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A connection's life from a good key on: the answer to its Logon, heartbeats, and its Logout. */
+public final class FixSession implements Sequencing.Listener {
+    /** A shard that is slower than this doesn't hold up the others. */
+    private static final long SHARDS_LIMIT_NS = 1_000_000_000;
+
+    public static final long LOGON_LIMIT_NS = 4_000_000_000L;
+
+    /** A client that has not asked for the gap by then gets a TestRequest, which it answers only if it ignores the gap. */
+    private static final long RESEND_WAIT_NS = 5_000_000_000L;
+    /** Many engines count in 32 bits. */
+    private static final long MAX_FIRST_NUMBER = 2_000_000_000;
+
+    private static final long LOGOUT_LIMIT_NS = 1_000_000_000;
+
+    private enum State {
+        LOGGING_ON,
+        LOGGED_ON,
+        LOGGING_OUT,
+        CLOSED
+    }
+
+    private final FixServer server;
+    private final Connection connection;
+    private final GatewayCore core;
+    private final Logon logon;
+    private final int firm;
+    private final Sender sender;
+    private final Sequencing sequencing;
+    private final OrderEntry orderEntry;
+    private final Runnable advance = this::advance;
+    private final long heartbeatNs;
+    private State state = State.LOGGING_ON;
+    private long stateNs;
+    private long heardNs;
+    private long spokeNs;
+    private long numberAtTick;
+    /** It has been silent for too long, and has been sent a TestRequest. */
+    private boolean testing;
+
+    /** The replay waits for the client's ResendRequest, or it would all lie behind the gap, and be asked for again. */
+    private boolean awaitsResendRequest;
+
+    /** Why the gateway is logging the client out. It waits only until the journal has the marks that were taken back. */
+    private @Nullable String dismissal;
+
+    private boolean probedGap;
+    private boolean toldOfChange;
+    private boolean stirred;
+
+    FixSession(FixServer server, Connection connection, GatewayCore core, Login login, Logon logon) {
+        this.server = server;
+        this.connection = connection;
+        this.core = core;
+        this.logon = logon;
+        firm = login.firm().id();
+        sender = connection.sender();
+        sequencing = new Sequencing(connection, server, this);
+        heartbeatNs = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
+        stateNs = core.awakeNs();
+        orderEntry = new OrderEntry(
+                new SessionContext(server, connection, core, login, logon, this::stir), this::tick, () -> !testing);
+        stir();
+    }
+
+    boolean isLoggedOn() {
+        return state != State.LOGGING_ON;
+    }
+
+    void onMessage(FIXMessage message) {
+        heardNs = core.awakeNs();
+        orderEntry.onInput(connection.inputSinceNs());
+        testing = false;
+        FIXValue numberText = message.valueOf(Tag.MSG_SEQ_NUM);
+        long number = numberText == null ? -1 : Fields.numberOrNegative(numberText);
+        if (number < (MsgType.of(message) == MsgType.SEQUENCE_RESET ? 0 : 1)) {
+            connection.logOut("tag 34 (MsgSeqNum) must be a number from 1 up");
+            return;
+        }
+        boolean endsWait = awaitsResendRequest && endsWaitForResendRequest(message);
+        checkSendersClock(message);
+        try {
+            requireCompId(message, Tag.SENDER_COMP_ID, logon.senderCompId());
+            requireCompId(message, Tag.TARGET_COMP_ID, logon.targetCompId());
+            if (MsgType.of(message) == MsgType.LOGON && Fields.flag(message, Tag.RESET_SEQ_NUM_FLAG)) {
+                Logon again = Logon.read(message, logon.key());
+                connection.startAgain(message, again.withSession(logon.session()), core);
+            } else if (sequencing.admits(message, number, heardNs)) {
+                long expiresNs = connection.expiryNs(message);
+                dispatch(message, number, expiresNs);
+                int type = MsgType.of(message);
+                if (number < logon.number()) {
+                    connection.excuseResend();
+                } else if (Expiry.isShed(expiresNs) && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)) {
+                    connection.logOutIfOverrun(message);
+                }
+            }
+        } catch (Malformed e) {
+            orderEntry.refusals.malformed(message, number, e);
+            if (e.endsSession()) {
+                connection.logOut(e.text);
+            }
+        }
+        serveHeld();
+        if (endsWait) {
+            awaitsResendRequest = false;
+            stir();
+        }
+    }
+
+    @Override
+    public void onResendRequest(long first) {
+        orderEntry.marks.onResendRequest(first);
+        stir();
+    }
+
+    @Override
+    public void onLateResendRequest(long first) {
+        server.sharedCaches.onLateResendRequest(firm, logon);
+        dismiss("message " + first + " is no longer kept; log on again, and the reports are replayed");
+    }
+
+    @Override
+    public void dismiss(String reason) {
+        if (!orderEntry.marks.owesWithdrawal()) {
+            connection.logOut(reason);
+        } else if (dismissal == null) {
+            dismissal = reason;
+            enter(State.LOGGING_OUT);
+        }
+    }
+
+    /** Requests wait for the replay's start, so any message will do, unless that has cost this session a logon before. */
+    private boolean endsWaitForResendRequest(FIXMessage message) {
+        char type = MsgType.of(message);
+        return !server.sharedCaches.hasAskedLate(firm, logon)
+                || type == MsgType.RESEND_REQUEST
+                || (type == MsgType.HEARTBEAT && Fields.has(message, Tag.TEST_REQ_ID));
+    }
+
+    /** Does what had to wait for an answer from a replica, or until the core could be called. */
+    private void advance() {
+        stirred = false;
+        if (state == State.CLOSED) {
+            return;
+        }
+        orderEntry.marks.advance(isLoggedOn() && !awaitsResendRequest);
+        if (isLoggedOn() && !toldOfChange && orderEntry.marks.hasHistoryChanged()) {
+            connection.logOut(OrderEntry.RESUMED); // Only a Logon can say so, and this shard answered too late for it.
+            return;
+        }
+        boolean late = core.awakeNs() - stateNs > (state == State.LOGGING_ON ? SHARDS_LIMIT_NS : LOGOUT_LIMIT_NS);
+        if (state == State.LOGGING_ON && orderEntry.marks.areFound(late)) {
+            acceptLogon();
+        } else if (state == State.LOGGING_ON && core.awakeNs() - stateNs > LOGON_LIMIT_NS) {
+            connection.logOut(
+                    orderEntry.marks.haveMetFullDisk()
+                            ? "a logon must be journaled, and the disks are full; log on again"
+                            : "no shard has answered; log on again");
+        } else if (state == State.LOGGING_OUT && (late || isSettled())) {
+            connection.logOut(Objects.requireNonNullElse(dismissal, "logged out"));
+        }
+        if (state != State.CLOSED && (orderEntry.release() || state != State.LOGGED_ON)) {
+            stir();
+        }
+    }
+
+    void onClosed() {
+        state = State.CLOSED;
+        orderEntry.close();
+    }
+
+    private void stir() {
+        if (!stirred) {
+            stirred = true;
+            server.stir(advance);
+        }
+    }
+
+    /** Out of turn, since a gap must not keep a clock that was set back from being noticed. */
+    private void checkSendersClock(FIXMessage message) {
+        FIXValue answered = MsgType.of(message) == MsgType.HEARTBEAT ? message.valueOf(Tag.TEST_REQ_ID) : null;
+        if (answered != null) {
+            connection.senderClock.onTestAnswered(answered);
+        }
+        String question = connection.senderClock.question();
+        if (question != null) {
+            sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, question);
+            sender.send();
+        }
+    }
+
+    private void serveHeld() {
+        while (state != State.CLOSED) {
+            Held held = sequencing.takeHeld(heardNs);
+            if (held == null) {
+                return;
+            }
+            FIXMessage message = Objects.requireNonNull(server.reader.next(Unpooled.wrappedBuffer(held.frame())));
+            try {
+                if (sequencing.admitsHeld(message)) {
+                    dispatch(message, held.number(), held.expiresNs());
+                }
+            } catch (Malformed e) {
+                orderEntry.refusals.malformed(message, held.number(), e);
+            }
+        }
+    }
+
+    private void dispatch(FIXMessage message, long number, long expiresNs) {
+        try {
+            serve(message, number, expiresNs);
+        } catch (Malformed e) {
+            orderEntry.onMalformed(message);
+            throw e;
+        }
+    }
+
+    private void serve(FIXMessage message, long number, long expiresNs) {
+        Malformed flaw = server.reader.flaw();
+        if (flaw != null) {
+            throw flaw;
+        }
+        char type = MsgType.of(message);
+        Header.check(message);
+        switch (type) {
+            case MsgType.HEARTBEAT -> {
+                AllowedTags.check(message, type);
+                if (Fields.has(message, Tag.TEST_REQ_ID)) {
+                    orderEntry.marks.onTestAnswered(Fields.required(message, Tag.TEST_REQ_ID));
+                    stir();
+                }
+            }
+            case MsgType.TEST_REQUEST -> {
+                AllowedTags.check(message, type);
+                FIXValue id = Fields.required(message, Tag.TEST_REQ_ID);
+                sender.begin(MsgType.HEARTBEAT).put(Tag.TEST_REQ_ID, id);
+                sender.send();
+            }
+            case MsgType.LOGOUT -> {
+                if (state == State.LOGGED_ON) {
+                    enter(State.LOGGING_OUT);
+                    stir();
+                }
+            }
+            case MsgType.LOGON -> connection.logOut("a second Logon must have ResetSeqNumFlag");
+            case MsgType.REJECT, MsgType.BUSINESS_REJECT -> {} // Nothing can be taken back, and an answer could loop.
+            default -> orderEntry.onRequest(message, number, expiresNs);
+        }
+    }
+
+    private void acceptLogon() {
+        long firstNumber = orderEntry.marks.startNumbers();
+        if (logon.hidesNextExpected() && firstNumber > MAX_FIRST_NUMBER) {
+            connection.logOut("the session's message numbers are used up; log on with ResetSeqNumFlag");
+            return;
+        }
+        enter(State.LOGGED_ON);
+        heardNs = stateNs;
+        sequencing.start(orderEntry.marks.firstUnanswered(), logon.number(), firstNumber, stateNs);
+        Draft answer = sender.begin(MsgType.LOGON)
+                .put(Tag.ENCRYPT_METHOD, 0)
+                .put(Tag.HEART_BT_INT, logon.heartbeatSeconds())
+                .putFlag(Tag.RESET_SEQ_NUM_FLAG, logon.resets());
+        if (logon.nextExpected() > 0) {
+            answer.put(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, sequencing.expected());
+        }
+        toldOfChange = orderEntry.marks.hasHistoryChanged();
+        answer.putFlag(Tag.HISTORY_CHANGED, toldOfChange).putFlag(Tag.FIRST_LOGON, orderEntry.marks.areNew());
+        if (logon.graceMs() > 0) {
+            answer.put(Tag.CANCEL_ON_DISCONNECT_MS, logon.graceMs());
+        }
+        if (logon.isNamed()) {
+            answer.put(Tag.ORDER_SESSION, logon.session());
+        }
+        sender.send();
+        awaitsResendRequest = logon.hidesNextExpected();
+        if (awaitsResendRequest) {
+            sequencing.askForGapBeforeLogon();
+        }
+        orderEntry.marks.advance(!awaitsResendRequest);
+        connection.readOn();
+    }
+
+    /** A session that logs out with everything confirmed gets no repeats at its next logon. */
+    private boolean isSettled() {
+        if (dismissal != null) {
+            return !orderEntry.marks.owesWithdrawal();
+        }
+        if (!orderEntry.requests.isEmpty()) {
+            return false;
+        }
+        orderEntry.marks.askForReceipt(sequencing.expected(), true);
+        return orderEntry.marks.areSettled();
+    }
+
+    private void tick() {
+        long nowNs = core.awakeNs();
+        orderEntry.requests.answerOverdue();
+        if (isLoggedOn()) {
+            orderEntry.marks.keepCeilingAhead();
+        }
+        if (orderEntry.marks.hasWork() || orderEntry.lists.hasWork()) {
+            stir();
+        }
+        if (state != State.LOGGED_ON) {
+            return;
+        }
+        // The allowance on top of the interval is for the way, and for a client whose timer ticks once a second.
+        long patienceNs = heartbeatNs + Math.max(heartbeatNs / 5, TimeUnit.MILLISECONDS.toNanos(1200));
+        if (nowNs - heardNs > 2 * patienceNs) {
+            connection.logOut("nothing came in answer to a TestRequest");
+            return;
+        }
+        if (awaitsResendRequest && !probedGap && nowNs - stateNs > RESEND_WAIT_NS) {
+            probedGap = true;
+            sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, "gap");
+            sender.send();
+        }
+        orderEntry.marks.askForReceipt(orderEntry.requests.firstUnanswered(sequencing.expected()), false);
+        if (nowNs - heardNs > patienceNs && !testing) {
+            testing = true;
+            sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, "silent");
+            sender.send();
+        }
+        if (!testing && sender.nextNumber() == numberAtTick && nowNs - spokeNs >= heartbeatNs - heartbeatNs / 10) {
+            sender.begin(MsgType.HEARTBEAT);
+            sender.send();
+        }
+        if (sender.nextNumber() != numberAtTick) {
+            numberAtTick = sender.nextNumber();
+            spokeNs = nowNs;
+        }
+    }
+
+    private void enter(State next) {
+        state = next;
+        stateNs = core.awakeNs();
+    }
+
+    /** One that is missing or empty gets a Reject in its turn, and the session goes on. */
+    private static void requireCompId(FIXMessage message, int tag, String expected) {
+        FIXValue value = message.valueOf(tag);
+        if (value != null && value.length() > 0 && !value.contentEquals(expected)) {
+            throw new Malformed(tag, Malformed.WRONG_COMP_ID, "must be " + expected + ", as in the Logon");
+        }
+    }
+}

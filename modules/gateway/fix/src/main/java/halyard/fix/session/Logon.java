@@ -1,0 +1,168 @@
+package halyard.fix.session;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXValue;
+import halyard.fix.FixServer;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Outbox;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.Tag;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client's Logon asks for.
+ *
+ * @param session 0 while the SenderCompID is a name whose number is not known
+ * @param number its MsgSeqNum
+ * @param nextExpected its NextExpectedMsgSeqNum, or 0. If it has one, its answer must too.
+ * @param graceMs for cancel-on-disconnect, or 0
+ */
+public record Logon(
+        String key,
+        String senderCompId,
+        int session,
+        boolean dropCopy,
+        int heartbeatSeconds,
+        long number,
+        boolean resets,
+        long nextExpected,
+        boolean replaysAll,
+        long graceMs) {
+    static final String ORDERS = "HALYARD";
+    public static final String DROP_COPY = "HALYARD-COPY";
+
+    private static final int MAX_HEARTBEAT_SECONDS = 300;
+    private static final int MAX_COMP_ID_LENGTH = 64;
+    private static final Pattern NAME = Pattern.compile("[ -~]{1,32}");
+
+    /** {@code knownKey} is that of the session which this Logon resets, if any. */
+    static Logon read(FIXMessage message, @Nullable String knownKey) {
+        require(MsgType.of(message) == MsgType.LOGON, Tag.MSG_TYPE, "must be A (Logon) in the first message");
+        FIXValue target = Fields.required(message, Tag.TARGET_COMP_ID);
+        require(
+                target.contentEquals(ORDERS) || target.contentEquals(DROP_COPY),
+                Tag.TARGET_COMP_ID,
+                "(TargetCompID) must be " + ORDERS + ", or " + DROP_COPY + " for a drop copy");
+        FIXValue sender = Fields.required(message, Tag.SENDER_COMP_ID);
+        long session = Fields.numberOrNegative(sender);
+        boolean numbered = session >= 1 && session <= SessionKey.MAX_NUMBER;
+        require(
+                numbered || NAME.matcher(sender.toString()).matches(),
+                Tag.SENDER_COMP_ID,
+                "(SenderCompID) must be the session's number, or a name of up to 32 printable ASCII characters");
+        Fields.oneOf(message, Tag.ENCRYPT_METHOD, "0");
+        long heartbeat = Fields.number(message, Tag.HEART_BT_INT);
+        require(
+                heartbeat >= 1 && heartbeat <= MAX_HEARTBEAT_SECONDS,
+                Tag.HEART_BT_INT,
+                "(HeartBtInt) must be 1 to " + MAX_HEARTBEAT_SECONDS);
+        long number = Fields.number(message, Tag.MSG_SEQ_NUM);
+        boolean resets = Fields.flag(message, Tag.RESET_SEQ_NUM_FLAG);
+        boolean saysNextExpected = Fields.has(message, Tag.NEXT_EXPECTED_MSG_SEQ_NUM);
+        require(
+                !saysNextExpected || Fields.number(message, Tag.NEXT_EXPECTED_MSG_SEQ_NUM) > 0,
+                Tag.NEXT_EXPECTED_MSG_SEQ_NUM,
+                "(NextExpectedMsgSeqNum) must be at least 1");
+        require(
+                number == 1 || (number > 1 && !resets),
+                Tag.MSG_SEQ_NUM,
+                "(MsgSeqNum) must be at least 1, and 1 with ResetSeqNumFlag");
+        require(
+                knownKey != null || Fields.has(message, Tag.PASSWORD),
+                Tag.PASSWORD,
+                "(Password) must hold the firm's key");
+        return new Logon(
+                knownKey != null
+                        ? knownKey
+                        : Fields.required(message, Tag.PASSWORD).toString(),
+                sender.toString(),
+                numbered ? (int) session : 0,
+                target.contentEquals(DROP_COPY),
+                (int) heartbeat,
+                number,
+                resets,
+                saysNextExpected ? Fields.number(message, Tag.NEXT_EXPECTED_MSG_SEQ_NUM) : 0,
+                Fields.flag(message, Tag.REPLAY_ALL),
+                graceMs(message, target.contentEquals(DROP_COPY)));
+    }
+
+    /** Uses the names and the number that the client expects, as far as they can be told, so that it reads a refusal. */
+    static Sender senderTo(@Nullable FIXMessage message, FixServer server, Outbox outbox) {
+        FIXValue expected = message == null ? null : message.valueOf(Tag.NEXT_EXPECTED_MSG_SEQ_NUM);
+        return new Sender(
+                server.loop,
+                server.draft,
+                outbox,
+                compId(message, Tag.TARGET_COMP_ID, ORDERS),
+                compId(message, Tag.SENDER_COMP_ID, "UNKNOWN"),
+                expected == null ? 1 : Math.max(1, Fields.numberOrNegative(expected)));
+    }
+
+    boolean isNamed() {
+        return !senderCompId.matches("0*" + session);
+    }
+
+    Logon withSession(int found) {
+        return new Logon(
+                key,
+                senderCompId,
+                found,
+                dropCopy,
+                heartbeatSeconds,
+                number,
+                resets,
+                nextExpected,
+                replaysAll,
+                graceMs);
+    }
+
+    /** Whether the client goes on from an earlier connection, without saying which message it expects. */
+    boolean hidesNextExpected() {
+        return number > 1 && nextExpected == 0;
+    }
+
+    /**
+     * Such a client can expect no more than the ceiling, or than one refusal for each earlier Logon. It asks for what
+     * seems to be missing, and gets a gap fill.
+     */
+    public long firstNumberOfAnswers(long ceiling) {
+        return hidesNextExpected() ? Math.max(ceiling, number) : Math.max(1, nextExpected);
+    }
+
+    String targetCompId() {
+        return dropCopy ? DROP_COPY : ORDERS;
+    }
+
+    /** Whether the request with this number and type may have changed something over an earlier connection. */
+    public boolean follows(long requestNumber, char type) {
+        return requestNumber < number && type != MsgType.STATUS_REQUEST;
+    }
+
+    private static long graceMs(FIXMessage message, boolean dropCopy) {
+        if (!Fields.has(message, Tag.CANCEL_ON_DISCONNECT_MS)) {
+            return 0;
+        }
+        long graceMs = Fields.number(message, Tag.CANCEL_ON_DISCONNECT_MS);
+        String problem = dropCopy ? "a drop copy has no orders" : Setting.Guard.problem(graceMs);
+        require(problem == null, Tag.CANCEL_ON_DISCONNECT_MS, "(CancelOnDisconnectMs): " + problem);
+        return graceMs;
+    }
+
+    private static String compId(@Nullable FIXMessage message, int tag, String otherwise) {
+        FIXValue value = message == null ? null : message.valueOf(tag);
+        return value == null || value.length() == 0 || value.length() > MAX_COMP_ID_LENGTH
+                ? otherwise
+                : value.toString();
+    }
+
+    private static void require(boolean holds, int tag, String problem) {
+        if (!holds) {
+            throw new Malformed(tag, Malformed.WRONG_VALUE, problem);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package halyard.fix.session;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXValue;
+import halyard.fix.wire.Header;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.orders.Expiry;
+import halyard.runtime.Loop;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells from SendingTime how long a connection's message was on its way, beyond the quickest trip so far. The client's
+ * clock may be wrong by any amount, and may be set back: the answer to a TestRequest then shows what it reads now.
+ */
+final class SenderClock {
+    /** Two clocks drift apart by less than one part in this many. */
+    private static final long DRIFT_PARTS = 1000;
+    /** A first SendingTime that is further off than this may be a constant, until it is seen to change. */
+    private static final Duration PLAUSIBLE = Duration.ofMinutes(2);
+
+    /** A message that seems this late causes a TestRequest, so that a small step of the clock doesn't last either. */
+    private static final long NOTABLE_NS = 250_000_000;
+
+    private static final long ASK_AGAIN_NS = 1_000_000_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Loop loop;
+    private String text = "";
+    private @Nullable Instant first;
+    /** What the message being read says, counted from {@link #first}. */
+    private long sentNs = NEVER;
+
+    /** When that SendingTime first came. */
+    private long textSinceNs;
+
+    private long resolutionNs;
+    private boolean ticks;
+    private boolean useless;
+    // The loop's clock less the client's, with the quickest trip, and when that was last worked out.
+    private long offsetNs = NEVER;
+    private long offsetAtNs;
+    /** Of the TestRequest that is out. */
+    private long askedNs = NEVER;
+
+    private long questions;
+
+    SenderClock(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Call it for each message, from the Logon on. */
+    void onMessage(FIXMessage message) {
+        FIXValue value = message.valueOf(Tag.SENDING_TIME);
+        if (useless || value == null) {
+            sentNs = NEVER;
+            return;
+        }
+        if (sentNs == NEVER || !value.contentEquals(text)) {
+            read(value.toString());
+        }
+        if (sentNs != NEVER) {
+            long nowNs = loop.nanoTime();
+            offsetNs = Math.min(nowNs - sentNs, offsetNs == NEVER ? NEVER : offsetAt(nowNs));
+            offsetAtNs = nowNs;
+        }
+    }
+
+    /** Until when an order in that message may be sequenced. A duplicate is as old as its first sending. */
+    long expiryNs(FIXMessage message) {
+        FIXValue original = message.valueOf(Tag.ORIG_SENDING_TIME);
+        Instant firstSent = original == null || !isTelling() ? null : Header.instantOf(original);
+        return !isTelling() ? NEVER : expiryOf(firstSent == null ? sentNs : Math.min(sentNs, sinceFirst(firstSent)));
+    }
+
+    /** Returns the ID of a TestRequest to send now, if that message was late and none has lately gone unanswered. */
+    @Nullable
+    String question() {
+        boolean isOut = askedNs != NEVER && offsetAtNs - askedNs < ASK_AGAIN_NS;
+        if (isOut || !isTelling() || offsetAtNs - (sentNs + offsetNs + resolutionNs) < NOTABLE_NS) {
+            return null;
+        }
+        askedNs = loop.nanoTime();
+        return "clock-" + ++questions;
+    }
+
+    /** The answer left the client after the question left here, however long it then took. */
+    void onTestAnswered(CharSequence id) {
+        if (askedNs != NEVER && ("clock-" + questions).contentEquals(id)) {
+            useless = sentNs == NEVER || askedNs - textSinceNs > resolutionNs + NOTABLE_NS;
+            offsetNs = useless ? offsetNs : Math.max(offsetNs, askedNs - sentNs);
+            askedNs = NEVER;
+        }
+    }
+
+    private boolean isTelling() {
+        return ticks && !useless && sentNs != NEVER;
+    }
+
+    private long expiryOf(long clientNs) {
+        return Expiry.ofInputSince(clientNs + offsetNs + resolutionNs);
+    }
+
+    private long offsetAt(long nowNs) {
+        return offsetNs + (nowNs - offsetAtNs) / DRIFT_PARTS;
+    }
+
+    private void read(String time) {
+        Instant instant = Header.instantOf(time);
+        text = time;
+        textSinceNs = loop.nanoTime();
+        useless = instant == null;
+        if (instant != null) {
+            Instant now = Instant.ofEpochMilli(TimeUnit.MICROSECONDS.toMillis(loop.wallMicros()));
+            ticks |= first == null
+                    ? Duration.between(instant, now).abs().compareTo(PLAUSIBLE) < 0
+                    : !instant.equals(first);
+            first = first == null ? instant : first;
+            // Some engines fill the fraction with zeros.
+            resolutionNs = instant.get(ChronoField.NANO_OF_SECOND) == 0 ? TimeUnit.SECONDS.toNanos(1) : 0;
+            sentNs = sinceFirst(instant);
+        }
+    }
+
+    /** Bounded, so that no sum with it overflows. */
+    private long sinceFirst(Instant instant) {
+        long nanos = TimeUnit.NANOSECONDS.convert(Duration.between(first == null ? instant : first, instant));
+        return Math.max(Long.MIN_VALUE / 8, Math.min(Long.MAX_VALUE / 8, nanos));
+    }
+}

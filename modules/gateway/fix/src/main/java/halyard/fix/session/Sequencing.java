@@ -1,0 +1,193 @@
+package halyard.fix.session;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.FixServer;
+import halyard.fix.session.HeldMessages.Held;
+import halyard.fix.wire.Fields;
+import halyard.fix.wire.Header;
+import halyard.fix.wire.Malformed;
+import halyard.fix.wire.MessageReader;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Sender;
+import halyard.fix.wire.SentLog;
+import halyard.fix.wire.Tag;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** FIX's rules for message numbers: gaps, duplicates, resets and resends. */
+final class Sequencing {
+    private static final long ASK_AGAIN_NS = 2_000_000_000L;
+    private static final long RESEND_COST_NS = 100_000_000;
+    private static final long RESEND_BURST_NS = 20 * RESEND_COST_NS;
+
+    /** Hears what the client says it lacks. */
+    interface Listener {
+        /** Before the messages from {@code first} on are sent again. */
+        void onResendRequest(long first);
+
+        /** They are no longer kept, so the session must end. */
+        void onLateResendRequest(long first);
+
+        /** Logs the client out, once the next logon would replay what it has asked for. */
+        void dismiss(String reason);
+    }
+
+    private final Connection connection;
+    private final Sender sender;
+    private final MessageReader reader;
+    private final HeldMessages held = new HeldMessages();
+    private final MessageReader sentReader;
+    private final Listener listener;
+    private @Nullable SentLog sent;
+    private long expected = 1;
+    private long logonNumber;
+    /** Of the last message that came in its turn. Any between this and {@link #expected} came early, or not at all. */
+    private long lastInTurn;
+    /** The client has been asked for all up to here. */
+    private long askedUpTo;
+
+    private long progressNs;
+    private long resendsPaidNs;
+
+    Sequencing(Connection connection, FixServer server, Listener listener) {
+        this.listener = listener;
+        this.connection = connection;
+        sender = connection.sender();
+        reader = server.reader;
+        sentReader = server.sentReader;
+    }
+
+    long expected() {
+        return expected;
+    }
+
+    /** The client's messages from {@code first} on are still wanted, if they come before its Logon. */
+    void start(long first, long logonNumber, long firstOfAnswers, long nowNs) {
+        sender.setNextNumber(firstOfAnswers);
+        sent = new SentLog(sender, sentReader);
+        this.logonNumber = logonNumber;
+        expected = first < logonNumber ? first : logonNumber + 1;
+        lastInTurn = expected - 1;
+        askedUpTo = logonNumber;
+        progressNs = nowNs;
+    }
+
+    /** For a client whose Logon's answer can't say what is wanted. */
+    void askForGapBeforeLogon() {
+        if (expected < logonNumber) {
+            askForResend();
+        }
+    }
+
+    /** Returns whether the message is the next in turn, and is not one that only concerns the numbers. */
+    boolean admits(FIXMessage message, long number, long nowNs) {
+        char type = MsgType.of(message);
+        if (type == MsgType.SEQUENCE_RESET && !Fields.flag(message, Tag.GAP_FILL_FLAG)) {
+            skipTo(message);
+            return false;
+        }
+        if (number < expected) {
+            onTooLow(message, number, nowNs);
+            return false;
+        }
+        boolean inTurn = number == expected;
+        if (inTurn) {
+            lastInTurn = expected++;
+            progressNs = nowNs;
+        } else if (held.add(new Held(number, reader.frame(), connection.expiryNs(message)))) {
+            askForGap(number, nowNs);
+        } else {
+            connection.logOut("over " + HeldMessages.MAX_BYTES + " bytes came behind the gap at " + expected);
+            return false;
+        }
+        // These two are served out of turn too, or each side could wait for the other.
+        if (type == MsgType.RESEND_REQUEST) {
+            resend(message, nowNs);
+            return false;
+        }
+        if (type == MsgType.SEQUENCE_RESET && inTurn) {
+            skipTo(message);
+            return false;
+        }
+        return inTurn || type == MsgType.LOGOUT;
+    }
+
+    /** The next message that came behind a gap which has since been filled, or skipped together with it. */
+    @Nullable
+    Held takeHeld(long nowNs) {
+        expected += expected == logonNumber ? 1 : 0;
+        Held next = held.takeUpTo(expected);
+        if (next != null) {
+            expected = Math.max(expected, next.number() + 1);
+            progressNs = nowNs;
+        }
+        return next;
+    }
+
+    /** Like {@link #admits}, for a message from {@link #takeHeld}. */
+    boolean admitsHeld(FIXMessage message) {
+        char type = MsgType.of(message);
+        if (type == MsgType.SEQUENCE_RESET) {
+            fillAgain(message);
+        }
+        return type != MsgType.SEQUENCE_RESET && type != MsgType.RESEND_REQUEST && type != MsgType.LOGOUT;
+    }
+
+    private void onTooLow(FIXMessage message, long number, long nowNs) {
+        char type = MsgType.of(message);
+        if (Fields.flag(message, Tag.POSS_DUP_FLAG)) {
+            if (type != MsgType.SEQUENCE_RESET) {
+                Header.checkOriginalTime(message);
+            } else if (number > lastInTurn) {
+                fillAgain(message);
+            }
+        } else if (type == MsgType.RESEND_REQUEST) {
+            resend(message, nowNs);
+        } else {
+            connection.logOut("MsgSeqNum too low, expecting " + expected + " but received " + number);
+        }
+    }
+
+    /** A gap fill may start among messages that were held, and reach beyond them. */
+    private void fillAgain(FIXMessage gapFill) {
+        expected = Math.max(expected, Fields.number(gapFill, Tag.NEW_SEQ_NO));
+    }
+
+    private void askForGap(long number, long nowNs) {
+        if (expected > askedUpTo || nowNs - progressNs > ASK_AGAIN_NS) {
+            askedUpTo = number;
+            progressNs = nowNs;
+            askForResend();
+        }
+    }
+
+    private void askForResend() {
+        sender.begin(MsgType.RESEND_REQUEST).put(Tag.BEGIN_SEQ_NO, expected).put(Tag.END_SEQ_NO, 0);
+        sender.send();
+    }
+
+    private void skipTo(FIXMessage message) {
+        long next = Fields.number(message, Tag.NEW_SEQ_NO);
+        if (next < expected) {
+            throw new Malformed(Tag.NEW_SEQ_NO, Malformed.WRONG_VALUE, "must be at least " + expected);
+        }
+        expected = next;
+    }
+
+    private void resend(FIXMessage message, long nowNs) {
+        long newest = sender.nextNumber() - 1;
+        long first = Fields.number(message, Tag.BEGIN_SEQ_NO);
+        long end = Fields.number(message, Tag.END_SEQ_NO);
+        long last = end == 0 ? newest : Math.min(end, newest);
+        if (first < 1 || first > last) {
+            throw new Malformed(Tag.BEGIN_SEQ_NO, Malformed.WRONG_VALUE, "must be 1 to " + last);
+        }
+        listener.onResendRequest(first);
+        resendsPaidNs = Math.max(resendsPaidNs, nowNs) + RESEND_COST_NS;
+        if (resendsPaidNs - nowNs > RESEND_BURST_NS) {
+            listener.dismiss("over 10 ResendRequests a second; log on again, and the reports are replayed");
+        } else if (!Objects.requireNonNull(sent).resend(first, last)) {
+            listener.onLateResendRequest(first);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package halyard.fix.session;
+
+import halyard.fix.FixServer;
+import halyard.fix.reports.Order;
+import halyard.fix.wire.Sender;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.directory.Login;
+import halyard.orders.Sharding;
+import halyard.venue.Instrument;
+
+/**
+ * What all the parts of one session know.
+ *
+ * @param stir has the session advanced at the end of the turn, for those who may not call the core just now
+ */
+public record SessionContext(
+        FixServer server, Connection connection, GatewayCore core, Login login, Logon logon, Runnable stir) {
+    public Sender sender() {
+        return connection.sender();
+    }
+
+    public int shardCount() {
+        return server.venue().shardCount();
+    }
+
+    public int shardOf(int instrument) {
+        return Sharding.shardOf(instrument, shardCount());
+    }
+
+    /** For the answer to a request that names an order's ID with the wrong account or symbol. */
+    public String whereIs(Order order) {
+        return "this account and symbol have no such order; one with this ID is in account "
+                + order.name.account + " and "
+                + instrument(order.name.instrument).symbol();
+    }
+
+    /** One that left the venue file before the journal was seeded is named by its ID, in whole steps. */
+    public Instrument instrument(int id) {
+        Instrument listed = core.instruments().byId(id);
+        return listed != null ? listed : new Instrument(id, "#" + id);
+    }
+}

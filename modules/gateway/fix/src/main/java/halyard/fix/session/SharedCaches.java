@@ -1,0 +1,110 @@
+package halyard.fix.session;
+
+import halyard.fix.orders.InvalidIds;
+import halyard.fix.orders.OpenIds;
+import halyard.fix.reports.Order;
+import halyard.gateway.core.orders.ChainResolver;
+import halyard.gateway.core.orders.Name;
+import halyard.gateway.core.session.FairPlaces;
+import halyard.orders.ClientId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds what all of a gateway's FIX sessions remember of orders, and keeps the names that were used lately. */
+public final class SharedCaches {
+    // An order takes about 500 bytes, so the two hold a sixth of the heap at most.
+    private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
+    private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
+    private static final int MAX_INVALID_IDS = 131_072;
+
+    private record SessionId(int firm, int number, boolean dropCopy) {}
+
+    public final ChainResolver chains;
+    /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */
+    public final FairPlaces heldReports = new FairPlaces((int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
+
+    /** A resume may have given up what was remembered in an earlier era of the order's shard. */
+    private record Recent(Order order, int era) {}
+
+    private final long seed;
+    /** The IDs of amendments and of finished orders. It only spares lookups: the history has them all. */
+    private final Map<Name, Recent> recent = new LinkedHashMap<>() {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<Name, Recent> eldest) {
+            return size() > MAX_RECENT_NAMES;
+        }
+    };
+
+    private final Map<Integer, InvalidIds> unplacedByFirm = new HashMap<>();
+    /** Those that have been logged out for asking for messages that were no longer kept. */
+    private final Set<SessionId> lateAskers = new HashSet<>();
+
+    private int openOrders;
+    private int laterIds;
+    private int invalidIds;
+
+    public SharedCaches(long seed) {
+        this.seed = seed;
+        chains = new ChainResolver(seed);
+    }
+
+    public <T> OpenIds<T> newOpenIds() {
+        return new OpenIds<>(seed);
+    }
+
+    public Name name(int account, int instrument, ClientId id) {
+        return new Name(seed, account, instrument, id);
+    }
+
+    public void remember(Name name, Order order, int era) {
+        recent.put(name, new Recent(order, era));
+    }
+
+    @Nullable
+    public Order recall(Name name, int era) {
+        Recent found = recent.get(name);
+        return found == null || found.era != era ? null : found.order;
+    }
+
+    void onLateResendRequest(int firm, Logon logon) {
+        lateAskers.add(new SessionId(firm, logon.session(), logon.dropCopy()));
+    }
+
+    boolean hasAskedLate(int firm, Logon logon) {
+        return lateAskers.contains(new SessionId(firm, logon.session(), logon.dropCopy()));
+    }
+
+    public void addOpenOrders(int change) {
+        openOrders += change;
+    }
+
+    public void addLaterIds(int change) {
+        laterIds += change;
+    }
+
+    /** Of open orders. Each takes about a fifth of an order's memory. */
+    public boolean hasTooManyLaterIds() {
+        return laterIds > MAX_OPEN_ORDERS;
+    }
+
+    /** Of amendments whose symbol this gateway had yet to hear of. They got a retryable reject, so they are the firm's. */
+    public InvalidIds unplacedIdsOf(int firm) {
+        return unplacedByFirm.computeIfAbsent(firm, absent -> new InvalidIds(this));
+    }
+
+    public void addInvalidIds(int change) {
+        invalidIds += change;
+    }
+
+    public boolean hasTooManyInvalidIds() {
+        return invalidIds >= MAX_INVALID_IDS;
+    }
+
+    public boolean isOverfull() {
+        return openOrders > MAX_OPEN_ORDERS;
+    }
+}

@@ -1,0 +1,2 @@
+/** FIX's session layer: logon, message numbers, heartbeats and logout. */
+package halyard.fix.session;
