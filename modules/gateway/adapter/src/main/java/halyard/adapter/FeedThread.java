@@ -1,6 +1,5 @@
 package halyard.adapter;
 
-import halyard.gateway.GatewaySettings;
 import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.binary.FeedDesk;
 import halyard.gateway.binary.Subscriber;
@@ -57,7 +56,7 @@ public final class FeedThread implements Duty {
         if (server == null || !current.equals(core)) {
             core = current;
             server = new BinaryServer(
-                    host.venue().current(), host.site(), loop, GatewaySettings.DEFAULT, current, FeedDesk.NONE);
+                    host.venue().current(), host.site(), loop, host.settings(), current, FeedDesk.NONE);
         }
         return server.adopt(link, subscriber);
     }

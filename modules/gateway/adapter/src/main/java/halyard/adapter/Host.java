@@ -1,5 +1,6 @@
 package halyard.adapter;
 
+import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.Meters;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -23,15 +24,20 @@ public record Host(
         String name,
         Site site,
         VenueWatch venue,
+        GatewaySettings settings,
         Map<String, Meters> meters,
         Map<String, Path> folders,
         Consumer<Throwable> onFailure) {
     public Host(String name, Site site, VenueWatch venue, Consumer<Throwable> onFailure) {
-        this(name, site, venue, new ConcurrentSkipListMap<>(), Map.of(), onFailure);
+        this(name, site, venue, GatewaySettings.DEFAULT, new ConcurrentSkipListMap<>(), Map.of(), onFailure);
     }
 
     public Host withFolders(Map<String, Path> filled) {
-        return new Host(name, site, venue, meters, filled, onFailure);
+        return new Host(name, site, venue, settings, meters, filled, onFailure);
+    }
+
+    public Host withSettings(GatewaySettings limits) {
+        return new Host(name, site, venue, limits, meters, folders, onFailure);
     }
 
     public void start(Map<Service, Address> services) {

@@ -1,12 +1,11 @@
 package halyard.adapter;
 
-import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
+import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
-import halyard.runtime.NettyLoop;
 import halyard.runtime.Trunks;
 import halyard.venue.Service;
 import halyard.venue.Venue;
@@ -30,7 +29,7 @@ public final class OnDemandCore implements Duty {
     private static final long IDLE_LIMIT_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final Host host;
-    private final NettyLoop loop;
+    private final ChannelLoop loop;
     private final Trunks trunks;
     private final Duty turn;
     private final Meters meters;
@@ -40,11 +39,11 @@ public final class OnDemandCore implements Duty {
     private @Nullable GatewayCore core;
     private long usedNs;
 
-    public OnDemandCore(Host host, Service service, NettyLoop loop) {
+    public OnDemandCore(Host host, Service service, ChannelLoop loop) {
         this(host, service.toString(), loop);
     }
 
-    OnDemandCore(Host host, String interfaceName, NettyLoop loop) {
+    OnDemandCore(Host host, String interfaceName, ChannelLoop loop) {
         this.host = host;
         this.loop = loop;
         trunks = host.venue().forDialling().waysOfGateway(host.site()).on(loop);
@@ -102,7 +101,7 @@ public final class OnDemandCore implements Duty {
         usedNs = loop.nanoTime();
         if (core == null) {
             core = new GatewayCore(
-                    host.venue().forDialling(), host.name(), host.site(), trunks, GatewaySettings.DEFAULT, meters);
+                    host.venue().forDialling(), host.name(), host.site(), trunks, host.settings(), meters);
             hurried.open = false;
             patient.open = false;
         }

@@ -3,6 +3,8 @@ package halyard.fix;
 import halyard.adapter.Adapter;
 import halyard.adapter.Host;
 import halyard.runtime.Address;
+import halyard.runtime.ChannelLoop;
+import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 
@@ -22,6 +24,11 @@ public final class FixAdapter implements Adapter {
     static void serve(Host host, NettyLoop loop, Address address) {
         loop.setBeat(host.venue().current().tuning().beatNs(host.site()));
         loop.wakePromptly();
-        loop.start(started -> new FixServer(host, loop, address));
+        loop.start(started -> listen(host, loop, address));
+    }
+
+    /** Call it on the loop's thread, and run what it returns in each turn. */
+    public static Duty listen(Host host, ChannelLoop loop, Address address) {
+        return new FixServer(host, loop, address);
     }
 }

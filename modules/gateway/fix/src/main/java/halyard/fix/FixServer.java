@@ -11,11 +11,10 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.FairPlaces;
 import halyard.runtime.Address;
+import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
-import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 import halyard.venue.Venue;
-import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** A gateway's FIX connections, and what they share. All of it runs on one loop. */
 public final class FixServer implements Duty {
@@ -39,7 +37,7 @@ public final class FixServer implements Duty {
     private static final long TICK_NS = 100_000_000;
     private static final long POLL_NS = 1_000_000;
 
-    public final NettyLoop loop;
+    public final ChannelLoop loop;
     public final OnDemandCore cores;
     public final MessageReader reader = new MessageReader();
     public final MessageReader sentReader = new MessageReader();
@@ -57,18 +55,17 @@ public final class FixServer implements Duty {
     private final FairPlaces places = new FairPlaces(MAX_SESSIONS);
     private final ArrayDeque<Runnable> stirred = new ArrayDeque<>();
     private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
-    private @Nullable Channel listener;
     private boolean withdrawn;
     private long reachedNs;
     private long nextTickNs;
 
-    FixServer(Host host, NettyLoop loop, Address address) {
+    FixServer(Host host, ChannelLoop loop, Address address) {
         this.host = host;
         this.loop = loop;
         this.address = address;
         cores = new OnDemandCore(host, Service.FIX, loop);
         sharedCaches = new SharedCaches(loop.random().nextLong());
-        loop.sockets().listenForText(address, this::accept);
+        loop.listenForText(address, this::accept);
     }
 
     public Venue venue() {
@@ -138,7 +135,6 @@ public final class FixServer implements Duty {
     }
 
     private void accept(SocketChannel channel) {
-        listener = channel.parent();
         // The oldest gives way, so that idle connections can't lock clients out.
         if (strangers.size() >= MAX_STRANGERS) {
             strangers.iterator().next().close();
@@ -156,7 +152,6 @@ public final class FixServer implements Duty {
     }
 
     /** A stock initiator tries its next host only when a connection is refused, never when a Logon is. */
-    @SuppressWarnings("FutureReturnValueIgnored") // On the loop's own thread it is closed at once.
     private void watchReach(GatewayCore core) {
         if (IntStream.range(0, venue().shardCount()).anyMatch(core::canReach)) {
             reachedNs = core.awakeNs();
@@ -164,9 +159,9 @@ public final class FixServer implements Duty {
                 listenAgain();
             }
         } else if (core.awakeNs() - reachedNs > CUT_OFF_NS) {
-            if (listener != null && listener.isOpen()) {
+            if (!withdrawn) {
                 loop.log("refuses FIX connections until it reaches a primary");
-                listener.close();
+                loop.stopListening(address);
                 withdrawn = true;
             }
             logOutAll("this gateway reaches no shard; use another");
@@ -175,7 +170,7 @@ public final class FixServer implements Duty {
 
     private void listenAgain() {
         try {
-            loop.sockets().listenForText(address, this::accept);
+            loop.listenForText(address, this::accept);
             withdrawn = false;
             loop.log("takes FIX connections again");
         } catch (UncheckedIOException e) {

@@ -3,8 +3,8 @@ package halyard.web;
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
 import halyard.runtime.Address;
+import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
-import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 import halyard.web.http.Api;
 import halyard.web.http.HttpConnection;
@@ -24,7 +24,7 @@ public final class WebServer implements Duty {
     private final Chains chains;
 
     /** Call it on the loop's thread. */
-    public WebServer(Host host, NettyLoop loop, Address address, Peers.Limits limits) {
+    public WebServer(Host host, ChannelLoop loop, Address address, Peers.Limits limits) {
         requestCore = new OnDemandCore(host, Service.HTTP, loop);
         socketCore = new OnDemandCore(host, Service.HTTP, loop);
         peers = new Peers(loop, limits, this::recoverFrom);
@@ -34,7 +34,7 @@ public final class WebServer implements Duty {
                 task -> loop.execute(() -> guard(task)), loop.random().nextLong());
         var sockets = new SocketServer(host, socketCore, market, chains);
         var api = new Api(host, loop, requestCore, market, sockets, chains);
-        loop.sockets().listenForText(address, channel -> HttpConnection.serve(peers.accept(channel), api));
+        loop.listenForText(address, channel -> HttpConnection.serve(peers.accept(channel), api));
     }
 
     @Override

@@ -10,7 +10,6 @@ import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.runtime.Loop;
-import halyard.runtime.NettyLoop;
 import halyard.venue.Venue;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
@@ -55,7 +54,7 @@ public final class Api {
     private final byte[] description = readDescription();
     private final Allowance keylessRequests = new Allowance(KEYLESS_PER_SECOND);
 
-    public Api(Host host, NettyLoop loop, OnDemandCore cores, MarketData market, SocketServer sockets, Chains chains) {
+    public Api(Host host, Loop loop, OnDemandCore cores, MarketData market, SocketServer sockets, Chains chains) {
         this.host = host;
         this.loop = loop;
         this.cores = cores;

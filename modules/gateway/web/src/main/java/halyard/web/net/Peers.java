@@ -2,7 +2,7 @@ package halyard.web.net;
 
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.FairPlaces;
-import halyard.runtime.NettyLoop;
+import halyard.runtime.ChannelLoop;
 import io.netty.channel.socket.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -28,7 +28,7 @@ public final class Peers {
         public static final Limits DEFAULT = new Limits(4096, 8192, 20_000);
     }
 
-    private final NettyLoop loop;
+    private final ChannelLoop loop;
     private final Limits limits;
     /** Oldest first. */
     private final Set<Peer> strangers = new LinkedHashSet<>();
@@ -45,7 +45,7 @@ public final class Peers {
     private long nextSweepNs;
 
     /** {@code onFailure} hears the exception for which a connection is closed. */
-    public Peers(NettyLoop loop, Limits limits, Consumer<RuntimeException> onFailure) {
+    public Peers(ChannelLoop loop, Limits limits, Consumer<RuntimeException> onFailure) {
         this.onFailure = onFailure;
         places = new FairPlaces(limits.members());
         this.loop = loop;
