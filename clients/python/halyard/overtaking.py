@@ -9,7 +9,7 @@ import itertools
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from .messages import Ack, Json
@@ -26,14 +26,24 @@ class _Chain(NamedTuple):
     is_whole: bool
 
 
+@dataclass
+class _Trust:
+    """Shared by the uses that go back to one. It ends when their chain's first ID may name another order."""
+
+    holds: bool = True
+
+
 @dataclass(eq=False)
 class _Use:
     """One use of an ID. Until it is acked, another request may use the ID for another order."""
 
     chain: _Chain
+    trust: _Trust = field(default_factory=_Trust)
     is_acked: bool = False
     # A gateway may not know the ID, or may know it as another order's.
     is_unsure: bool = False
+    # A later call has used the ID for another order.
+    is_ended: bool = False
 
 
 @dataclass(eq=False)
@@ -53,8 +63,11 @@ class Place:
     chain: _Chain | None
     delayed: bool = False
     was_sent: bool = False
-    # Its order was never acked, and the ID of that order's new has gone to another order.
-    is_nameless: bool = False
+
+    @property
+    def is_nameless(self) -> bool:
+        """Whether both its ref_id and its order's first ID may name another order by now."""
+        return self.named is not None and self.named.is_ended and not (self.named.is_acked or self.named.trust.holds)
 
 
 def _key_of(request: Json, id_field: str) -> _Topic:
@@ -124,7 +137,9 @@ class Overtaking:
     def ref_fields(self, place: Place) -> Json:
         """What must replace the request's ref_id, unless the gateway is sure to take that as the call meant it."""
         named = place.named
-        return {"ref_id": named.chain.first_id} if named and named.is_unsure and not named.is_acked else {}
+        if named and named.is_unsure and not named.is_acked and named.trust.holds:
+            return {"ref_id": named.chain.first_id}
+        return {}
 
     def _join_chain(self, request: Json) -> tuple[_Use | None, _Use, _Chain]:
         named = None
@@ -133,21 +148,22 @@ class Overtaking:
             named = self._uses[ref] = self._uses.pop(ref, _Use(_Chain(request["ref_id"], False)))
         chain = named.chain if named else _Chain(request["client_id"], True)
         key = _key_of(request, "client_id")
-        own = self._uses.setdefault(key, _Use(chain))
+        trust = named.trust if named else _Trust()
+        own = self._uses.setdefault(key, _Use(chain, trust))
         if not own.is_acked and own.chain.first_id != chain.first_id:
+            # While the earlier use may yet be sequenced, only the venue can say which order the ID names.
+            trust = trust if own.is_unsure else _Trust(holds=False)
             self._end_use(key)
-            own = self._uses[key] = _Use(chain)
+            own = self._uses[key] = _Use(chain, trust)
         while len(self._uses) > _REMEMBERED_IDS:
             self._uses.popitem(last=False)
         return named, own, chain
 
     def _end_use(self, key: _Topic) -> None:
         use = self._uses.pop(key)
-        use.is_unsure = True
+        use.is_unsure = use.is_ended = True
         if use.chain == (key[-1], True):
-            for place in self._open.values():
-                # Those of one new share its very chain, unlike those of the same ID in another book.
-                place.is_nameless |= place.named is not None and place.chain is use.chain
+            use.trust.holds = False
 
     def _relations(self, request: Json, chain: _Chain | None) -> tuple[list[_Topic], list[_Topic], _Topic | None]:
         kind = request["type"]

@@ -179,6 +179,26 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.break_and_ack("a"), ["a"])
         self.assertEqual([type(end) for end in await ends], [Unanswered, Ack])
 
+    async def test_a_later_call_is_not_given_a_first_id_that_has_gone_to_another_order(self) -> None:
+        await self.refused(self.new("a"), "reject")
+        await self.refused(self.replace("a", "b"), "reject")
+        await self.refused(self.replace("z", "a"), "reject")
+        ends = await self.send(self.client.cancel(1, "X", "b", client_id="c"))
+
+        self.assertEqual(self.gateway.requests[-1]["ref_id"], "b")
+        self.gateway.ack("c")
+        await ends
+
+    async def test_an_invalid_duplicate_of_an_open_call_does_not_turn_a_cancel_to_its_order(self) -> None:
+        first = await self.send(self.replace("a", "b"))
+        await self.refused(self.replace("z", "b"), "invalid")
+        ends = await self.send(self.client.cancel(1, "X", "b", client_id="c"))
+
+        self.assertEqual(self.gateway.requests[-1]["ref_id"], "b")
+        self.gateway.ack("b")
+        self.gateway.ack("c")
+        await asyncio.gather(first, ends)
+
     async def test_other_orders_go_again_in_their_order(self) -> None:
         ids = [f"o{n}" for n in range(20)]
         ends = await self.send(*map(self.new, ids))
