@@ -63,11 +63,11 @@
     <field name="position" id="2" type="int64" description="The page starts at or shortly before this position's first event, and not inside a group."/>
     <field name="historyOffset" id="3" type="int64" description="If not -1, the page starts at this block instead."/>
   </sbe:message>
-  <sbe:message name="QueryOrder" id="7" description="Answered by OrderState.">
+  <sbe:message name="QueryOrder" id="7" description="Answered by OrderState. With names, FirstId comes before that, or in its place if there is no first ID.">
     <field name="request" id="1" type="int64"/>
     <field name="account" id="2" type="int32"/>
     <field name="instrument" id="3" type="int32"/>
-    <data name="clientId" id="4" type="Bytes" description="ClientId.write"/>
+    <data name="clientId" id="4" type="Bytes" description="ClientId.write, and then NameList.write unless that is the order's first ID"/>
   </sbe:message>
   <sbe:message name="QueryOrders" id="8" description="Starts a view of open orders at one position. Answered by ViewStart and the first ViewPage.">
     <field name="request" id="1" type="int64"/>
@@ -181,6 +181,12 @@
     <field name="historyOffset" id="2" type="int64"/>
     <data name="blocks" id="3" type="Bytes"/>
   </sbe:message>
+  <sbe:message name="FirstId" id="111" description="What the names of a QueryOrder lead to.">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="resolution" id="3" type="uint8" description="The ordinal of Resolution"/>
+    <data name="clientId" id="4" type="Bytes" description="ClientId.write, if the resolution has a first ID"/>
+  </sbe:message>
   <sbe:message name="OrderState" id="26">
     <field name="request" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
@@ -247,6 +253,9 @@
     <field name="number" id="1" type="int64"/>
     <field name="ageNs" id="2" type="int64"/>
     <field name="position" id="3" type="int64" description="A stream that has come this far, and into the epoch, has shown what was sequenced before then."/>
+  </sbe:message>
+  <sbe:message name="Ambiguous" id="110" description="In place of a Reject, for an amendment whose names lead to two orders. Its own ID is unused.">
+    <field name="attempt" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="Fenced" id="84" description="In place of a Reject, for a reduce that was sent in ignorance of its session's last Fence. It has not been looked up.">
     <field name="attempt" id="1" type="int64"/>

@@ -8,10 +8,11 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
+import halyard.shardprotocol.NameList;
 
 /** An attempt whose IDs the sequencer has passed on to the matcher to look up. Mutable and reused. */
 public abstract class Question extends DiskWait {
-    public static final int MAX_ENCODED_LENGTH = 48 + Action.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 49 + NameList.MAX_ENCODED_LENGTH + Action.MAX_ENCODED_LENGTH;
     /** In place of a ticket: the sequencer is done with it, so it ends in a repeat or a reject. */
     public static final long NO_TICKET = -1;
 
@@ -30,6 +31,8 @@ public abstract class Question extends DiskWait {
     public long expiresNs;
     /** The sequencer needs no word on the ID that it names. */
     public boolean refIsSequenced;
+    /** Those that the sequencer could not resolve, if any. */
+    public final NameList names = new NameList();
     /** What the latest try said of its own ID. */
     public IdState own = IdState.PENDING;
 
@@ -42,6 +45,11 @@ public abstract class Question extends DiskWait {
         out.writeWord(ticket == NO_TICKET ? Long.MAX_VALUE : attempt.expiresNs, Long.BYTES);
         out.writeByte(attempt.refIsSequenced ? 1 : 0);
         attempt.action.write(out);
+        NameList pending = attempt.pendingNames();
+        out.writeByte(pending == null ? 0 : 1);
+        if (pending != null) {
+            pending.write(out);
+        }
     }
 
     public void read(ByteReader in) {
@@ -53,6 +61,10 @@ public abstract class Question extends DiskWait {
         expiresNs = in.readWord(Long.BYTES);
         refIsSequenced = in.readByte() != 0;
         action.read(in);
+        names.clear();
+        if (in.readByte() != 0) {
+            names.read(in);
+        }
         firm = SessionKey.firm(action.session);
     }
 }

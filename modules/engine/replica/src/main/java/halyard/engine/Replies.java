@@ -9,12 +9,15 @@ import halyard.history.History;
 import halyard.history.OrderEnding;
 import halyard.history.StoredAction;
 import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
+import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.AppendedEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CheckpointPartEncoder;
@@ -26,6 +29,7 @@ import halyard.shardprotocol.sbe.FencedEncoder;
 import halyard.shardprotocol.sbe.FencesToldEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
+import halyard.shardprotocol.sbe.FirstIdEncoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
@@ -104,6 +108,13 @@ public final class Replies {
                 .number(fence.number())
                 .connection(fence.connection())
                 .ageNs(ageNs)
+                .limit());
+    }
+
+    public void ambiguous(long attempt) {
+        link.commit(new AmbiguousEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .attempt(attempt)
                 .limit());
     }
 
@@ -216,6 +227,21 @@ public final class Replies {
                 .request(request)
                 .historyOffset(offset);
         commitBlocks(page, offset, blocks, length);
+    }
+
+    public void firstId(long request, long position, Resolution resolution, ClientId id) {
+        var bytes = new ExpandableArrayBuffer();
+        var out = new ByteWriter().wrap(bytes, 0);
+        if (resolution.hasFirstId()) {
+            id.write(out);
+        }
+        link.commit(new FirstIdEncoder()
+                .wrapAndApplyHeader(claim(out.offset()), 0, header)
+                .request(request)
+                .position(position)
+                .resolution((short) resolution.ordinal())
+                .putClientId(bytes, 0, out.offset())
+                .limit());
     }
 
     public void openOrder(long request, long position, OpenOrder order) {

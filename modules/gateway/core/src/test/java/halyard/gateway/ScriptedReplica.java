@@ -16,7 +16,10 @@ import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.SubmitEntry;
+import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.AppendedEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditEncoder;
@@ -24,6 +27,7 @@ import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
+import halyard.shardprotocol.sbe.FirstIdEncoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
@@ -305,14 +309,17 @@ final class ScriptedReplica implements Duty {
                 entry.read(entries);
                 action.read(entries);
                 taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
-                submit(entry.attempt, submits.epoch(), action);
+                Resolution names = entry.names == null || entry.names.size() == 0
+                        ? Resolution.SEQUENCED
+                        : shard.resolve(action.account, action.instrument, entry.names, action.refId);
+                submit(entry.attempt, submits.epoch(), action, names);
             }
             if (!withholding) {
                 release(Integer.MAX_VALUE, Integer.MAX_VALUE);
             }
         }
 
-        private void submit(long number, int sentTo, Action action) {
+        private void submit(long number, int sentTo, Action action, Resolution names) {
             attempts.add(action.clientId + "@" + sentTo);
             if (swallowing) {
                 return;
@@ -322,7 +329,9 @@ final class ScriptedReplica implements Duty {
                     ? RejectCause.NO_PRIMARY
                     : sentTo != epoch
                             ? RejectCause.EPOCH_ENDED
-                            : shard.guessesWrongly(action) ? RejectCause.OVERLOAD : rejecting;
+                            : shard.guessesWrongly(action) || names == Resolution.UNDECIDED
+                                    ? RejectCause.OVERLOAD
+                                    : rejecting;
             if (group != null && !(stalled && group.position() > matchedPosition)) {
                 for (byte[] part : group.parts()) {
                     send(frame -> new RepeatEncoder()
@@ -339,6 +348,11 @@ final class ScriptedReplica implements Duty {
                         .wrapAndApplyHeader(frame, 0, out)
                         .attempt(number)
                         .cause((short) cause.ordinal())
+                        .limit());
+            } else if (names == Resolution.AMBIGUOUS) {
+                send(frame -> new AmbiguousEncoder()
+                        .wrapAndApplyHeader(frame, 0, out)
+                        .attempt(number)
                         .limit());
             } else {
                 unspoken.addLong(number);
@@ -393,7 +407,11 @@ final class ScriptedReplica implements Duty {
 
         private void find(QueryOrderDecoder query) {
             var id = new ClientId();
-            id.read(bytesAt(query.buffer(), query.limit()));
+            ByteReader idAndNames = bytesAt(query.buffer(), query.limit());
+            id.read(idAndNames);
+            if (idAndNames.hasMore() && !tellFirstId(query, idAndNames, id)) {
+                return;
+            }
             var order = new OpenOrder();
             boolean open = shard.books.findOpen(query.account(), query.instrument(), id, order);
             byte[] bytes = open ? encode(order::write) : new byte[0];
@@ -406,6 +424,21 @@ final class ScriptedReplica implements Duty {
                     .filledQuantity(order.filledQuantity)
                     .putOpenOrder(bytes, 0, bytes.length)
                     .limit());
+        }
+
+        private boolean tellFirstId(QueryOrderDecoder query, ByteReader list, ClientId firstId) {
+            var names = new NameList();
+            names.read(list);
+            Resolution resolution = shard.resolve(query.account(), query.instrument(), names, firstId);
+            byte[] bytes = encode(firstId::write);
+            send(frame -> new FirstIdEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(query.request())
+                    .position(shard.position)
+                    .resolution((short) resolution.ordinal())
+                    .putClientId(bytes, 0, bytes.length)
+                    .limit());
+            return resolution.hasFirstId();
         }
 
         private void view(QueryOrdersDecoder query) {

@@ -12,13 +12,16 @@ import halyard.orders.Fill;
 import halyard.orders.Result;
 import halyard.orders.Setting;
 import halyard.orders.Site;
+import halyard.shardprotocol.IdUses;
+import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.NameResolver;
+import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -31,6 +34,8 @@ final class ScriptedShard {
 
     private record Key(int account, int instrument, ClientId id) {}
 
+    private record Amendment(ClientId refId, boolean metItsOrder) {}
+
     Books books = new Books(1);
     final ExpandableArrayBuffer history = new ExpandableArrayBuffer();
     final List<ScriptedReplica> replicas = new ArrayList<>();
@@ -42,7 +47,7 @@ final class ScriptedShard {
 
     private final EventWriter writer = new EventWriter(this::append);
     private final Map<Key, Group> groups = new HashMap<>();
-    private final Set<Key> amendments = new HashSet<>();
+    private final Map<Key, Amendment> amendments = new HashMap<>();
     private final Map<Integer, Long> reportNumbers = new HashMap<>();
 
     ScriptedReplica in(Site site) {
@@ -69,20 +74,51 @@ final class ScriptedShard {
         return groups.get(new Key(action.account, action.instrument, action.clientId));
     }
 
+    Resolution resolve(int account, int instrument, NameList names, ClientId firstId) {
+        var uses = new IdUses() {
+            @Override
+            public Use of(ClientId id, ClientId named) {
+                Amendment amendment = amendments.get(new Key(account, instrument, id));
+                if (amendment == null) {
+                    return groups.containsKey(new Key(account, instrument, id)) ? Use.NEW_ORDER : Use.NONE;
+                }
+                named.set(amendment.refId);
+                return amendment.metItsOrder ? Use.AMENDMENT : Use.STRAY_AMENDMENT;
+            }
+
+            @Override
+            public long positionOf(ClientId id) {
+                return groupOf(id).position;
+            }
+
+            @Override
+            public long timeMicrosOf(ClientId id) {
+                return groupOf(id).timeMicros;
+            }
+
+            private Group groupOf(ClientId id) {
+                return Objects.requireNonNull(groups.get(new Key(account, instrument, id)));
+            }
+        };
+        return new NameResolver().resolve(names, uses, firstId);
+    }
+
     /** A primary rejects such an attempt. */
     boolean guessesWrongly(Action action) {
-        return action.guessesRef && amendments.contains(new Key(action.account, action.instrument, action.refId));
+        return action.guessesRef && amendments.containsKey(new Key(action.account, action.instrument, action.refId));
     }
 
     void sequence(Action action) {
         action.guessesRef = false;
-        if (action.hasRef()) {
-            amendments.add(new Key(action.account, action.instrument, action.clientId.copy()));
-        }
         var result = new Result();
         var fills = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(fills, 0);
         books.apply(action, result, fill -> fill.write(out));
+        if (action.hasRef()) {
+            amendments.put(
+                    new Key(action.account, action.instrument, action.clientId.copy()),
+                    new Amendment(action.refId.copy(), result.orderId != 0));
+        }
         int first = length;
         writer.begin(++position, epoch, timeMicros + position);
         writer.action(action, result, nextReport(action.session));

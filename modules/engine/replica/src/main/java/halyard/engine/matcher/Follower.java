@@ -6,7 +6,6 @@ import halyard.engine.Request;
 import halyard.engine.catchup.CheckpointSender;
 import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.sequencer.InboundLink;
-import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
@@ -102,9 +101,7 @@ final class Follower {
                 queries.endView(request.as(new EndQueryDecoder()).request());
             case QueryOrderDecoder.TEMPLATE_ID -> {
                 QueryOrderDecoder query = request.as(new QueryOrderDecoder());
-                var id = new ClientId();
-                id.read(request.rest());
-                queries.queryOrder(query.request(), query.account(), query.instrument(), id);
+                queries.queryOrder(query.request(), query.account(), query.instrument(), request.rest());
             }
             case CopyCheckpointDecoder.TEMPLATE_ID ->
                 checkpoint.sendUpTo(request.as(new CopyCheckpointDecoder()).upTo());

@@ -13,6 +13,7 @@ import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.Resolution;
 import java.util.ArrayDeque;
 import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
@@ -34,6 +35,8 @@ final class Lookups {
     private final DiskWaits waits;
     private final ShardMatcher matcher;
     private final SequencerView sequencer;
+    private final MatchedNames names;
+    private final ClientId firstId = new ClientId();
     private final IntFunction<@Nullable Replies> repliesByLink;
     private final ArrayDeque<Lookup> spare = new ArrayDeque<>();
     private final Lookup[] group = new Lookup[GROUP];
@@ -57,6 +60,7 @@ final class Lookups {
         waits = parts.matcher().diskWaits();
         matcher = parts.matcher();
         sequencer = parts.sequencer();
+        names = new MatchedNames(matcher, history);
         this.repliesByLink = repliesByLink;
     }
 
@@ -187,7 +191,7 @@ final class Lookups {
         if (question.ticket == Question.NO_TICKET) {
             return own != IdState.PENDING && reject(question, question.missCause);
         }
-        IdState ref = question.refIsSequenced ? IdState.SEQUENCED : lookUpRef(action);
+        IdState ref = question.refIsSequenced ? IdState.SEQUENCED : lookUpRef(question);
         if (own == IdState.PENDING || ref == IdState.PENDING) {
             return false;
         }
@@ -195,10 +199,19 @@ final class Lookups {
         return end(question);
     }
 
-    private IdState lookUpRef(Action cancel) {
-        return matcher.state().books.isOpen(cancel.account, cancel.instrument, cancel.refId)
-                ? IdState.SEQUENCED
-                : history.lookUp(cancel.account, cancel.instrument, cancel.refId);
+    private IdState lookUpRef(Lookup question) {
+        Action action = question.action;
+        if (question.names.size() == 0) {
+            return matcher.state().books.isOpen(action.account, action.instrument, action.refId)
+                    ? IdState.SEQUENCED
+                    : history.lookUp(action.account, action.instrument, action.refId);
+        }
+        Resolution resolution = names.resolve(action.account, action.instrument, question.names, firstId);
+        if (resolution == Resolution.PENDING) {
+            return IdState.PENDING;
+        }
+        sequencer.resolved(question.ticket, resolution, firstId);
+        return resolution == Resolution.UNUSED ? IdState.ABSENT : IdState.SEQUENCED;
     }
 
     /** Tells the sequencer that the attempt is a repeat, and so is answered from here. */

@@ -3,9 +3,12 @@ package halyard.engine.matcher;
 import halyard.engine.Replies;
 import halyard.history.OrderEnding;
 import halyard.history.PageCallback;
+import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
+import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryReportsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
@@ -21,6 +24,7 @@ final class Queries {
 
     private final MatcherParts parts;
     private final Replies replies;
+    private final MatchedNames names;
     private final ArrayDeque<PagedView> views = new ArrayDeque<>();
     private final OpenOrder order = new OpenOrder();
     private final OrderEnding ending = new OrderEnding();
@@ -38,6 +42,7 @@ final class Queries {
     Queries(MatcherParts parts, Replies replies) {
         this.parts = parts;
         this.replies = replies;
+        names = new MatchedNames(parts.matcher(), parts.history());
     }
 
     /** Peers repair and compare their histories with this, so a recovering replica answers what it can too. */
@@ -71,8 +76,12 @@ final class Queries {
         }
     }
 
-    void queryOrder(long request, int account, int instrument, ClientId id) {
-        var query = new OrderQuery(request, account, instrument, id);
+    void queryOrder(long request, int account, int instrument, ByteReader idAndNames) {
+        var query = new OrderQuery(request, account, instrument);
+        query.id.read(idAndNames);
+        if (idAndNames.hasMore()) {
+            query.names.read(idAndNames);
+        }
         DiskWaits waits = parts.matcher().diskWaits();
         if (!waits.tryInMemory(query)) {
             query.firm = parts.matcher().state().books.rules().definitions().firmOf(account);
@@ -190,6 +199,8 @@ final class Queries {
         // A history that is ahead of the books would tell of orders that they don't have yet.
         if (!parts.isServing() || parts.history().end() != state.historyOffset) {
             replies.queryFailed(query.request);
+        } else if (query.names.size() > 0) {
+            return answerByNames(query);
         } else if (state.books.findOpen(query.account, query.instrument, query.id, order)) {
             replies.openOrder(query.request, state.position, order);
         } else if (parts.history().readEnding(query.account, query.instrument, query.id, ending)) {
@@ -200,17 +211,28 @@ final class Queries {
         return true;
     }
 
+    private boolean answerByNames(OrderQuery query) {
+        Resolution resolution = names.resolve(query.account, query.instrument, query.names, query.id);
+        if (resolution == Resolution.PENDING) {
+            return false;
+        }
+        query.names.clear();
+        replies.firstId(query.request, parts.matcher().state().position, resolution, query.id);
+        return !resolution.hasFirstId() || answer(query);
+    }
+
     private final class OrderQuery extends DiskWait {
         private final long request;
         private final int account;
         private final int instrument;
-        private final ClientId id;
+        private final ClientId id = new ClientId();
+        /** Empty once {@link #id} is the order's first. */
+        private final NameList names = new NameList();
 
-        OrderQuery(long request, int account, int instrument, ClientId id) {
+        OrderQuery(long request, int account, int instrument) {
             this.request = request;
             this.account = account;
             this.instrument = instrument;
-            this.id = id;
         }
 
         @Override

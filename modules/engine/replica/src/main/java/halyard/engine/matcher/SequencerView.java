@@ -7,10 +7,13 @@ import halyard.engine.sequencer.MatcherView;
 import halyard.history.IdState;
 import halyard.journal.Anchor;
 import halyard.journal.Journal;
+import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Mailbox;
+import halyard.shardprotocol.Resolution;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +63,7 @@ public final class SequencerView {
     private static final int ANSWER_LENGTH = Long.BYTES + 2;
 
     private final Mailbox.Sender news;
+    private final ByteWriter out = new ByteWriter();
     private final UnsafeBuffer latestProgress = new UnsafeBuffer(new byte[Progress.ENCODED_LENGTH]);
     private final UnsafeBuffer sentProgress = new UnsafeBuffer(new byte[Progress.ENCODED_LENGTH]);
 
@@ -134,6 +138,14 @@ public final class SequencerView {
         message.putByte(8, (byte) own.ordinal());
         message.putByte(9, (byte) ref.ordinal());
         news.commit(Crossing.ANSWER, ANSWER_LENGTH);
+    }
+
+    void resolved(long ticket, Resolution resolution, ClientId firstId) {
+        out.wrap(news.claim(Long.BYTES + 1 + ClientId.MAX_ENCODED_LENGTH), 0);
+        out.writeWord(ticket, Long.BYTES);
+        out.writeByte(resolution.ordinal());
+        firstId.write(out);
+        news.commit(Crossing.RESOLVED, out.offset());
     }
 
     void setAside(long ticket) {

@@ -4,10 +4,12 @@ import halyard.engine.Question;
 import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.replication.Replication;
+import halyard.shardprotocol.Resolution;
 
 /**
  * Decides each attempt as it comes: it is sequenced, answered with its ID's first outcome, or rejected. Overload is not
@@ -23,6 +25,7 @@ public final class Admission implements MatcherView.Answers {
     private final Replication replication;
     private final Sequencer sequencer;
     private final KnownIds ids;
+    private final FirstIds firstIds;
     private final MatcherView matcher;
     private final Room room;
     private final HeldAttempts held;
@@ -41,6 +44,7 @@ public final class Admission implements MatcherView.Answers {
         this.matcher = matcher;
         this.room = room;
         ids = sequencer.ids();
+        firstIds = new FirstIds(ids);
         held = new HeldAttempts(maxHeld);
     }
 
@@ -72,6 +76,15 @@ public final class Admission implements MatcherView.Answers {
             } else if (isBehindHeld(attempt.action, nowNs) || !settle(attempt)) {
                 hold(attempt, nowNs);
             }
+        }
+    }
+
+    @Override
+    public void onResolved(long ticket, Resolution resolution, ClientId firstId) {
+        Attempt attempt = held.find(ticket);
+        if (attempt != null && attempt.names != null) {
+            attempt.names.matchers = resolution;
+            attempt.names.matchersFirstId.set(firstId);
         }
     }
 
@@ -145,6 +158,10 @@ public final class Admission implements MatcherView.Answers {
             attempt.reject(RejectCause.OVERLOAD);
             return true;
         }
+        if (attempt.names != null && !attempt.names.resolution.hasFirstId()) {
+            refuseForNames(attempt, attempt.names.resolution);
+            return true;
+        }
         if (!sequencer.hasRoom(action.kind.isUrgent())) {
             awaitsRoom = true;
             return false;
@@ -173,6 +190,9 @@ public final class Admission implements MatcherView.Answers {
     }
 
     private IdState stateOfRef(Attempt attempt) {
+        if (attempt.names != null && attempt.names.list.size() > 0) {
+            return firstIds.resolve(attempt, attempt.names);
+        }
         Action action = attempt.action;
         return !action.dependsOnRef() || action.refId.equals(action.clientId) ? IdState.SEQUENCED : ids.ofRef(attempt);
     }
@@ -214,7 +234,8 @@ public final class Admission implements MatcherView.Answers {
         if (own == IdState.PENDING || (own != IdState.SEQUENCED && ref == IdState.PENDING)) {
             attempt.isAsked = true;
             attempt.refIsSequenced = ref == IdState.SEQUENCED;
-            matcher.question(attempt, attempt.ticket, 0, RejectCause.OVERLOAD);
+            boolean awaitsMatch = ref == IdState.PENDING && firstIds.prepareQuestion(attempt);
+            matcher.question(attempt, attempt.ticket, awaitsMatch ? sequencer.end() : 0, RejectCause.OVERLOAD);
         }
     }
 
@@ -230,6 +251,14 @@ public final class Admission implements MatcherView.Answers {
             return true;
         }
         return false;
+    }
+
+    private static void refuseForNames(Attempt attempt, Resolution resolution) {
+        if (resolution == Resolution.AMBIGUOUS) {
+            attempt.from.direct.ambiguous(attempt.number);
+        } else {
+            attempt.reject(RejectCause.OVERLOAD);
+        }
     }
 
     /** A reduce's gateway is told why, since it may then send it again in its place. */

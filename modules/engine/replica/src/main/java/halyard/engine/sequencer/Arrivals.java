@@ -61,6 +61,7 @@ public final class Arrivals {
                     action.kind == ActionKind.CANCEL ? Long.MAX_VALUE : arrivedNs + Math.min(MAX_AGE_NS, entry.lifeNs);
             attempt.connection = entry.connection;
             attempt.isShared = entry.isShared;
+            attempt.setNames(action.hasRef() ? entry.names : null);
             attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;
             if (epoch != 0) {
                 Objects.requireNonNull(account).take(action.kind.isUrgent());
@@ -80,6 +81,7 @@ public final class Arrivals {
         request.toStandIn(session, attempt.action);
         attempt.connection = connection;
         attempt.isShared = false;
+        attempt.setNames(null);
         if (!followsAnother) {
             attempt.from.convoys.put(session, new Convoy());
         }

@@ -5,6 +5,8 @@ import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
+import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Resolution;
 import org.jspecify.annotations.Nullable;
 
 /** An action that a gateway has sent, with whom to answer. Mutable and reused. */
@@ -26,6 +28,12 @@ public final class Attempt {
     /** The mass cancel that it is or follows, if any. */
     @Nullable
     Convoy convoy;
+
+    /** Only of a text client's amendment. */
+    @Nullable
+    OrderNames names;
+
+    private @Nullable OrderNames spareNames;
 
     // For Fences, which judge it as it comes.
     long fencesSeen;
@@ -66,11 +74,29 @@ public final class Attempt {
         expiresNs = other.expiresNs;
         isShared = other.isShared;
         convoy = other.convoy;
+        setNames(other.names == null ? null : other.names.list);
         ownHash = other.ownHash;
         refHash = other.refHash;
         ownInHistory = other.ownInHistory;
         refInHistory = other.refInHistory;
         historyReaches = other.historyReaches;
+    }
+
+    void setNames(@Nullable NameList list) {
+        if (list == null) {
+            names = null;
+            return;
+        }
+        if (spareNames == null) {
+            spareNames = new OrderNames();
+        }
+        names = spareNames;
+        names.set(list);
+    }
+
+    /** Its names, if only the matcher can resolve them. */
+    public @Nullable NameList pendingNames() {
+        return names != null && names.resolution == Resolution.PENDING ? names.list : null;
     }
 
     /** It will not be sequenced, though it may yet be answered as a repeat. */

@@ -5,7 +5,11 @@ import halyard.history.IdScreen;
 import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
+import halyard.shardprotocol.IdUses;
+import halyard.shardprotocol.IdUses.Use;
+import halyard.shardprotocol.Resolution;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -51,6 +55,10 @@ public final class KnownIds {
     /** Changes with each ID that is added. */
     long nextNumber() {
         return latest.next();
+    }
+
+    long firstUnmatched() {
+        return firstUnmatched;
     }
 
     /** The IDs before a number are in the history, which now ends at an offset. */
@@ -125,13 +133,8 @@ public final class KnownIds {
         if (state != IdState.ABSENT) {
             return state;
         }
-        if (attempt.refInHistory == IdState.PENDING) {
-            IdScreen screen = history.screen();
-            long hash = screen.hash(cancel.account, cancel.instrument, cancel.refId);
-            if (!screen.mayHold(hash, cancel.account, cancel.instrument, cancel.refId, true)
-                    && history.isCurrent(screen)) {
-                attempt.refInHistory = IdState.ABSENT;
-            }
+        if (attempt.refInHistory == IdState.PENDING && historyLacks(cancel, cancel.refId)) {
+            attempt.refInHistory = IdState.ABSENT;
         }
         return attempt.refInHistory;
     }
@@ -139,7 +142,26 @@ public final class KnownIds {
     /** Whether the ID that an attempt names is that of a new order among the latest. */
     boolean namesLatestOrder(Attempt attempt) {
         Action action = attempt.action;
-        return latest.find(attempt.refHash, action, action.refId) == IdState.SEQUENCED && latest.foundNewOrder();
+        return useOf(action, action.refId, new ClientId()) == Use.NEW_ORDER;
+    }
+
+    /** See {@link IdUses#of}. It is pending if only the matcher knows. */
+    Use useOf(Action scope, ClientId id, ClientId named) {
+        IdState state = latest.find(latest.hash(scope, id), scope, id);
+        if (state == IdState.SEQUENCED) {
+            return latest.useOfFound(id, named);
+        }
+        return state == IdState.RESERVED || historyLacks(scope, id) ? Use.NONE : Use.PENDING;
+    }
+
+    boolean mayBeSequencedSince(long number, Action scope, ClientId id) {
+        return number < latest.oldest()
+                || (latest.find(latest.hash(scope, id), scope, id) == IdState.SEQUENCED && latest.found() >= number);
+    }
+
+    void rename(Attempt amendment, ClientId refId) {
+        amendment.action.refId.set(refId);
+        amendment.refHash = latest.hash(amendment.action, refId);
     }
 
     /** Takes the matcher's word on an attempt's IDs. */
@@ -151,7 +173,11 @@ public final class KnownIds {
 
     /** Notes an attempt that is being sequenced. */
     void add(Attempt attempt) {
-        add(attempt.action, attempt.ownHash, attempt.refHash);
+        if (attempt.names == null || attempt.action.kind == ActionKind.CANCEL) {
+            add(attempt.action, attempt.ownHash, attempt.refHash);
+        } else {
+            latest.addWithRef(attempt.ownHash, attempt.action, attempt.names.resolution == Resolution.UNUSED);
+        }
     }
 
     /** Notes an action that the journal already has. */
@@ -171,6 +197,12 @@ public final class KnownIds {
         } else if (known == IdState.SEQUENCED) {
             latest.keepFound(refHash, action.refId);
         }
+    }
+
+    private boolean historyLacks(Action scope, ClientId id) {
+        IdScreen screen = history.screen();
+        long hash = screen.hash(scope.account, scope.instrument, id);
+        return !screen.mayHold(hash, scope.account, scope.instrument, id, true) && history.isCurrent(screen);
     }
 
     /** Returns false if the screen changed meanwhile. The history's recent part is skipped while all of it is here. */

@@ -7,13 +7,16 @@ import halyard.engine.RelayedLink;
 import halyard.engine.matcher.MatchingStage;
 import halyard.history.IdState;
 import halyard.orders.Action;
+import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.runtime.Mailbox;
+import halyard.shardprotocol.Resolution;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +34,9 @@ public final class MatcherView {
     interface Answers {
         void onAnswer(long ticket, IdState own, IdState ref, long nowNs);
 
+        /** See {@link Crossing#RESOLVED}. The answer follows. */
+        void onResolved(long ticket, Resolution resolution, ClientId firstId);
+
         /** See {@link Crossing#SET_ASIDE}. The answer follows. */
         void onSetAside(long ticket, long nowNs);
     }
@@ -44,6 +50,7 @@ public final class MatcherView {
             List<Setting.Limits> oldBands) {}
 
     private static final IdState[] STATES = IdState.values();
+    private static final Resolution[] RESOLUTIONS = Resolution.values();
     /** A sweep's events come faster than they can be sent, and must not make a long turn. */
     private static final int BYTES_A_TURN = 512 << 10;
 
@@ -58,6 +65,8 @@ public final class MatcherView {
     private final Int2ObjectHashMap<RelayedLink> links = new Int2ObjectHashMap<>();
     private final List<RelayedLink> linkList = new ArrayList<>();
     private final ByteWriter out = new ByteWriter();
+    private final ByteReader in = new ByteReader();
+    private final ClientId firstId = new ClientId();
     private @Nullable MatchingStage stage;
     private int nextLinkId = Crossing.FIRST_LINK;
     private long questionsSent;
@@ -186,6 +195,9 @@ public final class MatcherView {
                 progress.read(message);
             } else if (tag == Crossing.ANSWER) {
                 answers.onAnswer(message.getLong(0), STATES[message.getByte(8)], STATES[message.getByte(9)], nowNs);
+            } else if (tag == Crossing.RESOLVED) {
+                firstId.read(in.wrap(message, 9, message.capacity() - 9));
+                answers.onResolved(message.getLong(0), RESOLUTIONS[message.getByte(8)], firstId);
             } else if (tag == Crossing.SET_ASIDE) {
                 answers.onSetAside(message.getLong(0), nowNs);
             } else if (links.containsKey(tag)) {

@@ -4,6 +4,8 @@ import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.shardprotocol.IdUses;
+import halyard.shardprotocol.IdUses.Use;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
@@ -20,10 +22,14 @@ public final class SequencedIds {
     static final int PLACES_AN_ACTION = 4;
 
     // A place is the ID's scope and three words of it. A longer ID runs on into the next place, whose scope is 0.
+    // So is that of the ID which a text client's replace or reduce names, which follows its own.
     private static final int PLACE_BYTES = 32;
     private static final int SHORT_WORDS = 3;
     private static final long RESERVATION = Long.MIN_VALUE;
     private static final long NEW_ORDER = 1L << 31;
+    private static final long AMENDMENT = 1L << 30;
+    private static final long STRAY_AMENDMENT = 1L << 29;
+    private static final long USES = RESERVATION | NEW_ORDER | AMENDMENT | STRAY_AMENDMENT;
 
     // A line has a tag byte and a number for each slot, which it fills in turn. When all are live it spills into the
     // next line, and notes the number that did.
@@ -86,9 +92,19 @@ public final class SequencedIds {
         return found;
     }
 
-    /** Whether the action that {@link #find} last called sequenced is a new order. */
-    boolean foundNewOrder() {
-        return (UnsafeApi.getLong(placeAt((int) found)) & NEW_ORDER) != 0;
+    /** Of the action with this ID that {@link #find} last called sequenced. See {@link IdUses#of}. */
+    Use useOfFound(ClientId id, ClientId named) {
+        long use = UnsafeApi.getLong(placeAt((int) found)) & USES;
+        if (use != AMENDMENT && use != STRAY_AMENDMENT) {
+            return use == NEW_ORDER ? Use.NEW_ORDER : Use.PENDING;
+        }
+        int number = (int) found + (id.wordCount() > SHORT_WORDS ? 2 : 1);
+        named.clear();
+        for (int word = 0; word < named.wordCount(); word++) { // The first word has the length.
+            long place = placeAt(number + word / SHORT_WORDS);
+            named.setWord(word, UnsafeApi.getLong(place + (1L + word % SHORT_WORDS) * Long.BYTES));
+        }
+        return use == AMENDMENT ? Use.AMENDMENT : Use.STRAY_AMENDMENT;
     }
 
     void clear() {
@@ -138,11 +154,17 @@ public final class SequencedIds {
         add(hash, scopeOf(scope) | use, id);
     }
 
+    /** Notes a replace or reduce together with the ID that it names, which is an order's first unless it is unused. */
+    void addWithRef(long hash, Action amendment, boolean isRefUnused) {
+        add(hash, scopeOf(amendment) | (isRefUnused ? STRAY_AMENDMENT : AMENDMENT), amendment.clientId);
+        write(0, amendment.refId);
+    }
+
     /** Makes the ID that {@link #find} last called sequenced the newest, if it is half way to leaving. */
     void keepFound(long hash, ClientId id) {
         if (next - found > capacity / 2) {
             long place = placeAt((int) found);
-            long scopeAndUse = UnsafeApi.getLong(place);
+            long scopeAndUse = UnsafeApi.getLong(place) & ~(AMENDMENT | STRAY_AMENDMENT);
             UnsafeApi.putLong(place, 0);
             add(hash, scopeAndUse, id);
         }
@@ -150,10 +172,7 @@ public final class SequencedIds {
 
     private void add(long hash, long scopeAndUse, ClientId id) {
         int number = (int) next;
-        write(scopeAndUse, id.word(0), id.word(1), id.word(2));
-        if (id.wordCount() > SHORT_WORDS) {
-            write(0, id.word(3), id.word(4), 0);
-        }
+        write(scopeAndUse, id);
         for (int index = (int) hash; ; index++) {
             long line = lineAt(index);
             int slot = UnsafeApi.getByte(line + NEXT_SLOT_AT);
@@ -168,6 +187,13 @@ public final class SequencedIds {
         }
     }
 
+    private void write(long scopeAndUse, ClientId id) {
+        write(scopeAndUse, id.word(0), id.word(1), id.word(2));
+        if (id.wordCount() > SHORT_WORDS) {
+            write(0, id.word(3), id.word(4), 0);
+        }
+    }
+
     private void write(long scope, long first, long second, long third) {
         long place = placeAt((int) next++);
         oldest = Math.max(oldest, next - capacity);
@@ -179,7 +205,7 @@ public final class SequencedIds {
 
     private boolean holds(int number, Action scope, ClientId id) {
         long place = placeAt(number);
-        long difference = ((UnsafeApi.getLong(place) & ~(RESERVATION | NEW_ORDER)) ^ scopeOf(scope))
+        long difference = ((UnsafeApi.getLong(place) & ~USES) ^ scopeOf(scope))
                 | (UnsafeApi.getLong(place + 8) ^ id.word(0))
                 | (UnsafeApi.getLong(place + 16) ^ id.word(1))
                 | (UnsafeApi.getLong(place + 24) ^ id.word(2));

@@ -4,6 +4,7 @@ import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.gateway.core.directory.ShardRules;
+import halyard.gateway.core.names.NameChecks;
 import halyard.gateway.core.orders.Acks;
 import halyard.gateway.core.orders.ConnectionFence;
 import halyard.gateway.core.orders.Dispatch;
@@ -39,6 +40,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     final EventFilter eventFilter;
     public final Replicas replicas;
     public final Queries queries;
+    public final NameChecks names;
     public final FreshRounds fresh;
     public final SessionOrderQueue sessionOrderQueue;
     public final ConnectionFence connectionFence;
@@ -68,6 +70,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         eventFilter = new EventFilter();
         replicas = new Replicas(context, index, eventFilter, this);
         queries = new Queries(context, index, replicas);
+        names = new NameChecks(context.loop(), queries);
         fresh = new FreshRounds(queries);
         rules = new ShardRules(context, index);
         sessionOrderQueue = new SessionOrderQueue(eventFilter);
@@ -191,6 +194,13 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public void onFenced(long number) {
         if (!acks.onReject(number)) {
             router.onFenced(number);
+        }
+    }
+
+    @Override
+    public void onAmbiguous(long number) {
+        if (!acks.onReject(number)) {
+            router.onAmbiguous(number);
         }
     }
 

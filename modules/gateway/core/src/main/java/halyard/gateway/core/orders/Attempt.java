@@ -1,5 +1,6 @@
 package halyard.gateway.core.orders;
 
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Submission;
@@ -16,7 +17,7 @@ public final class Attempt extends Submission {
     /** In place of an epoch: not sent, or sent in vain, and waiting for a {@link Handover} to end. */
     static final int PARKED = -2;
 
-    /** In place of an epoch: not sent, and waiting in the {@link SessionOrderQueue}. */
+    /** In place of an epoch: not sent, and waiting in the {@link SessionOrderQueue} or the {@link NameWaits}. */
     static final int IN_LINE = -3;
 
     static final long NOT_SEQUENCED = Long.MAX_VALUE;
@@ -24,6 +25,10 @@ public final class Attempt extends Submission {
     /** Null while the attempt is in the pool. */
     @Nullable
     Session session;
+
+    /** Only of a text client's action. */
+    @Nullable
+    RequestNote note;
 
     long request;
     long arrivedNs;

@@ -2,8 +2,10 @@ package halyard.gateway.core.orders;
 
 import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.names.NameChecks;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.orders.ActionKind;
+import halyard.shardprotocol.NameList;
 
 /** The three ways on for a shard's attempt, once it is decided: to a replica, into the {@link Backlog}, or out of the table. */
 public final class Dispatch {
@@ -14,12 +16,15 @@ public final class Dispatch {
     private final int shard;
     private final SessionOrderQueue sessionOrderQueue;
     private final ConnectionFence connectionFence;
+    private final NameChecks nameChecks;
+    private final NameList names = new NameList();
 
     public Dispatch(Context context, Shard parts) {
         this.context = context;
         shard = parts.index;
         sessionOrderQueue = parts.sessionOrderQueue;
         connectionFence = parts.connectionFence;
+        nameChecks = parts.names;
         backlog = new Backlog(context.clock(), shard, parts.soughtCancels);
         table = new AttemptTable(
                 shard,
@@ -43,6 +48,11 @@ public final class Dispatch {
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
         attempt.connection = isOrdered ? connectionFence.announcementOf(attempt.owner(), to) : 0;
         attempt.followsMassCancel = isOrdered && sessionOrderQueue.hasMassCancelBefore(attempt);
+        attempt.names = null;
+        if (attempt.note != null && attempt.action.hasRef() && epoch != Attempt.LOOKUP) {
+            attempt.note.listNames(names, nowNs);
+            attempt.names = names;
+        }
         to.requests.submit(attempt, nowNs);
     }
 
@@ -55,6 +65,10 @@ public final class Dispatch {
     void forget(Attempt attempt) {
         backlog.remove(attempt);
         table.remove(attempt);
+        if (attempt.note != null) {
+            nameChecks.onAnswered(attempt.note);
+            attempt.note = null;
+        }
     }
 
     /** For what is sent without credit. */

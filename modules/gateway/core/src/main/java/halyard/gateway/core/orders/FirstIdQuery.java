@@ -54,7 +54,7 @@ public final class FirstIdQuery extends Query {
 
     @Override
     public void ask(ReplicaRequests replica, long id) {
-        replica.queryOrder(id, probe.account, probe.instrument, probe.clientId);
+        replica.queryOrder(id, probe.account, probe.instrument, probe.clientId, null);
     }
 
     @Override

@@ -3,6 +3,7 @@ package halyard.gateway.core.orders;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.ShardRules;
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Replicas;
@@ -37,6 +38,7 @@ public final class Router {
     private final ShardRules rules;
     private final Backlog backlog;
     private final Handover handover;
+    private final NameWaits nameWaits;
     private final SessionOrderQueue sessionOrderQueue;
     private final ConnectionFence connectionFence;
     private final SoughtCancels soughtCancels;
@@ -64,18 +66,20 @@ public final class Router {
         backlog = dispatch.backlog;
         rejects = new Rejects(context, replicas, dispatch);
         handover = new Handover(context.clock());
+        nameWaits = new NameWaits(context.loop(), parts.names, dispatch);
     }
 
     /**
      * Takes an action that its session has admitted.
      *
      * @param givenUp why an adapter has let it expire, or null */
-    public void submit(
+    public boolean submit(
             Session session,
             long request,
             Action action,
             boolean resubmission,
             long markedExpiryNs,
+            @Nullable RequestNote note,
             @Nullable RejectCause givenUp) {
         long nowNs = context.loop().recentNanoTime();
         long expiresNs = Expiry.of(action.kind, markedExpiryNs);
@@ -86,10 +90,11 @@ public final class Router {
         if (!(admitted || (resubmission && table.admitsLookup(session)))
                 || table.isCrowded(action, hash, MAX_ATTEMPTS_AT_ONE_ACTION)) {
             rejects.reject(session, request, action, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
-            return;
+            return false;
         }
         Attempt attempt = table.add(session, action, hash);
         attempt.request = request;
+        attempt.note = note;
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
         attempt.doubtfulEpoch = 0;
@@ -111,6 +116,7 @@ public final class Router {
         } else if (!route(attempt, nowNs)) {
             hold(attempt);
         }
+        return true;
     }
 
     /** Until then, a session's attempts may be parked, and its mass cancel would pass them. */
@@ -138,10 +144,7 @@ public final class Router {
             return;
         }
         if (attempt.doubtfulEpoch != 0) {
-            // Only the second sending is known to be dead.
-            attempt.wordFrom = null;
-            attempt.epoch = attempt.doubtfulEpoch;
-            attempt.doubtfulEpoch = 0;
+            awaitFirstSending(attempt);
         } else if (attempt.epoch == Attempt.LOOKUP) {
             rejects.onMiss(attempt, from);
         } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
@@ -158,6 +161,18 @@ public final class Router {
             rejects.reject(attempt, cause);
         }
         serveBacklog();
+    }
+
+    public void onAmbiguous(long number) {
+        Attempt attempt = table.find(number);
+        if (attempt != null && attempt.doubtfulEpoch != 0) {
+            awaitFirstSending(attempt);
+        } else if (attempt != null) {
+            if (attempt.owner().isOpen()) {
+                attempt.owner().client.onInvalid(attempt.request, RequestNote.AMBIGUOUS);
+            }
+            dispatch.forget(attempt);
+        }
     }
 
     /**
@@ -247,13 +262,25 @@ public final class Router {
         if (handover.isOverdue()) {
             endHandover(false);
         }
+        if (hadPrimary) {
+            nameWaits.release();
+        }
         serveBacklog();
         if (!sessionOrderQueue.isEmpty()) {
             sessionOrderQueue.release(leavesLine);
         }
         backlog.forEachOverdue(context.clock().turnNs(), shedOrder);
 
-        return sessionOrderQueue.isEmpty() && (backlog.isEmpty() || !hadPrimary) ? Long.MAX_VALUE : Backlog.LOOK_NS;
+        return sessionOrderQueue.isEmpty() && ((backlog.isEmpty() && nameWaits.isEmpty()) || !hadPrimary)
+                ? Long.MAX_VALUE
+                : Backlog.LOOK_NS;
+    }
+
+    /** Only the second sending of this cancel is known to be dead. */
+    private static void awaitFirstSending(Attempt attempt) {
+        attempt.wordFrom = null;
+        attempt.epoch = attempt.doubtfulEpoch;
+        attempt.doubtfulEpoch = 0;
     }
 
     /** A replica that resubmissions were looked up in may have been left because it answers nothing. */
@@ -291,6 +318,9 @@ public final class Router {
         if (primary == null) {
             rejects.turnAway(attempt, rejects.ownCause());
             return true;
+        }
+        if (nameWaits.holdsUp(attempt)) {
+            return nameWaits.takesAside(attempt);
         }
         ConnectionFence.Verdict verdict = judge(attempt, primary);
         if (verdict == ConnectionFence.Verdict.WAIT) {
@@ -372,6 +402,9 @@ public final class Router {
                 || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
                         && attempt.owner().isOpen());
         backlog.remove(attempt);
+        if (nameWaits.takesAside(attempt)) {
+            return;
+        }
         if (wanted && judge(attempt, primary) == ConnectionFence.Verdict.GO) {
             dispatch.send(attempt, primary, primary.epoch, nowNs);
         } else {

@@ -44,7 +44,7 @@ final class FreshQuery extends Query {
     }
 
     @Override
-    void onFresh(long position) {
+    public void onFresh(long position) {
         finish();
         listener.onConfirmed(position);
     }

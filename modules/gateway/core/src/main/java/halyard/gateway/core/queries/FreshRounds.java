@@ -50,7 +50,7 @@ public final class FreshRounds {
         }
 
         @Override
-        void onFresh(long position) {
+        public void onFresh(long position) {
             finish();
             served.forEach(waiter -> waiter.listener.accept(position));
             askAgainIfWanted();

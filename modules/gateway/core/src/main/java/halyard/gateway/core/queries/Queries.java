@@ -7,8 +7,11 @@ import halyard.gateway.core.uplink.AnswerCheck;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.ByteReader;
+import halyard.orders.ClientId;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
+import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.sbe.FirstIdDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
@@ -97,6 +100,7 @@ public final class Queries {
             case NoReportsDecoder.TEMPLATE_ID ->
                 onNoReports(new NoReportsDecoder().wrapAndApplyHeader(frame, 0, header));
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
+            case FirstIdDecoder.TEMPLATE_ID -> onFirstId(new FirstIdDecoder().wrapAndApplyHeader(frame, 0, header));
             case OrderStateDecoder.TEMPLATE_ID -> onOrderState(orderState.wrapAndApplyHeader(frame, 0, header));
             case ViewStartDecoder.TEMPLATE_ID -> onViewStart(viewStart.wrapAndApplyHeader(frame, 0, header));
             case ViewStatusesDecoder.TEMPLATE_ID ->
@@ -242,6 +246,20 @@ public final class Queries {
         if (query != null) {
             check.requirePage(page.historyOffset(), page.buffer(), first, first + page.blocksLength());
             query.onHistoryPage(page.historyOffset(), page.buffer(), first, first + page.blocksLength());
+        }
+    }
+
+    private void onFirstId(FirstIdDecoder answer) {
+        Resolution resolution = ByteReader.constant(Resolution.values(), answer.resolution());
+        var firstId = new ClientId();
+        if (resolution.hasFirstId()) {
+            firstId.read(in.wrap(
+                    answer.buffer(), answer.limit() + FirstIdDecoder.clientIdHeaderLength(), answer.clientIdLength()));
+            AnswerCheck.requireText(firstId);
+        }
+        Query query = waitingUnlessStale(answer.request(), answer.position());
+        if (query != null) {
+            query.onFirstId(resolution, firstId);
         }
     }
 

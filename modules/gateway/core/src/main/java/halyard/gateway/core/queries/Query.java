@@ -3,8 +3,10 @@ package halyard.gateway.core.queries;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.orders.ByteReader;
+import halyard.orders.ClientId;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
+import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import java.util.List;
 import java.util.Objects;
@@ -72,11 +74,14 @@ public abstract class Query {
         return false;
     }
 
-    void onFresh(long position) {}
+    public void onFresh(long position) {}
 
     public void onNoReports(long position) {}
 
     public void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {}
+
+    /** Precedes the state of an order that was asked for by its names. */
+    public void onFirstId(Resolution resolution, ClientId firstId) {}
 
     public void onOrderState(OrderStateDecoder state, ByteReader openOrder) {}
 

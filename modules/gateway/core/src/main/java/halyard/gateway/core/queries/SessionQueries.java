@@ -3,6 +3,7 @@ package halyard.gateway.core.queries;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Permissions;
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.StatusWatch;
 import halyard.orders.AccessHistory;
@@ -24,13 +25,14 @@ public final class SessionQueries {
         this.permissions = permissions;
     }
 
-    public void order(long request, int account, int instrument, ClientId id, long from) {
+    public void order(long request, int account, int instrument, ClientId id, @Nullable RequestNote note, long from) {
         if (id.isEmpty()) {
             session.client.onInvalid(request, "the client ID must be 1 to 36 printable ASCII characters");
         } else if (permissions.admitAccount(request, account)
                 && permissions.admitInstrument(request, instrument)
                 && admit(request, core.shardOf(instrument))) {
-            new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy()).start(from);
+            new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy(), note)
+                    .start(from);
         }
     }
 

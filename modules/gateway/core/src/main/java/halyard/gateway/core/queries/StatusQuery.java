@@ -1,6 +1,7 @@
 package halyard.gateway.core.queries;
 
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.orders.ByteReader;
@@ -9,6 +10,8 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +25,26 @@ final class StatusQuery extends Query implements Freshness {
     private final int account;
     private final int instrument;
     private final ClientId clientId;
+    /** If it has one, that says which order is meant. */
+    private final @Nullable RequestNote note;
 
-    StatusQuery(Session session, Shard shard, long request, int account, int instrument, ClientId clientId) {
+    private final NameList names = new NameList();
+
+    StatusQuery(
+            Session session,
+            Shard shard,
+            long request,
+            int account,
+            int instrument,
+            ClientId clientId,
+            @Nullable RequestNote note) {
         this.session = session;
         this.shard = shard;
         this.request = request;
         this.account = account;
         this.instrument = instrument;
         this.clientId = clientId;
+        this.note = note;
     }
 
     void start(long from) {
@@ -73,8 +88,25 @@ final class StatusQuery extends Query implements Freshness {
     }
 
     @Override
+    public boolean isReady() {
+        return note == null || shard.names.listWhole(note, names);
+    }
+
+    @Override
     public void ask(ReplicaRequests replica, long id) {
-        replica.queryOrder(id, account, instrument, clientId);
+        names.expected.clear();
+        replica.queryOrder(id, account, instrument, clientId, names.size() == 0 ? null : names);
+    }
+
+    @Override
+    public void onFirstId(Resolution resolution, ClientId firstId) {
+        if (resolution.hasFirstId()) {
+            clientId.set(firstId);
+        } else {
+            finish();
+            session.pendingQueries--;
+            session.client.onInvalid(request, RequestNote.AMBIGUOUS);
+        }
     }
 
     @Override
@@ -86,6 +118,7 @@ final class StatusQuery extends Query implements Freshness {
         if (status == OrderStatus.OPEN) {
             order.read(openOrder);
         } else {
+            order.clientId.set(clientId);
             order.orderId = state.orderId();
             order.filledQuantity = state.filledQuantity();
             if (openOrder.hasMore()) {

@@ -5,6 +5,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Permissions;
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Attempt;
 import halyard.gateway.core.orders.AttemptTable;
 import halyard.gateway.core.orders.Backlog;
@@ -147,7 +148,15 @@ public final class Session {
      * @param expiresNs on the loop's clock; anything but a cancel that is not sequenced by then is rejected
      */
     public void submit(long request, Action action, boolean resubmission, long expiresNs) {
-        submit(request, action, resubmission, expiresNs, null);
+        submit(request, action, resubmission, expiresNs, null, null);
+    }
+
+    /** The same for a text client's action. Its note says which order it means. */
+    public void submit(long request, Action action, boolean resubmission, long expiresNs, RequestNote note) {
+        if (action.hasRef()) {
+            action.refId.set(note.named());
+        }
+        submit(request, action, resubmission, expiresNs, note, null);
     }
 
     /**
@@ -155,11 +164,17 @@ public final class Session {
      * first outcome or else a reject with this cause.
      */
     public void recall(long request, Action action, RejectCause cause) {
-        submit(request, action, true, Expiry.PAST, cause);
+        submit(request, action, true, Expiry.PAST, null, cause);
     }
 
     private void submit(
-            long request, Action action, boolean resubmission, long expiresNs, @Nullable RejectCause givenUp) {
+            long request,
+            Action action,
+            boolean resubmission,
+            long expiresNs,
+            @Nullable RequestNote note,
+            @Nullable RejectCause givenUp) {
+        boolean isUnderWay = false;
         String problem = isNamed() ? action.problem() : "session 0 can't send actions";
         if (problem != null) {
             client.onInvalid(request, problem);
@@ -168,14 +183,20 @@ public final class Session {
         } else if (claim != null) {
             var copy = new Action();
             copy.set(action);
-            claim.hold(request, () -> submit(request, copy, resubmission, expiresNs, givenUp));
+            claim.hold(request, () -> submit(request, copy, resubmission, expiresNs, note, givenUp));
+            isUnderWay = true;
         } else if (!core.repeats.mayAskFor(firm.id(), action)) {
             unknown(request);
         } else if (permissions.admitAccount(request, action.account)
                 && permissions.admitInstrument(request, action.instrument)) {
             action.session = key;
             action.reservation = false;
-            core.shardOf(action.instrument).router.submit(this, request, action, resubmission, expiresNs, givenUp);
+            isUnderWay = core.shardOf(action.instrument)
+                    .router
+                    .submit(this, request, action, resubmission, expiresNs, note, givenUp);
+        }
+        if (note != null && !isUnderWay) {
+            note.onUnsent(core);
         }
     }
 
@@ -237,7 +258,12 @@ public final class Session {
 
     /** The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later. */
     public void queryOrder(long request, int account, int instrument, ClientId id, long from) {
-        queries.order(request, account, instrument, id, from);
+        queries.order(request, account, instrument, id, null, from);
+    }
+
+    /** Asks about the order that a text client's request means. The answer has its first ID. */
+    public void queryOrder(long request, int account, int instrument, RequestNote note) {
+        queries.order(request, account, instrument, note.named(), note, NO_POSITION);
     }
 
     /**

@@ -19,7 +19,7 @@ public final class AnswerCheck {
     private final ByteReader in = new ByteReader();
     private final OpenOrder order = new OpenOrder();
 
-    static void requireText(ClientId id) {
+    public static void requireText(ClientId id) {
         if (!id.hasValidText()) {
             throw new MalformedDataException("an ID is no valid text");
         }

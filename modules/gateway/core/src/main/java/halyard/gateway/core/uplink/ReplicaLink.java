@@ -13,6 +13,7 @@ import halyard.runtime.Dials;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ReplicaFrames;
+import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.AppendedDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditDecoder;
@@ -240,6 +241,10 @@ public final class ReplicaLink implements LinkHandler {
             case FencedDecoder.TEMPLATE_ID ->
                 listener.onFenced(
                         new FencedDecoder().wrapAndApplyHeader(frame, 0, header).attempt());
+            case AmbiguousDecoder.TEMPLATE_ID ->
+                listener.onAmbiguous(new AmbiguousDecoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .attempt());
             case FencesToldDecoder.TEMPLATE_ID ->
                 onFencesTold(new FencesToldDecoder().wrapAndApplyHeader(frame, 0, header));
             case FilteredDecoder.TEMPLATE_ID -> {

@@ -40,6 +40,9 @@ public interface ReplicaListener {
     /** An attempt was sent before this gateway had heard of a fence. */
     void onFenced(long attempt);
 
+    /** An amendment's names lead to two orders. */
+    void onAmbiguous(long attempt);
+
     void onRules(long position, int lastUsedInstrument, List<Setting> settings);
 
     void onQueryAnswer(MessageHeaderDecoder header, DirectBuffer frame);

@@ -7,6 +7,7 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
@@ -266,14 +267,17 @@ public final class ReplicaRequests {
                 .limit());
     }
 
-    public void queryOrder(long request, int account, int instrument, ClientId id) {
-        MutableDirectBuffer frame = claim(ROOM);
+    public void queryOrder(long request, int account, int instrument, ClientId id, @Nullable NameList names) {
+        MutableDirectBuffer frame = claim(ROOM + NameList.MAX_ENCODED_LENGTH);
         var query = new QueryOrderEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
                 .request(request)
                 .account(account)
                 .instrument(instrument);
         id.write(out.wrap(frame, query.limit() + LENGTH_PREFIX));
+        if (names != null) {
+            names.write(out);
+        }
         commit(endWritten(frame, query.limit()));
     }
 

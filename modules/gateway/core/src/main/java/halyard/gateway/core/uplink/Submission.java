@@ -1,6 +1,8 @@
 package halyard.gateway.core.uplink;
 
 import halyard.orders.Action;
+import halyard.shardprotocol.NameList;
+import org.jspecify.annotations.Nullable;
 
 /** An action, and what a replica is told with it. Mutable and reused. */
 public class Submission {
@@ -22,4 +24,5 @@ public class Submission {
     public long connection;
     public boolean isShared;
     public boolean followsMassCancel;
+    public @Nullable NameList names;
 }

@@ -46,6 +46,7 @@ final class SubmitBatch {
         entry.connection = attempt.connection;
         entry.isShared = attempt.isShared;
         entry.followsMassCancel = attempt.followsMassCancel;
+        entry.names = attempt.names;
         entry.lifeNs = attempt.expiresNs - sentNs;
         entry.write(out);
         attempt.action.write(out);

@@ -1,0 +1,73 @@
+package halyard.engine.matcher;
+
+import halyard.events.EventReader;
+import halyard.history.History;
+import halyard.history.IdState;
+import halyard.history.OrderEnding;
+import halyard.history.StoredAction;
+import halyard.orders.ClientId;
+import halyard.shardprotocol.IdUses;
+import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.NameResolver;
+import halyard.shardprotocol.Resolution;
+
+/** Resolves an order's names from the books and the history. It is pending while that needs the disk. */
+final class MatchedNames implements IdUses {
+    private final ShardMatcher matcher;
+    private final History history;
+    private final NameResolver resolver = new NameResolver();
+    private final OrderEnding ending = new OrderEnding();
+    private final EventReader event = new EventReader();
+    private final StoredAction stored = new StoredAction();
+    private int account;
+    private int instrument;
+
+    MatchedNames(ShardMatcher matcher, History history) {
+        this.matcher = matcher;
+        this.history = history;
+    }
+
+    Resolution resolve(int account, int instrument, NameList names, ClientId firstId) {
+        this.account = account;
+        this.instrument = instrument;
+        return resolver.resolve(names, this, firstId);
+    }
+
+    /** The books come first, since an old open order's new may be in the archive. */
+    @Override
+    public Use of(ClientId id, ClientId named) {
+        if (matcher.state().books.isOpen(account, instrument, id)) {
+            return Use.NEW_ORDER;
+        }
+        IdState state = history.lookUp(account, instrument, id);
+        if (state != IdState.SEQUENCED) {
+            return state == IdState.PENDING ? Use.PENDING : Use.NONE;
+        }
+        if (!history.readEnding(account, instrument, id, ending)) {
+            return Use.PENDING;
+        }
+        if (ending.orderId != 0) {
+            return Use.NEW_ORDER;
+        }
+        if (!read(id)) {
+            return Use.PENDING;
+        }
+        event.wrapEvents(stored.events, 0, stored.length, stored.position).next();
+        named.set(event.action.refId);
+        return event.result.orderId == 0 ? Use.STRAY_AMENDMENT : Use.AMENDMENT;
+    }
+
+    @Override
+    public long positionOf(ClientId id) {
+        return read(id) ? stored.position : NOT_KNOWN;
+    }
+
+    @Override
+    public long timeMicrosOf(ClientId id) {
+        return read(id) ? stored.timeMicros : NOT_KNOWN;
+    }
+
+    private boolean read(ClientId id) {
+        return history.readAction(account, instrument, id, stored);
+    }
+}

@@ -1,0 +1,180 @@
+package halyard.gateway.core.names;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.names.PortNotes.Fact;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.venue.Instrument;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's way to its port's notes. Every order and amendment is noted as it is read, whatever is wrong with it. Its
+ * note then goes with it to its session, or else hears {@link RequestNote#onUnsent}.
+ */
+public final class Notebook {
+    /** Of requests in a row that gave no right account or symbol. */
+    private static final int MAX_VAGUE_LINKS = 8;
+
+    private final PortNotes port;
+    private final PortNotes.Table ofFirm;
+    private final PortNotes.Table ofClient;
+
+    Notebook(PortNotes port, PortNotes.Table ofFirm) {
+        this.port = port;
+        this.ofFirm = ofFirm;
+        ofClient = port.newTable();
+    }
+
+    /**
+     * Notes a request for all of its firm's clients at this port.
+     *
+     * @param named null for a new order
+     * @param firstId of the order that it names, if the caller's reports have shown that
+     */
+    public RequestNote note(GatewayCore core, SpelledId own, @Nullable ClientId named, @Nullable ClientId firstId) {
+        return write(core, ofFirm, own, named, firstId);
+    }
+
+    /** The same for an invalid one, whose ID may mean another order to any other client. It counts as unsent. */
+    public RequestNote noteForItself(
+            GatewayCore core, SpelledId own, @Nullable ClientId named, @Nullable ClientId firstId) {
+        RequestNote note = write(core, ofClient, own, named, firstId);
+        note.onUnsent(core);
+        return note;
+    }
+
+    /** For a request that was noted for the firm, and has turned out to be invalid. */
+    public void keepToItself(GatewayCore core, RequestNote note) {
+        if (note.equals(ofFirm.get(note.own))) {
+            ofFirm.retire(note.own);
+            if (ownNoteOf(note.own) == null) {
+                ofClient.put(note);
+            }
+        }
+        note.onUnsent(core);
+    }
+
+    /** For an unsent request that names no order. Its ID must no longer lead to that of an earlier one. */
+    public void onIdTaken(GatewayCore core, SpelledId own) {
+        if (own.isVague()) {
+            noteForItself(core, own, null, null);
+        } else if (noteOf(core, own) != null) {
+            note(core, own, null, null).onUnsent(core);
+        }
+    }
+
+    /** Call it with each ack that the client's session gets. */
+    public void onAck(GatewayCore core, EventReader event) {
+        Action action = event.action;
+        Instrument instrument = ofFirm.isEmpty() ? null : core.instruments().byId(action.instrument);
+        if (instrument == null) {
+            return;
+        }
+        var id = new SpelledId(action.account, instrument.symbol(), action.clientId);
+        RequestNote note = ofFirm.get(id);
+        if (note == null) {
+            return;
+        }
+        if (note.isUnanswered(nowNs(core))) {
+            ofFirm.take(id);
+        } else {
+            ofFirm.retire(id);
+        }
+        note.onAck();
+        if (action.kind != ActionKind.CANCEL && event.result.orderId != 0) {
+            ClientId firstId = action.hasRef() ? action.refId.copy() : id.id();
+            port.facts.put(id, new Fact(firstId, eraOf(core, action.instrument), note.serial));
+        }
+    }
+
+    /** Forgets what the client noted for itself. */
+    public void close() {
+        ofClient.clear();
+    }
+
+    private RequestNote write(
+            GatewayCore core,
+            PortNotes.Table table,
+            SpelledId own,
+            @Nullable ClientId named,
+            @Nullable ClientId firstId) {
+        Instrument instrument = core.instruments().bySymbol(own.symbol());
+        var note = new RequestNote(
+                own, instrument == null ? 0 : instrument.id(), port.nextSerial(), core.wallMicros(), nowNs(core));
+        if (firstId != null) {
+            note.nameFirstId(firstId);
+        } else if (named != null && own.isVague()) {
+            note.name(named, null);
+        } else if (named != null) {
+            bind(core, note, named, MAX_VAGUE_LINKS);
+        }
+        note.begin(noteOf(core, own));
+        if (!ofClient.isEmpty()) {
+            own.withVaguerScopes().forEach(ofClient::retire);
+        }
+        table.put(note);
+        return note;
+    }
+
+    /** Only what came before the note counts. */
+    private void bind(GatewayCore core, RequestNote note, ClientId named, int vagueLinks) {
+        SpelledId id = note.own.withId(named);
+        Fact fact = note.instrument == 0 ? null : port.facts.get(id);
+        if (fact != null && fact.serial() < note.serial && fact.era() == eraOf(core, note.instrument)) {
+            note.nameFirstId(fact.firstId());
+            return;
+        }
+        RequestNote meaning = noteOf(core, id);
+        if (meaning == null || meaning.serial >= note.serial) {
+            note.name(named, null);
+        } else {
+            note.name(named, meaning.own.isVague() ? inScopeOf(core, note, meaning, vagueLinks) : meaning);
+        }
+    }
+
+    /** A vague request is read as if it had the account and symbol of the one that names it. */
+    private @Nullable RequestNote inScopeOf(GatewayCore core, RequestNote naming, RequestNote vague, int vagueLinks) {
+        if (vagueLinks == 0) {
+            return null;
+        }
+        SpelledId own = naming.own.withId(vague.own.id());
+        var note = new RequestNote(own, naming.instrument, vague.serial, vague.cameMicros, nowNs(core));
+        if (vague.isAmendment()) {
+            bind(core, note, vague.named(), vagueLinks - 1);
+        }
+        RequestNote twin = ofFirm.get(own);
+        note.begin(twin != null && twin.serial < vague.serial ? twin : null);
+        note.onUnsent(core);
+        return note;
+    }
+
+    /** A client's own note counts before another client's amendment. */
+    private @Nullable RequestNote noteOf(GatewayCore core, SpelledId id) {
+        RequestNote shared = ofFirm.get(id);
+        RequestNote own = ownNoteOf(id);
+        boolean isOrderOnItsWay = shared != null && !shared.isAmendment() && shared.isUnanswered(nowNs(core));
+        return own == null || isOrderOnItsWay ? shared : own;
+    }
+
+    private @Nullable RequestNote ownNoteOf(SpelledId id) {
+        if (ofClient.isEmpty()) {
+            return null;
+        }
+        return id.withVaguerScopes().stream()
+                .flatMap(scoped -> Stream.ofNullable(ofClient.get(scoped)))
+                .max(Comparator.comparingLong(note -> note.serial))
+                .orElse(null);
+    }
+
+    private static int eraOf(GatewayCore core, int instrument) {
+        return core.shardOf(instrument).era();
+    }
+
+    private static long nowNs(GatewayCore core) {
+        return core.context.loop().recentNanoTime();
+    }
+}

@@ -1,0 +1,299 @@
+package halyard.gateway.core.names;
+
+import halyard.gateway.core.GatewayCore;
+import halyard.orders.ClientId;
+import halyard.shardprotocol.NameList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a text client's request meant when it came. The primary never hears of a request that a gateway refuses, and yet a
+ * later one may name its order by that ID. The ID is also free for another order, so a reference is bound to a note, and
+ * not to an ID.
+ *
+ * <p>Times in nanoseconds are on the loop's own clock.
+ */
+public final class RequestNote {
+    public static final String AMBIGUOUS = "an ID in its chain was reused; name the order by its first ID";
+
+    /** Every request and query has been answered by then, unless it was lost with its core. */
+    private static final long ANSWERED_NS = 2_000_000_000;
+
+    private enum State {
+        UNANSWERED,
+        /** It was answered with anything but an ack. */
+        FAILED,
+        ACKED
+    }
+
+    final SpelledId own;
+    /** 0 if the gateway knew of none with its symbol. */
+    final int instrument;
+    /** Its place among its port's requests. */
+    final long serial;
+
+    final long cameMicros;
+    private final long cameNs;
+
+    /** Null for a new order. */
+    private @Nullable ClientId named;
+    /** {@link #named} is known to be an order's first ID. */
+    private boolean namesFirstId;
+    /** The note that {@link #named} had when this request came. */
+    private @Nullable RequestNote via;
+    /** The ID that its chain of notes began with. */
+    private ClientId root;
+    /** See {@link #basis()}. */
+    private RequestNote basis = this;
+
+    private @Nullable ClientId expectedFirstId;
+
+    /** The note that its own ID had before, while that is busy. */
+    private @Nullable RequestNote earlier;
+    /** One of the earlier notes meant another order. */
+    private boolean isReuse;
+
+    private State state = State.UNANSWERED;
+    /** How many requests that are bound to it would suffer if its ID were sequenced for another order. */
+    private int holders;
+
+    private boolean holdsVia;
+    private long busyUntilNs;
+
+    /** The {@link NameChecks} have looked {@link #named} up since this request came. */
+    private boolean isChecked;
+    /** And it was unused, so this request meant {@link #via}, whatever the ID is used for later. */
+    private boolean meantTheNote;
+
+    private long checkedByNs = Long.MIN_VALUE;
+
+    RequestNote(SpelledId own, int instrument, long serial, long cameMicros, long cameNs) {
+        this.own = own;
+        this.instrument = instrument;
+        this.serial = serial;
+        this.cameMicros = cameMicros;
+        this.cameNs = cameNs;
+        root = own.id();
+        busyUntilNs = cameNs + ANSWERED_NS;
+    }
+
+    /** The ID that it names, or that order's first ID if the gateway knows it. A new order names itself. */
+    public ClientId named() {
+        return Objects.requireNonNullElse(named, own.id());
+    }
+
+    public boolean namesFirstId() {
+        return namesFirstId;
+    }
+
+    /** Whether this port has heard nothing of the ID that it names. */
+    public boolean namesUnheardId() {
+        return named != null && !namesFirstId && via == null;
+    }
+
+    /** The first of the requests that were unanswered in a row when this one came. They all likely mean one order. */
+    public RequestNote basis() {
+        return basis;
+    }
+
+    /** Has the request rejected, retryably, unless it turns out to mean the order with this first ID. */
+    public void expect(ClientId firstId) {
+        expectedFirstId = firstId.copy();
+    }
+
+    /** Until this is false, a client that heard of its failure could give the ID that it names to another order too soon. */
+    public boolean isBeingChecked(long nowNs) {
+        return nowNs < checkedByNs;
+    }
+
+    public boolean isAmendment() {
+        return named != null;
+    }
+
+    /** Lists the names of an amendment's order. The list stays empty if {@link #named()} is known to be the first ID. */
+    public void listNames(NameList names, long nowNs) {
+        names.clear();
+        if (namesFirstId) {
+            return;
+        }
+        if (expectedFirstId != null) {
+            names.expected.set(expectedFirstId);
+        }
+        names.add(named());
+        if (via != null && via.hasFailed(nowNs)) {
+            names.firstByMicros = cameMicros;
+            names.lastByMicros = cameMicros;
+        }
+        for (RequestNote note = next(nowNs); note != null && !names.isCut; note = note.next(nowNs)) {
+            names.isCut = note.awaitsEarlier(nowNs);
+            boolean isLast = note.next(nowNs) == null;
+            if (!names.isCut && (isLast || !note.meantTheNote)) {
+                names.add(note.named());
+                names.lastByMicros = note.latestTimeOfNamed();
+            }
+        }
+    }
+
+    /** Whether the request that it names is still on its way, and so will likely be sequenced just before it. */
+    public boolean followsUnanswered(long nowNs) {
+        return via != null && via.isUnanswered(nowNs);
+    }
+
+    /** Whether it gives its ID to another order while earlier requests with that ID, or bound to it, have no answer. */
+    public boolean awaitsEarlier(long nowNs) {
+        passIdleEarlier(nowNs);
+        return isReuse && earlier != null;
+    }
+
+    /** For a request that no shard will hear of. Does nothing if it has had an answer before. */
+    public void onUnsent(GatewayCore core) {
+        if (instrument != 0 && !own.isVague()) {
+            core.shardOf(instrument).names.onAnswered(this);
+        } else if (fail()) {
+            release();
+        }
+    }
+
+    void nameFirstId(ClientId firstId) {
+        named = firstId.copy();
+        namesFirstId = true;
+        root = named;
+    }
+
+    void name(ClientId id, @Nullable RequestNote meaning) {
+        named = id.copy();
+        via = meaning;
+        root = meaning == null ? named : meaning.root;
+    }
+
+    /** Call it once it names its order. {@code replaced} is the note that its own ID had. */
+    void begin(@Nullable RequestNote replaced) {
+        if (via != null && via.isUnanswered(cameNs)) {
+            basis = via.basis;
+        }
+        if (via != null && !via.own.id().equals(own.id())) {
+            holdsVia = true;
+            via.holders++;
+            via.busyUntilNs = busyUntilNs;
+        }
+        if (replaced != null && !replaced.isAcked(cameNs)) {
+            isReuse = replaced.awaitsEarlier(cameNs) || !replaced.root.equals(root);
+            earlier = replaced;
+            passIdleEarlier(cameNs);
+        }
+    }
+
+    /** Its ID has been sequenced. That answers every request with it, but says nothing of those that had failed. */
+    void onAck() {
+        for (RequestNote note = this; note != null; note = note.earlier) {
+            if (note.state == State.UNANSWERED) {
+                note.state = State.ACKED;
+                note.unlink();
+            }
+        }
+    }
+
+    /** Returns false if it has had an answer before. */
+    boolean fail() {
+        boolean isNews = state == State.UNANSWERED;
+        if (isNews) {
+            state = State.FAILED;
+            basis = this;
+        }
+        return isNews;
+    }
+
+    /** It keeps no other note in memory from now on, and so no longer knows what the ID that it names meant. */
+    void drop() {
+        unlink();
+        earlier = null;
+    }
+
+    /** The amendment that it is bound to, unless the venue knows that one's order itself. */
+    @Nullable
+    RequestNote next(long nowNs) {
+        while (via != null && isChecked && via.addsNoNameTo(this, nowNs)) {
+            via = via.via;
+        }
+        return leadsOn(via, nowNs) ? via : null;
+    }
+
+    boolean needsCheck(long nowNs) {
+        return !isChecked && hasFailed(nowNs) && leadsOn(via, nowNs);
+    }
+
+    void onCheckBegun(long nowNs) {
+        checkedByNs = nowNs + ANSWERED_NS;
+    }
+
+    /** {@code firstId} is that of the order which the named ID leads to, or null if the ID is unused. */
+    void onChecked(@Nullable ClientId firstId, long nowNs) {
+        release();
+        isChecked = true;
+        meantTheNote = firstId == null;
+        named = firstId == null ? named : firstId.copy();
+        next(nowNs); // Shortening each link as it is checked keeps every walk short.
+    }
+
+    /** The ID that it names may be used again as far as this request goes. */
+    void release() {
+        checkedByNs = Long.MIN_VALUE;
+        if (holdsVia && via != null) {
+            via.holders--;
+        }
+        holdsVia = false;
+    }
+
+    private void unlink() {
+        release();
+        via = null;
+        basis = this;
+    }
+
+    private boolean addsNoNameTo(RequestNote later, long nowNs) {
+        return isChecked
+                && !awaitsEarlier(nowNs)
+                && leadsOn(via, nowNs)
+                && (meantTheNote || (!later.meantTheNote && named().equals(later.named())));
+    }
+
+    /** If an amendment took the named ID after this, it is not the request that was meant. */
+    private long latestTimeOfNamed() {
+        if (via == null) {
+            return cameMicros;
+        }
+        return via.state == State.ACKED ? NameList.ANY_TIME : 0;
+    }
+
+    private void passIdleEarlier(long nowNs) {
+        while (earlier != null && !earlier.isBusy(nowNs)) {
+            if (earlier.state == State.ACKED) {
+                state = State.ACKED; // It came as a duplicate.
+                drop();
+            } else {
+                earlier = earlier.earlier;
+            }
+        }
+    }
+
+    private boolean isBusy(long nowNs) {
+        return isUnanswered(nowNs) || (state != State.ACKED && holders > 0 && nowNs < busyUntilNs);
+    }
+
+    boolean isUnanswered(long nowNs) {
+        return state == State.UNANSWERED && nowNs - cameNs < ANSWERED_NS;
+    }
+
+    private boolean isAcked(long nowNs) {
+        passIdleEarlier(nowNs);
+        return state == State.ACKED;
+    }
+
+    private boolean hasFailed(long nowNs) {
+        return !isAcked(nowNs) && !isUnanswered(nowNs);
+    }
+
+    private static boolean leadsOn(@Nullable RequestNote note, long nowNs) {
+        return note != null && note.isAmendment() && !note.isAcked(nowNs);
+    }
+}
