@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>
+      <artifactId>halyard-orders</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
       <artifactId>halyard-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -171,6 +171,7 @@ public final class EventReader {
         action.price = 0;
         action.quantity = 0;
         action.reservation = false;
+        action.attemptTag = Action.NO_ATTEMPT;
         readResult();
     }
 }

@@ -17,8 +17,8 @@ public final class EventWriter {
         void onBlock(DirectBuffer block, int length);
     }
 
-    /** Stored histories' blocks end where this made them, so a trail's room is asked for apart. */
-    private static final int MAX_EVENT_LENGTH = Action.MAX_ENCODED_LENGTH + Result.MAX_LENGTH_WITHOUT_TRAIL + 16;
+    /** Stored histories' blocks end where this made them, so it never changes. A longer event asks for its room apart. */
+    private static final int MAX_EVENT_LENGTH = 192;
 
     private static final int TRAIL_LENGTH = Result.MAX_ENCODED_LENGTH - Result.MAX_LENGTH_WITHOUT_TRAIL;
 

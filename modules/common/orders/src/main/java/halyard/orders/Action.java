@@ -10,8 +10,17 @@ public final class Action {
     public static final int MAX_INSTRUMENT = 1_000_000;
     /** Room that {@link #write} needs. */
     public static final int MAX_ENCODED_LENGTH = 128;
-    /** An action's first byte never has this bit, which marks other kinds of journal entry and event. */
+    /** Other kinds of journal entry and event start with a byte from this to 0x7F. */
     public static final int FIRST_OTHER_TAG = 0x40;
+
+    public static final int NO_ATTEMPT = 0;
+    public static final int MAX_ATTEMPT_TAG = (1 << 29) - 1;
+
+    /** These bits of the first byte begin a prefix that holds the {@link #attemptTag}. The next is kept for order terms. */
+    private static final int PREFIX = 0xC0;
+
+    private static final int PREFIX_MASK = 0xE0;
+    private static final int TAG_BITS_IN_FIRST_BYTE = 5;
 
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
@@ -55,9 +64,15 @@ public final class Action {
      */
     public boolean guessesRef;
 
+    /**
+     * Tells the attempt that was sequenced from others with its ID. A gateway gives it, and keeps it across its own
+     * resends. Actions from before format 6 have {@link #NO_ATTEMPT}.
+     */
+    public int attemptTag;
+
     /** Whether an entry or event with this first byte is an action. */
     public static boolean isTag(int firstByte) {
-        return (firstByte & FIRST_OTHER_TAG) == 0;
+        return (firstByte & PREFIX) != FIRST_OTHER_TAG;
     }
 
     /** Whether this is a cancel that the venue made. It has no ID of its own, and is only ever seen in events. */
@@ -118,10 +133,15 @@ public final class Action {
         quantity = other.quantity;
         reservation = other.reservation;
         tellsOwner = other.tellsOwner;
+        attemptTag = other.attemptTag;
         guessesRef = other.guessesRef;
     }
 
     public void write(ByteWriter out) {
+        if (attemptTag != NO_ATTEMPT) {
+            int firstByte = PREFIX | (attemptTag & ~PREFIX_MASK & 0xFF);
+            out.writeWord(firstByte | attemptTag >>> TAG_BITS_IN_FIRST_BYTE << Byte.SIZE, Integer.BYTES);
+        }
         int time = timeInForce.ordinal();
         int terms = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
         terms |= kind == ActionKind.REPLACE && tellsOwner ? TELLS_OWNER_BIT : 0;
@@ -144,9 +164,10 @@ public final class Action {
 
     /** Reads what {@link #write} wrote. It leaves the check of {@link #problem} to the caller. */
     public void read(ByteReader in) {
+        attemptTag = readAttemptTag(in);
         int flags = in.readByte();
         int time = (flags >> 3 & 3) | (flags & DAY_BIT) >> 5;
-        if (!isTag(flags) || time >= TIMES_IN_FORCE.length) {
+        if ((flags & FIRST_OTHER_TAG) != 0 || time >= TIMES_IN_FORCE.length) {
             throw new MalformedDataException("unknown record " + flags);
         }
         kind = KINDS[flags & 3];
@@ -170,6 +191,7 @@ public final class Action {
 
     /** Passes over what {@link #write} wrote. */
     public static void skip(ByteReader in) {
+        readAttemptTag(in);
         ActionKind kind = KINDS[in.readByte() & 3];
         in.skipVarLongs(3);
         ClientId.skip(in);
@@ -179,6 +201,14 @@ public final class Action {
         if (kind != ActionKind.CANCEL) {
             in.skipVarLongs(kind == ActionKind.REDUCE ? 1 : 2);
         }
+    }
+
+    private static int readAttemptTag(ByteReader in) {
+        if ((in.peekByte() & PREFIX_MASK) != PREFIX) {
+            return NO_ATTEMPT;
+        }
+        int prefix = (int) in.readWord(Integer.BYTES);
+        return (prefix & ~PREFIX_MASK & 0xFF) | prefix >>> Byte.SIZE << TAG_BITS_IN_FIRST_BYTE;
     }
 
     @Override

@@ -11,6 +11,7 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,26 @@ class EncodingTest {
             assertThatThrownBy(() -> new ByteReader().wrap(buffer, stretch[0], stretch[1]))
                     .isInstanceOf(MalformedDataException.class);
         }
+    }
+
+    @Property
+    void anActionKeepsItsAttemptsTag(@ForAll @IntRange(max = Action.MAX_ATTEMPT_TAG) int tag) {
+        var action = new Action();
+        action.clientId.set(ClientId.of("a-1"));
+        action.timeInForce = TimeInForce.DAY;
+        action.attemptTag = tag;
+        var buffer = new ExpandableArrayBuffer();
+        var out = new ByteWriter().wrap(buffer, 0);
+        action.write(out);
+        var in = new ByteReader().wrap(buffer, 0, out.offset());
+        var read = new Action();
+        read.attemptTag = 7;
+
+        assertThat(Control.isNext(in)).isFalse();
+        read.read(in);
+        assertThat(read).usingRecursiveComparison().isEqualTo(action);
+        Action.skip(in.wrap(buffer, 0, out.offset()));
+        assertThat(in.hasMore()).isFalse();
     }
 
     private static byte[] plainly(List<Long> numbers) {

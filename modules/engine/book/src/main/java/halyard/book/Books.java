@@ -59,10 +59,6 @@ public final class Books {
         resting.trails().keep();
     }
 
-    public boolean keepsTrails() {
-        return resting.trails().areKept();
-    }
-
     /** What {@link #apply} refuses. They are no part of {@link #stateHash}. */
     public Rules rules() {
         return rules;

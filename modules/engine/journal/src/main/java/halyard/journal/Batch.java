@@ -1,5 +1,6 @@
 package halyard.journal;
 
+import halyard.orders.FeatureLevel;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -23,8 +24,8 @@ public final class Batch {
     private static final int EPOCH = 12;
     private static final int TIME = 16;
     private static final int NOT_FINAL_BYTES = 24;
-    /** No action or control starts with it. */
-    private static final byte DOUBT_TAG = 0x40;
+    /** A start record's first byte is this for {@link FeatureLevel#TRAILS}, and one more for each later level. No entry starts so. */
+    private static final int FIRST_START_TAG = 0x40;
 
     private final CRC32C crc = new CRC32C();
     private final byte[] scratch;
@@ -67,14 +68,16 @@ public final class Batch {
 
     /** Where the entries start in the batch. */
     public static int entriesStart(DirectBuffer buffer, int batch) {
-        boolean hasDoubt =
-                length(buffer, batch) == MAX_START_RECORD_LENGTH && buffer.getByte(batch + HEADER_LENGTH) == DOUBT_TAG;
-        return hasDoubt ? MAX_START_RECORD_LENGTH : HEADER_LENGTH;
+        return featureLevel(buffer, batch) == FeatureLevel.FIRST ? HEADER_LENGTH : MAX_START_RECORD_LENGTH;
     }
 
-    /** For a start record: whether its epoch is of format 5 or later. */
-    public static boolean startsFormat5(DirectBuffer buffer, int batch) {
-        return entriesStart(buffer, batch) != HEADER_LENGTH;
+    /** The {@link FeatureLevel} that a start record names. Any other batch has the first. */
+    public static int featureLevel(DirectBuffer buffer, int batch) {
+        if (length(buffer, batch) != MAX_START_RECORD_LENGTH) {
+            return FeatureLevel.FIRST;
+        }
+        int level = FeatureLevel.TRAILS + buffer.getByte(batch + HEADER_LENGTH) - FIRST_START_TAG;
+        return level >= FeatureLevel.TRAILS && level <= FeatureLevel.CURRENT ? level : FeatureLevel.FIRST;
     }
 
     /** How many positions just before a start record may have held other entries in a history that is now lost. */
@@ -85,7 +88,7 @@ public final class Batch {
     /** One that has yet to be stamped. It fills its buffer. */
     public static MutableDirectBuffer newStartRecord(int positionsInDoubt) {
         var record = new UnsafeBuffer(new byte[MAX_START_RECORD_LENGTH]);
-        record.putByte(HEADER_LENGTH, DOUBT_TAG);
+        record.putByte(HEADER_LENGTH, (byte) (FIRST_START_TAG + FeatureLevel.CURRENT - FeatureLevel.TRAILS));
         record.putInt(HEADER_LENGTH + 1, positionsInDoubt);
         return record;
     }

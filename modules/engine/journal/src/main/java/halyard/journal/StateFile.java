@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateFile {
     /** The version of everything in a replica's folder that has no version of its own. */
-    public static final int FORMAT_VERSION = 5;
+    public static final int FORMAT_VERSION = 6;
 
     public static final int OLDEST_FORMAT = 3;
 

@@ -6,6 +6,7 @@ import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.Sweep;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
@@ -41,6 +42,7 @@ public final class CheckpointFile {
     private static final int SWEEP = 7;
     private static final int OWNER = 20;
     private static final int KEEPS_TRAILS = 21;
+    private static final int FEATURE_LEVEL = 22;
 
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
@@ -49,7 +51,7 @@ public final class CheckpointFile {
     private final OpenOrder order = new OpenOrder();
     private final long[] header = new long[6];
     private long shardMark;
-    private boolean keepsTrails;
+    private int featureLevel = FeatureLevel.FIRST;
 
     private CheckpointFile(long hashSeed, BookMemory memory) {
         books = new BooksLoader(hashSeed, memory);
@@ -70,9 +72,8 @@ public final class CheckpointFile {
         }
         out.writeByte(OWNER);
         out.writeWord(state.shardMark, Long.BYTES);
-        if (state.books.keepsTrails()) {
-            out.writeByte(KEEPS_TRAILS);
-        }
+        out.writeByte(FEATURE_LEVEL);
+        out.writeVarLong(state.featureLevel());
         state.books.forEachSequence((instrument, sequence) -> writePair(out, SEQUENCE, instrument, sequence));
         state.reportNumbers.forEachLong((session, number) -> writePair(out, REPORTS, session, number));
         Rules rules = state.books.rules();
@@ -148,7 +149,8 @@ public final class CheckpointFile {
             switch (in.readByte()) {
                 case HEADER -> Arrays.setAll(header, field -> in.readWord(Long.BYTES));
                 case OWNER -> shardMark = in.readWord(Long.BYTES);
-                case KEEPS_TRAILS -> keepsTrails = true;
+                case KEEPS_TRAILS -> featureLevel = FeatureLevel.TRAILS;
+                case FEATURE_LEVEL -> featureLevel = in.readVarInt();
                 case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
                 case REPORTS -> setReportNumber(in.readVarInt(), in.readVarLong());
                 case ORDER -> {
@@ -177,9 +179,7 @@ public final class CheckpointFile {
         var state = new MatchedState(books.finish(), reportNumbers);
         settings.forEach(state.books.rules()::apply);
         sweeps.forEach(state.sweeps::add);
-        if (keepsTrails) {
-            state.books.keepTrails();
-        }
+        state.raiseFeatureLevel(featureLevel);
         if (state.books.stateHash() + state.controlsHash() != booksHash) {
             throw new MalformedDataException("the checkpoint's books are not the ones that it was made from");
         }

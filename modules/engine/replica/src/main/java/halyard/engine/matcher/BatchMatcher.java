@@ -65,9 +65,7 @@ public final class BatchMatcher {
         if (Batch.isStartRecord(buffer, batch)) {
             events.epochStart(Batch.positionsInDoubt(buffer, batch));
             state.position++;
-            if (Batch.startsFormat5(buffer, batch)) {
-                state.books.keepTrails();
-            }
+            state.raiseFeatureLevel(Batch.featureLevel(buffer, batch));
         }
         int start = Batch.entriesStart(buffer, batch);
         entries.wrap(buffer, batch + start, length - start);

@@ -4,6 +4,7 @@ import halyard.book.BookMemory;
 import halyard.book.Books;
 import halyard.journal.Anchor;
 import halyard.journal.ReplicaIdentity;
+import halyard.orders.FeatureLevel;
 import org.agrona.collections.Long2LongHashMap;
 
 /** All that follows from the journal up to one batch. It is the same on every replica, and is what a checkpoint holds. */
@@ -25,6 +26,8 @@ public final class MatchedState {
     /** Covers every event so far. */
     public long eventDigest;
 
+    private int featureLevel = FeatureLevel.FIRST;
+
     public MatchedState(Books books, Long2LongHashMap reportNumbers) {
         this.books = books;
         this.reportNumbers = reportNumbers;
@@ -32,6 +35,18 @@ public final class MatchedState {
 
     public static MatchedState empty(long hashSeed, BookMemory memory) {
         return new MatchedState(new Books(hashSeed, memory), new Long2LongHashMap(0));
+    }
+
+    public int featureLevel() {
+        return featureLevel;
+    }
+
+    /** It never falls. */
+    public void raiseFeatureLevel(int level) {
+        featureLevel = Math.max(featureLevel, level);
+        if (level >= FeatureLevel.TRAILS) {
+            books.keepTrails();
+        }
     }
 
     public Anchor anchor() {

@@ -1,0 +1,17 @@
+package halyard.orders;
+
+/**
+ * Which rules turn a journal's entries into events. The journal says from where each level holds, so that what an
+ * earlier release wrote replays to the same bytes. A level has the number of the folder format that brought it.
+ */
+public final class FeatureLevel {
+    public static final int FIRST = 4;
+
+    /** Orders have a {@link Trail}. */
+    public static final int TRAILS = 5;
+
+    /** What this release's start records name. */
+    public static final int CURRENT = 6;
+
+    private FeatureLevel() {}
+}
