@@ -73,6 +73,11 @@ public final class ClientId {
         return word0 == 0;
     }
 
+    /** If so, its 16 bytes follow the first packed byte. */
+    public boolean isUuid() {
+        return IdText.isUuid(this);
+    }
+
     /** Whether the ID ends in a number above zero, and is no UUID. */
     public boolean isCounter() {
         return IdText.isCounter(this);

@@ -109,7 +109,7 @@ final class IdText {
         return length;
     }
 
-    private static boolean isUuid(ClientId id) {
+    static boolean isUuid(ClientId id) {
         return (id.word(0) & LOWER_UUID) != 0;
     }
 

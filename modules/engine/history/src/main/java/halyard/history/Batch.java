@@ -4,16 +4,20 @@ import java.util.Arrays;
 
 /** The entries for one new run. Reused. */
 final class Batch {
-    private static final int INDEX_BITS = Long.SIZE - IdHasher.BITS;
+    private static final int INDEX_BITS = Long.SIZE - IdHasher.HEAD_BITS;
+    private static final long REST_MASK = (1L << IdHasher.REST_BITS) - 1;
     private static final int DIGIT_BITS = 11;
     private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
     private static final int RADIX_SHIFT = Long.SIZE - 2 * DIGIT_BITS;
 
     private final int maxCount;
-    /** Each is a hash, above the index that its place had before sorting. */
+    /** Each is a hash's head, above the index that its place had before sorting. */
     private long[] keys = {};
 
+    /** Each is relative to {@link #base}, above the rest of its hash. */
     private long[] places = {};
+
+    private long base;
     private long[] spare = {};
     private int count;
 
@@ -26,14 +30,15 @@ final class Batch {
     }
 
     long hash(int index) {
-        return keys[index] >>> INDEX_BITS;
+        return keys[index] >>> INDEX_BITS << IdHasher.REST_BITS | (places[index] & REST_MASK);
     }
 
     long place(int index) {
-        return places[index];
+        return base + (places[index] >>> IdHasher.REST_BITS);
     }
 
-    void clear() {
+    void startAt(long offset) {
+        base = Place.base(offset);
         count = 0;
     }
 
@@ -45,8 +50,8 @@ final class Batch {
             spare = new long[length];
         }
         for (int i = 0; i < entries.count; i++, count++) {
-            keys[count] = entries.hashes[i] << INDEX_BITS | count;
-            places[count] = entries.places[i];
+            keys[count] = IdHasher.head(entries.hashes[i]) << INDEX_BITS | count;
+            places[count] = (entries.places[i] - base) << IdHasher.REST_BITS | (entries.hashes[i] & REST_MASK);
         }
     }
 
@@ -68,6 +73,17 @@ final class Batch {
         }
         spare = places;
         places = sorted;
+        sortEqualHeads();
+    }
+
+    private void sortEqualHeads() {
+        for (int next = 1; next < count; next++) {
+            for (int i = next; i > 0 && hash(i) < hash(i - 1); i--) {
+                long place = places[i];
+                places[i] = places[i - 1];
+                places[i - 1] = place;
+            }
+        }
     }
 
     private void distribute(long[] from, long[] to, int shift) {

@@ -1,7 +1,6 @@
 package halyard.history;
 
 import halyard.events.EventBlock;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes runs from the log's files, for new blocks and for rebuilds alike. Its jobs run one at a time. */
@@ -9,22 +8,28 @@ final class BatchIndexer {
     private final Storage storage;
     private final IdHasher hasher;
     private final Runs runs;
-    private final IdFilter filter;
-    private final CounterMarks marks;
+    private final @Nullable IdFilter filter;
+    private final @Nullable IdRanges ranges;
     private final LogReader reader;
     private final EntryScanner scanner;
     private final Batch batch;
 
     private @Nullable IoBuffer output;
 
-    BatchIndexer(Storage storage, Segments segments, IdHasher hasher, Runs runs, IdFilter filter, CounterMarks marks) {
+    BatchIndexer(
+            Storage storage,
+            Segments segments,
+            IdHasher hasher,
+            Runs runs,
+            @Nullable IdFilter filter,
+            @Nullable IdRanges ranges) {
         this.storage = storage;
         this.hasher = hasher;
         this.runs = runs;
         this.filter = filter;
-        this.marks = marks;
+        this.ranges = ranges;
         reader = LogReader.withArchive(storage, segments, storage.settings.chunkBytes());
-        scanner = new EntryScanner(hasher, marks::raise);
+        scanner = new EntryScanner(hasher, ranges == null ? null : ranges::add);
         batch = new Batch(storage.settings.batchEntries() + EntryScanner.MAX_ENTRIES);
     }
 
@@ -52,8 +57,7 @@ final class BatchIndexer {
             @Override
             public void end(boolean complete) {
                 if (made != null) {
-                    runs.replace(List.of(), made);
-                    marks.cover(made.start, made.end);
+                    runs.add(made);
                 }
             }
         };
@@ -63,32 +67,38 @@ final class BatchIndexer {
         scanner.resume(hole.instrument());
         long end = scan(hole.start(), hole.end());
         batch.sort();
-        addToFilter();
+        if (filter != null) {
+            filter.add(batch, end);
+        }
         if (output == null) {
             output = storage.allocate(storage.settings.chunkBytes());
         }
-        return new RunWriter(storage, hasher, output, hole.start(), end, batch.count(), scanner.instrument(), 0);
+        var span = new Span(hole.start(), end, hole.instrument(), scanner.instrument());
+        return new RunWriter(
+                storage, output, new Run.Plan(Run.Kind.YOUNG, hasher, span, HashRange.ALL, batch.count(), 0));
     }
 
     private long scan(long start, long limit) {
         long end = Math.min(limit, start + storage.settings.batchBytes());
         long offset = start;
-        batch.clear();
-        while (offset < end && batch.count() <= storage.settings.batchEntries()) {
-            int block = reader.load(offset);
-            scanner.scan(reader.buffer(), block, offset);
-            batch.add(scanner);
-            offset += EventBlock.length(reader.buffer(), block);
+        batch.startAt(start);
+        try {
+            while (offset < end && batch.count() <= storage.settings.batchEntries()) {
+                int block = reader.load(offset);
+                int length = EventBlock.length(reader.buffer(), block);
+                if (ranges != null) {
+                    ranges.beginBlock(offset, length);
+                }
+                scanner.scan(reader.buffer(), block, offset);
+                batch.add(scanner);
+                offset += length;
+            }
+        } finally {
+            reader.close();
+            if (ranges != null) {
+                ranges.flush();
+            }
         }
-        reader.close();
-        marks.flush();
         return offset;
-    }
-
-    /** The batch is sorted, so this is one sweep through the filter. */
-    private void addToFilter() {
-        for (int i = 0; i < batch.count(); i++) {
-            filter.add(batch.hash(i));
-        }
     }
 }

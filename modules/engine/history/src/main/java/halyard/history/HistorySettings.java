@@ -10,12 +10,12 @@ import java.util.concurrent.TimeUnit;
  * @param chunkBytes the unit in which the log's tail is held, and in which files are written and synced
  * @param batchBytes how much log makes one sorted run
  * @param pageBytes the unit in which a run is read and checked
- * @param slabBytes the unit in which the filter and the counter marks take memory; a power of two
- * @param filterBytes the most that the filter may take
- * @param marksBytes the most that the accounts' counter marks may take
+ * @param slabBytes the unit in which the filter and the ranges take memory; a power of two
+ * @param filterBytes the most that the filter may take, which sets the size of a generation
+ * @param rangesBytes the most that the accounts' ranges may take
  * @param mergeWidth how many runs of like size are merged into one
  * @param maxProbes how many IDs may have the disk's answer in memory; a quarter as many may be waiting for it
- * @param hashBits how much of an ID's hash is used; under 44 only to provoke collisions
+ * @param hashBits how much of an ID's hash is used; under 63 only to provoke collisions
  * @param scrubRestNs the rest between two passes of the scrub
  * @param recentBytes the cap on the log that stays on the fast disk
  */
@@ -26,7 +26,7 @@ public record HistorySettings(
         int pageBytes,
         int slabBytes,
         long filterBytes,
-        long marksBytes,
+        long rangesBytes,
         int mergeWidth,
         int maxProbes,
         int hashBits,
@@ -37,15 +37,26 @@ public record HistorySettings(
     private static final int KB = 1 << 10;
     private static final int MB = 1 << 20;
     private static final int MAX_BATCH_BYTES = 32 * MB;
+    private static final long MAX_RANGES_BYTES = 1024 * MB;
+
+    /** About 1 GB. */
+    private static final long MAX_SLICE_ENTRIES = 128 << 20;
+
+    /** What the filter has left for an entry when it holds two generations. One new ID in 240 then seems known. */
+    private static final int LEAST_FILTER_BITS = 12;
+
+    private static final int USUAL_LOG_BYTES_AN_ENTRY = 32;
 
     public HistorySettings {
         require(segmentBytes > 0 && chunkBytes >= EventBlock.MAX_LENGTH, "a chunk must hold a block");
         require(batchBytes >= KB && batchBytes <= MAX_BATCH_BYTES, "a batch must be 1 KB to 32 MB");
         require(pageBytes >= 64 && pageBytes <= chunkBytes, "a page must be 64 bytes to a chunk");
         require(slabBytes >= 64 && Integer.bitCount(slabBytes) == 1, "a slab must be a power of two, from 64");
-        require(filterBytes >= 2L * slabBytes && marksBytes >= slabBytes, "the filter or the marks are too small");
+        require(
+                filterBytes >= 2L * slabBytes && rangesBytes >= Math.max(slabBytes, RangePool.BYTES),
+                "the filter or the ranges are too small");
         require(mergeWidth >= 2 && maxProbes >= 8, "a merge takes at least 2 runs, and lookups 8 probes");
-        require(hashBits >= 1 && hashBits <= IdHasher.BITS, "a hash has 1 to 44 bits");
+        require(hashBits >= 1 && hashBits <= IdHasher.BITS, "a hash has 1 to 63 bits");
     }
 
     /** Production sizes that together stay under a cap of at least {@link #MIN_MEMORY_BYTES}. */
@@ -54,9 +65,9 @@ public record HistorySettings(
         int batch = (int) Math.min(MAX_BATCH_BYTES, Long.highestOneBit(capBytes / 16));
         int chunk = Math.min(512 * KB, batch / 16);
         int slab = chunk / 2;
-        long marks = Math.min(64 * MB, Long.highestOneBit(capBytes / 8));
         // The tail takes up to 3 batches, its tables 2.5 and the sort 0.75. The rest is probes and file buffers.
-        long filter = capBytes - marks - 8L * batch - 4 * MB;
+        long rest = capBytes - 8L * batch - 4 * MB;
+        long ranges = Math.min(MAX_RANGES_BYTES, rest / 8 * 3);
         long scrubRestNs = TimeUnit.MINUTES.toNanos(10);
         return new HistorySettings(
                 64 * MB,
@@ -64,8 +75,8 @@ public record HistorySettings(
                 batch,
                 4 * KB,
                 slab,
-                filter,
-                marks,
+                rest - ranges,
+                ranges,
                 8,
                 4096,
                 IdHasher.BITS,
@@ -77,7 +88,7 @@ public record HistorySettings(
     public static HistorySettings tiny() {
         long scrubRestNs = TimeUnit.SECONDS.toNanos(1);
         return new HistorySettings(
-                16 * KB, 8 * KB, 2 * KB, 256, 256, 2 * KB, KB, 3, 256, IdHasher.BITS, scrubRestNs, Long.MAX_VALUE);
+                16 * KB, 8 * KB, 2 * KB, 256, 256, 2 * KB, 4 * KB, 3, 256, IdHasher.BITS, scrubRestNs, Long.MAX_VALUE);
     }
 
     /** Archives what is past a cap, in files and batches small enough that the cap holds eight. */
@@ -91,7 +102,7 @@ public record HistorySettings(
                 pageBytes,
                 slabBytes,
                 filterBytes,
-                marksBytes,
+                rangesBytes,
                 mergeWidth,
                 maxProbes,
                 hashBits,
@@ -123,6 +134,26 @@ public record HistorySettings(
     /** The most index entries in a batch: just under half of a table's slots. */
     int batchEntries() {
         return batchBytes / 32 * 15 / 16;
+    }
+
+    /** How many entries move to the {@link Levels} together. */
+    long generationEntries() {
+        return filterBytes * Byte.SIZE / LEAST_FILTER_BITS / 2;
+    }
+
+    /** A bottom slice is split past this. */
+    long sliceEntries() {
+        return Math.min(MAX_SLICE_ENTRIES, (long) batchEntries() * pageBytes / 16);
+    }
+
+    /** How much log one of the slices' tables covers at most. It is made in memory, at two bytes for each stretch. */
+    long maxTableSpan() {
+        return (batchBytes / 8L) << stretchBits();
+    }
+
+    /** About half a generation of log. An ID that is out of order by less is told from older ones in memory. */
+    long periodBytes() {
+        return generationEntries() * USUAL_LOG_BYTES_AN_ENTRY / 2;
     }
 
     private static void require(boolean holds, String rule) {

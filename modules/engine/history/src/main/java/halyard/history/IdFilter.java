@@ -4,16 +4,20 @@ import halyard.orders.ClientId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One blocked Bloom filter over all runs, so that a lookup costs one cache line however many runs there are. It is
+ * One blocked Bloom filter over the young runs, so that a lookup costs one cache line however many runs there are. It is
  * never stored: it is built from the runs' checked pages.
  *
  * <p>It is made of slabs of one size, each for a range of hashes. It grows by splitting one range at a time, until it
- * reaches its cap; after that it only gets fuller. The indexer's thread sets bits while the loop's reads them. That is
+ * reaches its cap; after that it gets fuller. When a generation has moved to the {@link Levels}, each slab is built
+ * again without it.
+ *
+ * <p>The indexer's thread sets bits while the loop's reads them. That is
  * safe because no bit is ever cleared, and none is needed before its run is handed to the loop.
  */
 final class IdFilter {
@@ -21,8 +25,8 @@ final class IdFilter {
     private static final int LINE_BYTES = 64;
     private static final int LINE_WORDS = LINE_BYTES / Long.BYTES;
 
-    /** The bits for all hashes that share their first {@code depth} bits with {@code firstHash}. */
-    private record Slab(IoBuffer memory, UnsafeBuffer bits, long firstHash, int depth) {
+    /** The bits for all hashes that share their first {@code depth} bits with {@code firstHash}, from a log offset on. */
+    private record Slab(IoBuffer memory, UnsafeBuffer bits, long firstHash, int depth, long start) {
         long lastHash() {
             return firstHash + (IdHasher.MAX_HASH >>> depth);
         }
@@ -42,21 +46,27 @@ final class IdFilter {
     /** The first hash of the next range to load, or once all are loaded, to split. */
     private long nextHash;
 
-    IdFilter(Storage storage, Runs runs) {
+    /** The levels' end when the slabs were last looked through, and the first hash that is yet to be, or -1. */
+    private long reviewedStart;
+
+    private long nextToReview = -1;
+
+    IdFilter(Storage storage, Runs runs, long maxBytes) {
         this.storage = storage;
         this.runs = runs;
         HistorySettings settings = storage.settings;
 
-        maxSlabs = (int) Math.min(1 << 20, settings.filterBytes() / settings.slabBytes() - 1);
+        maxSlabs = (int) Math.min(1 << 20, Math.max(1, maxBytes / settings.slabBytes() - 1));
         view = new View(
                 new Slab[BitUtil.findNextPositivePowerOfTwo(maxSlabs)],
                 Integer.numberOfTrailingZeros(settings.slabBytes() / LINE_BYTES),
-                runs.formerHasher);
+                runs.formerHasher,
+                runs.levels().end());
     }
 
     /** Unloads it, so that it rules nothing out until the runs are whole. No job may be under way. */
     void clear() {
-        view = new View(new Slab[view.directory.length], view.lineBits, view.formerHasher);
+        view = new View(new Slab[view.directory.length], view.lineBits, view.formerHasher, 0);
         slabCount = 0;
         nextHash = 0;
     }
@@ -69,15 +79,17 @@ final class IdFilter {
         return view;
     }
 
-    /** For the indexer's thread. */
-    void add(long hash) {
-        Slab slab = view.slabOf(hash);
-        if (slab != null) {
-            add(slab, hash);
+    /** For the indexer's thread. The batch is sorted, so this is one sweep. */
+    void add(Batch batch, long batchEnd) {
+        for (int i = 0; batchEnd > view.start && i < batch.count(); i++) {
+            Slab slab = view.slabOf(batch.hash(i));
+            if (slab != null) {
+                add(slab, batch.hash(i));
+            }
         }
     }
 
-    /** A job that loads or splits one range, or null if none is due. No run may be added while it runs. */
+    /** A job that loads, splits or renews one range, or null if none is due. No run may be added while it runs. */
     @Nullable
     Job nextJob() {
         // It makes room for the next batch ahead of time.
@@ -90,7 +102,26 @@ final class IdFilter {
             loadDepth = Long.numberOfTrailingZeros(Long.highestOneBit(wanted));
         }
         Slab old = view.slabOf(nextHash);
-        return old == null || slabCount < wanted ? new Build(old) : null;
+        if (old == null || slabCount < wanted) {
+            return new Build(old, old != null);
+        }
+        Slab stale = runs.hasFormer() ? null : nextStale();
+        return stale == null ? null : new Build(stale, false);
+    }
+
+    private @Nullable Slab nextStale() {
+        if (reviewedStart < runs.levels().end()) {
+            reviewedStart = runs.levels().end();
+            nextToReview = 0;
+        }
+        while (nextToReview >= 0) {
+            Slab slab = Objects.requireNonNull(view.slabOf(nextToReview));
+            if (slab.start < runs.levels().end()) {
+                return slab;
+            }
+            nextToReview = slab.lastHash() == IdHasher.MAX_HASH ? -1 : slab.lastHash() + 1;
+        }
+        return null;
     }
 
     private void add(Slab slab, long hash) {
@@ -103,12 +134,15 @@ final class IdFilter {
 
     /** Six bits for each word of the line, which pick one of its bits. */
     private static long choices(long hash) {
-        long mixed = hash * 0x9E3779B97F4A7C15L;
+        long mixed = IdHasher.head(hash) * 0x9E3779B97F4A7C15L;
         return ((mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L) >>> 16;
     }
 
     /** The slabs at one moment. Any thread may read it, until the filter has a later view. */
     static final class View {
+        /** It says nothing of the log before this offset. */
+        final long start;
+
         /** By the first bits of a hash. A range without a slab is not loaded yet, and may hold anything. */
         private final @Nullable Slab[] directory;
 
@@ -116,7 +150,8 @@ final class IdFilter {
         private final int lineBits;
         private final @Nullable IdHasher formerHasher;
 
-        private View(@Nullable Slab[] directory, int lineBits, @Nullable IdHasher formerHasher) {
+        private View(@Nullable Slab[] directory, int lineBits, @Nullable IdHasher formerHasher, long start) {
+            this.start = start;
             this.formerHasher = formerHasher;
             this.directory = directory;
             this.lineBits = lineBits;
@@ -155,7 +190,7 @@ final class IdFilter {
             @Nullable Slab[] changed = directory.clone();
             int last = (int) (slab.lastHash() >>> directoryShift);
             Arrays.fill(changed, (int) (slab.firstHash >>> directoryShift), last + 1, slab);
-            return new View(changed, lineBits, formerHasher);
+            return new View(changed, lineBits, formerHasher, Math.max(start, slab.start));
         }
 
         private @Nullable Slab slabOf(long hash) {
@@ -170,10 +205,13 @@ final class IdFilter {
 
     private final class Build implements Job {
         private final @Nullable Slab old;
-        private final List<Run> sources = runs.hold(runs.all());
+        private final List<Run> sources = runs.hold(runs.serving());
+        private final long start = runs.levels().end();
+        private final boolean splits;
         private final List<Slab> made = new ArrayList<>();
 
-        Build(@Nullable Slab old) {
+        Build(@Nullable Slab old, boolean splits) {
+            this.splits = splits;
             this.old = old;
         }
 
@@ -181,6 +219,8 @@ final class IdFilter {
         public boolean step() {
             if (old == null) {
                 build(nextHash, loadDepth);
+            } else if (!splits) {
+                build(old.firstHash, old.depth);
             } else {
                 build(build(nextHash, old.depth + 1).lastHash() + 1, old.depth + 1);
             }
@@ -195,10 +235,12 @@ final class IdFilter {
             }
             for (Slab slab : made) {
                 view = view.with(slab);
-                nextHash = (slab.lastHash() + 1) & IdHasher.MAX_HASH;
             }
             spare = old == null ? null : old.memory;
-            slabCount++;
+            if (old == null || splits) {
+                nextHash = (made.get(made.size() - 1).lastHash() + 1) & IdHasher.MAX_HASH;
+                slabCount++;
+            }
         }
 
         private Slab build(long firstHash, int depth) {
@@ -208,7 +250,7 @@ final class IdFilter {
             if (cursor == null) {
                 cursor = new RunCursor(storage.allocate(storage.settings.chunkBytes()));
             }
-            var slab = new Slab(memory, memory.view, firstHash, depth);
+            var slab = new Slab(memory, memory.view, firstHash, depth, start);
             for (Run run : sources) {
                 cursor.seek(run, firstHash, slab.lastHash());
                 while (cursor.next()) {

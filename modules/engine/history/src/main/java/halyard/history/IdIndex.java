@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds IDs: in the tail's tables, or else in the runs, unless the filter or the counter marks rule that out. */
+/** Finds IDs: in the tail's tables, or else on disk, unless the ranges or the filter rule that out. */
 final class IdIndex {
     static final int MAX_PREFETCHED = 64;
 
@@ -22,12 +22,15 @@ final class IdIndex {
     final Runs runs;
     private final Indexer indexer;
     private final Merger merger;
+    private final LevelMerger levelMerger;
+    private final Converter converter;
     boolean mergesHeld;
     private final Probes probes;
     private final IdKey key = new IdKey();
     private final Findings inMemory = new Findings();
     private final Findings nothing = new Findings();
     private final long[] prefetchedHashes = new long[MAX_PREFETCHED];
+    private final int[] prefetchedAccounts = new int[MAX_PREFETCHED];
     private int prefetchedCount;
     private boolean awaitsEndOfGroup;
     private long groupsAwaited;
@@ -43,9 +46,11 @@ final class IdIndex {
         noted = new EntryScanner(hasher, null);
         tailReader = new PlaceReader(tail);
         recent = new RecentIds(storage, tail);
-        runs = new Runs(storage, hasher, new IdHasher(publicSeed, hasher.usedBits()), tail.end());
+        runs = new Runs(storage, hasher, publicSeed, tail.end());
         indexer = new Indexer(storage, log, hasher, publicSeed, runs, recent);
         merger = new Merger(storage, runs, segments.stubs);
+        levelMerger = new LevelMerger(storage, runs);
+        converter = new Converter(storage, log, hasher, runs);
         probes = new Probes(storage, log, hasher, runs);
         screen = indexer.screen(hasher);
     }
@@ -114,6 +119,7 @@ final class IdIndex {
     }
 
     void prefetch(int account, int instrument, ClientId id) {
+        prefetchedAccounts[prefetchedCount] = account;
         prefetchedHashes[prefetchedCount++] = hasher.hash(account, instrument, id);
         if (prefetchedCount == MAX_PREFETCHED) {
             finishPrefetches();
@@ -142,7 +148,7 @@ final class IdIndex {
         if (prefetchedCount == 0) {
             return;
         }
-        indexer.warm(prefetchedHashes, prefetchedCount);
+        indexer.warm(prefetchedHashes, prefetchedAccounts, prefetchedCount);
         recent.warm(prefetchedHashes, prefetchedCount);
         recent.warmEvents(prefetchedHashes, prefetchedCount, landmarks);
         prefetchedCount = 0;
@@ -163,10 +169,10 @@ final class IdIndex {
             return null;
         }
         // A reservation shows that no earlier action had the ID, and any later one would be in memory too.
-        if (!mayBeInRuns || !inMemory.lacks(Place.RESERVATION) || indexer.isAboveMarks(account, id)) {
+        if (!mayBeInRuns || !inMemory.lacks(Place.RESERVATION)) {
             return inMemory;
         }
-        Probe probe = probes.ask(key, inMemory);
+        Probe probe = probes.ask(key, inMemory, indexer.searchEnd(key));
         return probe == null ? null : probe.findings;
     }
 
@@ -184,7 +190,7 @@ final class IdIndex {
             awaitsEndOfGroup |= !whole;
             return whole;
         }
-        Probe probe = probes.ask(key, inMemory);
+        Probe probe = probes.ask(key, inMemory, indexer.searchEnd(key));
         return probe != null && probes.readGroup(probe, out);
     }
 
@@ -210,8 +216,12 @@ final class IdIndex {
         recent.prepareFirstFullTable();
         recent.release(runs.end());
         renewScreen();
-        long logBytes = tail.end() - segments.missing().length();
-        long deadlineNs = Math.min(indexer.work(nowNs), mergesHeld ? Long.MAX_VALUE : merger.work(nowNs, logBytes));
+        long deadlineNs = indexer.work(nowNs);
+        if (!mergesHeld) {
+            long logBytes = tail.end() - segments.missing().length();
+            deadlineNs = Math.min(deadlineNs, merger.work(nowNs, logBytes));
+            deadlineNs = Math.min(deadlineNs, Math.min(levelMerger.work(nowNs), converter.work(nowNs)));
+        }
         runs.work();
         return Math.min(deadlineNs, probes.work(nowNs));
     }

@@ -1,52 +1,52 @@
 package halyard.history;
 
 import halyard.orders.ClientId;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the runs, the filter and the counter marks up with the log, one job at a time on one helper thread. */
+/** Keeps the runs, the filter and the ranges up with the log, one job at a time on one helper thread. */
 final class Indexer {
     /** The rest after each chunk written, while there is no hurry. It leaves the disk to the journals. */
     private static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final Storage storage;
     private final Runs runs;
     private final RecentIds recent;
     private final LogWriter writer;
     private final LogRepair repair;
     private final Segments segments;
     private final IdFilter filter;
-    private final CounterMarks marks;
-    private final MarksFile marksFile;
-    private final MarksCatchUp marksCatchUp;
+    private final IdRanges ranges;
+    private final IdRanges.Reader ownReader;
+    private final IdRanges.Reader screensReader;
+    private final RangesFile rangesFile;
+    private final RangesCatchUp rangesCatchUp;
     private final BatchIndexer batches;
-    private final Lane lane;
-    private @Nullable Job job;
-    private boolean complete;
-    private long resumeNs;
+    private final JobLane lane;
+
+    private RunScreen own;
     private long stalledAtRepairs = -1;
     private long jobsEnded;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
 
-    Indexer(Storage storage, EventLog log, IdHasher hasher, long marksSeed, Runs runs, RecentIds recent) {
-        this.storage = storage;
+    Indexer(Storage storage, EventLog log, IdHasher hasher, long stemSeed, Runs runs, RecentIds recent) {
         this.runs = runs;
         this.recent = recent;
         writer = log.writer;
         repair = log.repair;
         segments = log.segments;
         runs.reach(segments.missing().end());
-        filter = new IdFilter(storage, runs);
-        marks = new CounterMarks(storage, marksSeed);
-        marksFile = new MarksFile(storage, marks);
-        marksFile.load(log.tail.end());
-        marksCatchUp = new MarksCatchUp(storage, log, hasher, marks);
-        batches = new BatchIndexer(storage, log.segments, hasher, runs, filter, marks);
-        lane = new Lane(
-                storage, "index", () -> complete = Objects.requireNonNull(job).step(), this::onStep);
+        rangesFile = new RangesFile(storage, stemSeed, log.tail.end());
+        ranges = rangesFile.ranges;
+        ownReader = ranges.new Reader();
+        screensReader = ranges.new Reader();
+        rangesCatchUp = new RangesCatchUp(storage, log, hasher, ranges);
+        HistorySettings settings = storage.settings;
+        filter = new IdFilter(storage, runs, settings.filterBytes() + settings.rangesBytes() - ranges.layout.bytes());
+        batches = new BatchIndexer(storage, log.segments, hasher, runs, filter, ranges);
+        lane = new JobLane(storage, "index", REST_NS, this::nextJob, this::afterJob);
+        own = screenFor(ownReader);
     }
 
     long jobsEnded() {
@@ -54,13 +54,14 @@ final class Indexer {
     }
 
     boolean isIdle() {
-        return job == null;
+        return lane.isIdle();
     }
 
     /** For an empty log that now begins later. It must be idle. */
     void beginAt(long offset) {
         runs.reach(offset);
         filter.clear();
+        own = screenFor(ownReader);
     }
 
     /** Whether the runs reach to where the tail's tables begin. Until then, no miss counts. */
@@ -68,48 +69,37 @@ final class Indexer {
         return runs.end() >= recent.start();
     }
 
-    /** Whether no lookup has to wait for a rebuild, and the filter spares most of them the disk. */
+    /** Whether no lookup has to wait for a rebuild, and memory spares most of them the disk. */
     boolean isWhole() {
-        return hasCaughtUp() && runs.isWhole() && (runs.end() == 0 || filter.isLoaded());
+        return hasCaughtUp()
+                && runs.isWhole()
+                && (runs.end() == 0 || filter.isLoaded())
+                && ranges.end() >= filter.view().start;
     }
 
-    /** False if the filter rules the ID out of the log up to {@link Runs#end}, holes included. */
+    /** False if memory rules the ID out of the log up to {@link Runs#end}, holes included. */
     boolean mayHold(long hash, int account, int instrument, ClientId id) {
-        return runs.end() > 0 && filter.view().mayHold(hash, account, instrument, id);
+        return own.mayHold(hash, account, instrument, id);
     }
 
-    void warm(long[] hashes, int count) {
-        loaded = filter.view().warm(hashes, count);
+    long searchEnd(IdKey key) {
+        return own.searchEnd(key);
     }
 
-    /** True if the marks rule the ID out likewise. */
-    boolean isAboveMarks(int account, ClientId id) {
-        return marks.end() >= runs.end() && marks.isAbove(account, id);
+    void warm(long[] hashes, int[] accounts, int count) {
+        loaded = own.warm(hashes, accounts, count);
     }
 
     IdScreen screen(IdHasher hasher) {
-        return new IdScreen(
-                hasher,
-                filter.view(),
-                marks.end() >= runs.end() ? marks : null,
-                recent.unindexed(),
-                runs.end(),
-                hasCaughtUp());
+        return new IdScreen(hasher, screenFor(screensReader), recent.unindexed(), hasCaughtUp());
     }
 
     long work(long nowNs) {
-        if (lane.isBusy()) {
-            return Long.MAX_VALUE;
-        }
-        if (job == null) {
-            job = nextJob();
-        } else if (nowNs < resumeNs && !isInHurry()) {
-            return resumeNs;
-        }
-        if (job != null) {
-            lane.start();
-        }
-        return Long.MAX_VALUE;
+        return lane.work(nowNs, isInHurry());
+    }
+
+    private RunScreen screenFor(IdRanges.Reader reader) {
+        return new RunScreen(runs.end(), filter.view(), ranges, reader);
     }
 
     private boolean isInHurry() {
@@ -123,13 +113,13 @@ final class Indexer {
             next = filter.nextJob();
         }
         if (next == null) {
-            next = marksFile.nextJob();
+            next = rangesFile.nextJob();
         }
         if (next == null && canReadLog) {
             next = nextBatch();
         }
-        if (next == null && runs.isWhole() && marks.end() < runs.end()) {
-            next = marksCatchUp.nextJob();
+        if (next == null && runs.isWhole() && ranges.end() < runs.end()) {
+            next = rangesCatchUp.nextJob(runs.end());
         }
         return next;
     }
@@ -148,13 +138,9 @@ final class Indexer {
         return hole.end() <= writer.durableEnd() ? batches.fill(hole) : null;
     }
 
-    private void onStep(@Nullable DamageException damage) {
-        if (damage == null && !complete) {
-            resumeNs = storage.loop.nanoTime() + REST_NS;
-            return;
-        }
-        Objects.requireNonNull(job).end(damage == null);
-        job = null;
+    private void afterJob(@Nullable DamageException damage) {
+        ranges.publish();
+        own = screenFor(ownReader);
         jobsEnded++;
         recent.release(runs.end());
         if (damage != null && damage.run != null) {

@@ -6,45 +6,55 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Merges neighbouring runs into one, which may be thin. */
+/** Makes one file from what several others have for its range of hashes. */
 final class Merge implements Job {
-    final long span;
+    /** The sources are in the order of the log, and leave no hole. */
+    record Order(List<Run> sources, Run.Plan plan) {}
 
     private final Storage storage;
     private final Runs runs;
     private final List<Run> sources;
-    private final int stretchBits;
+    private final Run.Plan plan;
     private final ArrayDeque<IoBuffer> freeBuffers;
     private final List<IoBuffer> buffers = new ArrayList<>();
+
+    // The first few have entries left. Each has its next hash, and the place before which the source before it has all.
     private final RunCursor[] cursors;
-    /** Each cursor's next hash, above its index. */
     private final long[] heads;
+    private final long[] firstPlaces;
+    private int open;
 
     private @Nullable RunWriter writer;
     private @Nullable Run made;
 
-    /** Only the merges' thread uses {@code freeBuffers}. */
-    Merge(Storage storage, Runs runs, List<Run> sources, boolean thins, ArrayDeque<IoBuffer> freeBuffers) {
+    /** Only the thread that runs it uses {@code freeBuffers}. */
+    Merge(Storage storage, Runs runs, Order order, ArrayDeque<IoBuffer> freeBuffers) {
         this.storage = storage;
         this.runs = runs;
-        this.sources = runs.hold(List.copyOf(sources));
         this.freeBuffers = freeBuffers;
-        // A thin source's stretches can be joined, but never split.
-        stretchBits = sources.stream()
-                .mapToInt(run -> run.thin == null ? 0 : run.thin.stretchBits)
-                .reduce(thins ? storage.settings.stretchBits() : 0, Math::max);
-        span = sources.get(sources.size() - 1).end - sources.get(0).start;
+        sources = runs.hold(List.copyOf(order.sources));
+        plan = order.plan;
         cursors = new RunCursor[sources.size()];
         heads = new long[sources.size()];
-        sources.forEach(run -> run.merging = true);
+        firstPlaces = new long[sources.size()];
+        markSources(true);
+    }
+
+    long logBytes() {
+        return plan.span().end() - plan.span().start();
+    }
+
+    /** Once it has ended: false if it met damage, or the disk had no room. */
+    boolean hasSucceeded() {
+        return made != null;
     }
 
     @Override
     public boolean step() {
         try {
             if (writer == null) {
-                writer = newWriter();
-                openCursors();
+                writer = new RunWriter(storage, takeBuffer(), plan);
+                openCursors(writer);
             }
             if (storage.disk.freeBytes() < 2 * writer.bytesLeft()) {
                 writer.abandon(); // Merging can wait, and the log needs the space.
@@ -65,78 +75,75 @@ final class Merge implements Job {
     @Override
     public void end(boolean complete) {
         runs.release(sources);
-        sources.forEach(run -> run.merging = false);
-        if (made == null) {
-            return;
-        }
-        if (runs.all().containsAll(sources)) {
-            runs.replace(sources, made);
-            if (made.thin != null) {
+        markSources(false);
+        if (made != null) {
+            runs.add(made);
+            if (made.kind == Run.Kind.YOUNG && made.thin != null) {
                 storage.loop.log("history: " + made.name + " is thin");
             }
-        } else {
-            runs.retire(made); // A lookup found a source damaged, and its stretch may have new runs by now.
         }
     }
 
-    private RunWriter newWriter() {
-        Run last = sources.get(sources.size() - 1);
-        long entries = sources.stream().mapToLong(run -> run.entries).sum();
-        return new RunWriter(
-                storage,
-                last.hasher,
-                takeBuffer(),
-                last.end - span,
-                last.end,
-                entries,
-                last.lastInstrument,
-                stretchBits);
+    private void markSources(boolean merging) {
+        if (plan.kind() == Run.Kind.YOUNG) {
+            sources.forEach(run -> run.merging = merging);
+        }
     }
 
-    private void openCursors() {
+    private void openCursors(RunWriter out) {
         int pageBytes = storage.settings.pageBytes();
         int shareBytes = Math.max(1, storage.settings.chunkBytes() / pageBytes / cursors.length) * pageBytes;
         IoBuffer shared = takeBuffer();
-        for (int i = 0, at = 0; i < cursors.length; i++, at += shareBytes) {
+        long covered = plan.span().start();
+        int at = 0;
+        for (Run source : sources) {
             if (at + shareBytes > shared.capacity()) {
                 shared = takeBuffer();
                 at = 0;
             }
-            cursors[i] = new RunCursor(new IoBuffer(shared.range(at, shareBytes).slice(), shareBytes));
-            copyTable(sources.get(i), cursors[i]);
-            cursors[i].seek(sources.get(i), 0, IdHasher.MAX_HASH);
-            advance(i);
-        }
-    }
-
-    private void copyTable(Run source, RunCursor cursor) {
-        for (int stretch = 0; source.thin != null && stretch < source.thin.stretches; stretch++) {
-            long offset = cursor.firstBlockOf(source, stretch);
-            if (offset >= 0) {
-                Objects.requireNonNull(writer).noteBlock(offset);
+            var cursor = new RunCursor(new IoBuffer(shared.range(at, shareBytes).slice(), shareBytes));
+            at += shareBytes;
+            out.copyTable(source, cursor);
+            if (plan.kind() != Run.Kind.TABLE || !source.hasTable()) {
+                cursor.seek(source, plan.hashes().first(), plan.hashes().last());
+                cursors[open] = cursor;
+                // A rebuilt run may overlap a slice. Entries in the stretch where they meet then come twice.
+                firstPlaces[open] = Place.base(covered >>> plan.stretchBits() << plan.stretchBits());
+                advance(open++);
             }
+            covered = source.end;
         }
     }
 
-    /** Returns true when no entry is left. */
+    /** Returns true when no entry is left. A table writes nothing until then, so the entries of a step are limited too. */
     private boolean copyChunk(RunWriter out) {
-        for (boolean wrote = false; !wrote; ) {
-            long least = Long.MAX_VALUE;
-            for (long head : heads) {
-                least = Math.min(least, head);
+        boolean wrote = false;
+        for (int left = storage.settings.chunkBytes(); open > 0 && !wrote && left > 0; left--) {
+            int least = 0;
+            long hash = heads[0];
+            for (int i = 1; i < open; i++) {
+                long lower = (heads[i] - hash) >> (Long.SIZE - 1); // A branch here could not be predicted.
+                least += (i - least) & (int) lower;
+                hash += (heads[i] - hash) & lower;
             }
-            if (least == Long.MAX_VALUE) {
-                return true;
-            }
-            int source = (int) least & 0xFFFF;
-            wrote = out.add(cursors[source].hash, cursors[source].place);
-            advance(source);
+            wrote = out.add(hash, cursors[least].place);
+            advance(least);
         }
-        return false;
+        return open == 0;
     }
 
     private void advance(int source) {
-        heads[source] = cursors[source].next() ? cursors[source].hash << Short.SIZE | source : Long.MAX_VALUE;
+        RunCursor cursor = cursors[source];
+        while (cursor.next()) {
+            if (cursor.place >= firstPlaces[source]) {
+                heads[source] = cursor.hash;
+                return;
+            }
+        }
+        open--;
+        cursors[source] = cursors[open];
+        heads[source] = heads[open];
+        firstPlaces[source] = firstPlaces[open];
     }
 
     private IoBuffer takeBuffer() {

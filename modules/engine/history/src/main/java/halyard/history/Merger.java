@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the runs few by merging those of like size. Merges write at the pace at which the log grows, so that they never
+ * Keeps the young runs few by merging those of like size. Merges write at the pace at which the log grows, so that they never
  * come as a burst, and the smallest goes first, so that a huge one doesn't let small runs pile up. A run whose events have all been archived is rewritten {@link ThinFormat thin}.
  */
 final class Merger {
@@ -41,9 +41,9 @@ final class Merger {
         if (lane.isBusy()) {
             return Long.MAX_VALUE;
         }
-        if (considered != runs.all() || consideredArchivedBytes != stubs.archivedBytes()) {
+        if (considered != runs.young() || consideredArchivedBytes != stubs.archivedBytes()) {
             consideredArchivedBytes = stubs.archivedBytes();
-            considered = runs.all();
+            considered = runs.young();
             plan(considered);
         }
         if (merges.isEmpty()) {
@@ -66,11 +66,23 @@ final class Merger {
                 count = 1;
             }
             if (count > 0) {
-                List<Run> sources = all.subList(first, first + count);
-                merges.add(new Merge(storage, runs, sources, isArchived(sources.get(count - 1)), freeBuffers));
+                merges.add(new Merge(storage, runs, orderFor(all.subList(first, first + count)), freeBuffers));
             }
         }
-        merges.sort(Comparator.comparingLong(merge -> merge.span));
+        merges.sort(Comparator.comparingLong(Merge::logBytes));
+    }
+
+    private Merge.Order orderFor(List<Run> sources) {
+        Run last = sources.get(sources.size() - 1);
+        boolean isThin = isArchived(last) || sources.stream().anyMatch(run -> run.thin != null);
+        var plan = new Run.Plan(
+                Run.Kind.YOUNG,
+                last.hasher,
+                sources.get(0).span.through(last.span),
+                HashRange.ALL,
+                sources.stream().mapToLong(run -> run.entries).sum(),
+                isThin ? storage.settings.stretchBits() : 0);
+        return new Merge.Order(sources, plan);
     }
 
     /** A merge must make even its largest run several times larger, which bounds how often an entry is rewritten. */
@@ -81,8 +93,8 @@ final class Merger {
         for (int count = 1; count <= 2 * width && first + count <= all.size(); count++) {
             Run run = all.get(first + count - 1);
             boolean adjoins = count == 1 || all.get(first + count - 2).end == run.start;
-            boolean isAlike = run.hasher.equals(all.get(first).hasher);
-            if (run.merging || !adjoins || !isAlike || run.end - all.get(first).start > Run.MAX_SPAN) {
+            boolean startsGeneration = count > 1 && runs.generationEnds().contains(run.start);
+            if (run.merging || !adjoins || startsGeneration || run.end - all.get(first).start > Run.MAX_SPAN) {
                 return 0;
             }
             long size = Math.max(run.end - run.start, storage.settings.batchBytes());

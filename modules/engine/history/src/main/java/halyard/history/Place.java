@@ -13,13 +13,21 @@ final class Place {
     /** Events of any kind, somewhere in the stretch that starts at the offset. See {@link ThinFormat}. */
     static final int STRETCH = 3;
 
-    private static final int KIND_BITS = 2;
+    /** Four kinds are still free. Thin entries store none. */
+    private static final int KIND_BITS = 3;
+
+    private static final int FORMER_KIND_BITS = 2;
     private static final int BLOCK_SHIFT = KIND_BITS + Integer.numberOfTrailingZeros(EventBlock.MAX_LENGTH);
 
     private Place() {}
 
     static long of(long blockOffset, int startInBlock, int kind) {
         return base(blockOffset) | (long) startInBlock << KIND_BITS | kind;
+    }
+
+    /** From a place as releases before 0.3.0 stored it. */
+    static long ofFormer(long place) {
+        return place >>> FORMER_KIND_BITS << KIND_BITS | (place & ((1 << FORMER_KIND_BITS) - 1));
     }
 
     /** What to subtract to make places relative to an offset. */

@@ -36,11 +36,13 @@ final class Probe {
     @Nullable
     Probe nextInBucket;
 
-    void begin(IdKey wanted, Findings inMemory) {
+    /** The index files are known to lack the key from {@code searchEnd} on. */
+    void begin(IdKey wanted, Findings inMemory, long searchEnd) {
         key.set(wanted.account, wanted.instrument, wanted.id, wanted.hash);
         findings.clear();
         findings.add(inMemory);
         search.clear();
+        search.reach(Place.base(searchEnd));
         searched = false;
         taken = false;
         slow = false;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A helper thread that carries searches on, several at a time, each to its end or to a block that it can't read. */
 final class ProbeReader {
-    private static final int MAX_BATCH = 32;
+    private static final int MAX_BATCH = 4;
     private static final int MAX_ARCHIVE_BATCH = 8;
 
     private final Storage storage;
@@ -26,6 +26,7 @@ final class ProbeReader {
     private @Nullable StretchSearch stretches;
     private long[] places = new long[4];
     private List<Run> held = List.of();
+    private Levels levels;
     private long durableEnd;
 
     ProbeReader(Storage storage, Segments segments, IdHasher hasher, Runs runs, Reach reach, Consumer<Search> onRead) {
@@ -33,6 +34,7 @@ final class ProbeReader {
         this.runs = runs;
         this.hasher = hasher;
         this.onRead = onRead;
+        levels = runs.levels();
         readsArchive = reach == Reach.ARCHIVE;
         if (readsArchive) {
             int stretchBytes = 1 << storage.settings.stretchBits();
@@ -53,7 +55,12 @@ final class ProbeReader {
         while (batch.size() < (readsArchive ? MAX_ARCHIVE_BATCH : MAX_BATCH) && !queue.isEmpty()) {
             batch.add(queue.remove());
         }
-        held = runs.hold(runs.all());
+        held = runs.hold(runs.serving());
+        levels = runs.levels();
+        runs.hold(levels.tables.files());
+        for (int i = 0; i < batch.size(); i++) {
+            runs.hold(slicesFor(batch.get(i)).files());
+        }
         this.durableEnd = durableEnd;
         lane.start();
     }
@@ -92,10 +99,13 @@ final class ProbeReader {
     }
 
     private void searchRuns(Search search) {
-        for (int i = held.size() - 1; i >= 0 && !search.isComplete; i--) {
-            if (Place.base(held.get(i).start) < search.searchedFrom) {
-                searchRun(search, held.get(i), i == 0 ? 0 : held.get(i - 1).lastInstrument);
-            }
+        Levels.Chain slices = slicesFor(search);
+        long inLevels = Math.min(slices.end(), levels.tables.end());
+        for (int i = held.size() - 1; i >= 0 && held.get(i).end > inLevels; i--) {
+            searchRun(search, held.get(i));
+        }
+        for (int i = slices.files().size() - 1; i >= 0; i--) {
+            searchRun(search, slices.files().get(i));
         }
         if (readsArchive && !search.findings.lacks(Place.ACTION)) {
             // Its block is at hand, and most groups end in it. That spares a repeat its second trip to the archive.
@@ -105,8 +115,11 @@ final class ProbeReader {
     }
 
     /** It goes back in time, and nothing about an ID comes before its action, or before a reservation but more of them. */
-    private void searchRun(Search search, Run run, int instrumentBefore) {
+    private void searchRun(Search search, Run run) {
         long start = Place.base(run.start);
+        if (search.isComplete || start >= search.searchedFrom) {
+            return;
+        }
         for (int i = findPlaces(run, search.probe.key) - 1; i >= 0 && !search.isComplete; i--) {
             long from = Math.max(start, places[i]); // A run may begin inside a stretch.
             if (from >= search.searchedFrom) {
@@ -114,13 +127,32 @@ final class ProbeReader {
             }
             if (run.thin == null) {
                 reader.confirm(search.probe.key, places[i], search.findings);
+            } else if (run.hasTable()) {
+                stretches().search(run, places[i], search);
             } else {
-                stretches().search(run, run.thin, places[i], instrumentBefore, search);
+                searchByTables(search, places[i]);
             }
-            search.searchedFrom = from;
-            search.isComplete = !search.findings.lacks(Place.ACTION) || !search.findings.lacks(Place.RESERVATION);
+            search.reach(from);
         }
-        search.searchedFrom = start;
+        search.reach(start);
+    }
+
+    /** A slice's stretch may lie in more than one table. */
+    private void searchByTables(Search search, long place) {
+        long start = Place.blockOffset(place);
+        long end = start + (1L << storage.settings.stretchBits());
+        List<Run> tables = levels.tables.files();
+        for (int i = tables.size() - 1; i >= 0 && tables.get(i).end > start; i--) {
+            Run table = tables.get(i);
+            if (table.start < end && Place.base(table.start) < search.searchedFrom) {
+                stretches().search(table, place, search);
+                search.reach(Math.max(place, Place.base(table.start)));
+            }
+        }
+    }
+
+    private Levels.Chain slicesFor(Search search) {
+        return levels.slicesFor(search.probe.key.hash);
     }
 
     /** Puts a run's places for a key's hash in {@link #places}, oldest first, and returns how many there are. */
@@ -149,7 +181,9 @@ final class ProbeReader {
 
     private void finish() {
         runs.release(held);
+        runs.release(levels.tables.files());
         for (int i = 0; i < batch.size(); i++) {
+            runs.release(slicesFor(batch.get(i)).files());
             onRead.accept(batch.get(i));
         }
         batch.clear();

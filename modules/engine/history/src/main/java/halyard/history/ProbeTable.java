@@ -64,12 +64,12 @@ final class ProbeTable {
     }
 
     /** Needs {@link #hasRoom}. */
-    Probe add(IdKey key, Findings inMemory) {
+    Probe add(IdKey key, Findings inMemory, long searchEnd) {
         if (oldestFirst.size() == capacity) {
             free.push(unlink(oldestFirst.remove()));
         }
         Probe probe = free.isEmpty() ? new Probe() : free.pop();
-        probe.begin(key, inMemory);
+        probe.begin(key, inMemory, searchEnd);
         probe.nextInBucket = buckets[bucket(key.hash)];
         buckets[bucket(key.hash)] = probe;
         summaries[bucket(key.hash)] |= summaryBit(key.hash);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * archive's. When the archive fails or hangs, the block counts as damaged, and so comes from a peer.
  */
 final class Probes {
-    private static final int READERS = 4;
+    /** A disk gives its rate only to many reads at once. Each thread is made when it is first needed. */
+    private static final int READERS = 32;
     /** Short, so that the caller decides whose turn it is. */
     private static final int MAX_ARCHIVE_QUEUE = 16;
 
@@ -67,10 +68,10 @@ final class Probes {
 
     /** The key's probe, if it has searched the runs. Otherwise this starts the search, if there is room. */
     @Nullable
-    Probe ask(IdKey key, Findings inMemory) {
+    Probe ask(IdKey key, Findings inMemory, long searchEnd) {
         Probe probe = table.find(key);
         if (probe == null && allowed != Reach.MEMORY) {
-            probe = create(key, inMemory);
+            probe = create(key, inMemory, searchEnd);
         }
         if (probe == null) {
             return null;
@@ -138,9 +139,9 @@ final class Probes {
         return turnedAway ? nowNs + ProbeTable.RESERVED_NS / 2 : Long.MAX_VALUE;
     }
 
-    private @Nullable Probe create(IdKey key, Findings inMemory) {
+    private @Nullable Probe create(IdKey key, Findings inMemory, long searchEnd) {
         if (hasRoom(storage.loop.nanoTime())) {
-            return table.add(key, inMemory);
+            return table.add(key, inMemory, searchEnd);
         }
         if (!turnedAway) {
             storage.loop.wake();
@@ -181,6 +182,7 @@ final class Probes {
         } else if (archiveQueue.size() < MAX_ARCHIVE_QUEUE) {
             probe.inArchive = true;
             archiveQueue.add(probe.search.copy());
+            storage.loop.wake();
         }
     }
 

@@ -5,8 +5,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The index entries of one stretch of the tail: a hash table that is filled once, and never grows or deletes. */
 final class RecentTable {
-    // A slot holds the low 23 bits of the hash, and the place relative to the table's start. Zero is an empty slot.
-    private static final int PLACE_BITS = 41;
+    // A slot holds the low 22 bits of the hash's head, and the place relative to the table's start. Zero is empty.
+    private static final int PLACE_BITS = 42;
     private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
 
     final int capacity;
@@ -48,7 +48,7 @@ final class RecentTable {
         while (entry(slot) != 0) {
             slot = (slot + 1) & mask;
         }
-        slots.putLong(slot * Long.BYTES, hash << PLACE_BITS | (place - Place.base(start)));
+        slots.putLong(slot * Long.BYTES, IdHasher.head(hash) << PLACE_BITS | (place - Place.base(start)));
         count++;
     }
 
@@ -71,7 +71,7 @@ final class RecentTable {
             if (entry == 0) {
                 return -1;
             }
-            if ((entry & ~PLACE_MASK) == hash << PLACE_BITS) {
+            if ((entry & ~PLACE_MASK) == IdHasher.head(hash) << PLACE_BITS) {
                 return slot;
             }
         }

@@ -1,7 +1,6 @@
 package halyard.history;
 
 import halyard.runtime.DiskFile;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,84 +10,97 @@ import org.jspecify.annotations.Nullable;
  * nine tenths full on average, and one that overflows spills into the next.
  */
 final class Run {
-    static final String PREFIX = "ids-";
-    /** The most log that an entry's relative place can span. */
-    static final long MAX_SPAN = 1L << 37;
+    /** The order of the constants is stored. */
+    enum Kind {
+        /** From a release before 0.3.0. It has only the {@link IdHasher#head} of each hash. */
+        FORMER,
+        YOUNG,
+        /** Thin, and for one range of hashes. */
+        SLICE,
+        /** No entries, but only a thin run's table of blocks, which all slices share. */
+        TABLE
+    }
 
-    // A page is a checksum, a count and entries. An entry is 44 bits of hash and 52 of relative place.
+    /**
+     * All that is settled before a run is written.
+     *
+     * @param plannedEntries what its pages are laid out for; any more just spill
+     * @param stretchBits above 0 if it is thin
+     */
+    record Plan(Kind kind, IdHasher hasher, Span span, HashRange hashes, long plannedEntries, int stretchBits) {}
+
+    static final String PREFIX = "ids-";
+
+    /** The most log that an entry's relative place can span. */
+    static final long MAX_SPAN = 1L << 32;
+
+    // A page is a checksum, a count and entries. An entry is 8 bytes of hash and 6 of relative place.
     static final int COUNT_OFFSET = 4;
     static final int ENTRIES_OFFSET = 8;
-    static final int ENTRY_BYTES = 12;
-    static final int HASH_SHIFT = Long.SIZE - IdHasher.BITS;
+    private static final int ENTRY_BYTES = 14;
+    private static final int FORMER_ENTRY_BYTES = 12;
 
     final String name;
     final DiskFile file;
+    final Kind kind;
     final IdHasher hasher;
+    final HashRange hashes;
     final long start;
     final long end;
-    final long entries;
-    /** The instrument of the last action before {@link #end}. */
-    final int lastInstrument;
-
     final int pageBytes;
+    final int entryBytes;
+
     /** Null if its entries have their whole places. */
     final @Nullable ThinFormat thin;
 
-    /** Set once the file is complete. */
+    /** A former run doesn't store its first instrument, which is filled in at the start. */
+    Span span;
+
+    // Final once the file is complete.
     long pages;
+    long entries;
+
     /** How many tasks may be reading it. Only the loop's thread uses this and {@link #merging}. */
     int users;
 
     boolean merging;
 
+    private final Plan plan;
     private final long homePages;
 
-    Run(
-            String name,
-            DiskFile file,
-            IdHasher hasher,
-            long start,
-            long end,
-            long entries,
-            int lastInstrument,
-            int pageBytes,
-            int stretchBits) {
+    Run(String name, DiskFile file, Plan plan, int pageBytes) {
         this.name = name;
         this.file = file;
-        this.hasher = hasher;
-        this.start = start;
-        this.end = end;
-        this.entries = entries;
-        this.lastInstrument = lastInstrument;
+        this.plan = plan;
         this.pageBytes = pageBytes;
-        thin = stretchBits == 0 ? null : new ThinFormat(start, end, entries, pageBytes, stretchBits);
-        homePages = thin != null ? thin.homePages : entries * 10 / (entriesPerPage() * 9L) + 1;
+        kind = plan.kind;
+        hasher = plan.hasher;
+        hashes = plan.hashes;
+        span = plan.span;
+        start = span.start();
+        end = span.end();
+        entryBytes = kind == Kind.FORMER ? FORMER_ENTRY_BYTES : ENTRY_BYTES;
+        thin = plan.stretchBits == 0 ? null : new ThinFormat(plan, pageBytes);
+        homePages = thin != null ? thin.homePages : plan.plannedEntries * 10 / (entriesPerPage() * 9L) + 1;
     }
 
-    /** Opens a run, or returns null if it is cut short, has a bad header, or was made with other settings. */
-    static @Nullable Run open(Storage storage, List<IdHasher> hashers, String name) {
-        DiskFile file = storage.open(name);
+    /** The run in a file, or null if that has a bad header or is not of the size that this gives. */
+    static @Nullable Run in(DiskFile file, String name) {
         long[] header = FileHeader.read(file, name);
-        boolean fits =
-                header != null && hashers.contains(hasherOf(header)) && header[2] == storage.settings.pageBytes();
-        Run run = header != null && fits ? described(name, file, header) : null;
-        if (run == null) {
-            storage.close(file);
+        if (header == null) {
+            return null;
         }
-        return run;
-    }
-
-    /** The run that an intact header describes, or null if the file is not of that size. */
-    static @Nullable Run described(String name, DiskFile file, long[] header) {
-        var run = new Run(
-                name, file, hasherOf(header), header[3], header[4], header[5], (int) header[6], (int) header[2], (int)
-                        header[8]);
+        var plan = new Plan(
+                Kind.values()[(int) header[9]],
+                new IdHasher(header[0], (int) header[1]),
+                new Span(header[3], header[4], (int) header[10], (int) header[6]),
+                new HashRange(header[11], (int) header[12]),
+                header[5],
+                (int) header[8]);
+        var run = new Run(name, file, plan, (int) header[2]);
         run.pages = header[7];
+        run.entries = plan.kind == Kind.FORMER ? plan.plannedEntries : header[13];
         return file.size() == run.positionOf(run.allPages()) ? run : null;
-    }
-
-    private static IdHasher hasherOf(long[] header) {
-        return new IdHasher(header[0], (int) header[1]);
     }
 
     void writeHeader(Folder folder) {
@@ -99,23 +111,37 @@ final class Run {
                 pageBytes,
                 start,
                 end,
-                entries,
-                lastInstrument,
+                plan.plannedEntries,
+                span.lastInstrument(),
                 pages,
-                thin == null ? 0 : thin.stretchBits);
+                plan.stretchBits,
+                kind.ordinal(),
+                span.firstInstrument(),
+                hashes.first(),
+                hashes.depth(),
+                entries);
     }
 
-    /** Those with entries, and a thin run's table. */
+    boolean hasTable() {
+        return thin != null && kind != Kind.SLICE;
+    }
+
+    /** Those with entries, and those of its table. */
     long allPages() {
-        return pages + (thin == null ? 0 : thin.tablePages());
+        return pages + (thin != null && hasTable() ? thin.tablePages() : 0);
+    }
+
+    /** About how many of its entries lie in a part of its range. */
+    double entriesIn(HashRange part) {
+        return Math.scalb((double) entries, hashes.depth() - part.depth());
     }
 
     int entriesPerPage() {
-        return (pageBytes - ENTRIES_OFFSET) / ENTRY_BYTES;
+        return (pageBytes - ENTRIES_OFFSET) / entryBytes;
     }
 
     long homePage(long hash) {
-        return Math.multiplyHigh(hash << (HASH_SHIFT - 1), homePages << 1);
+        return Math.multiplyHigh((hash - hashes.first()) << hashes.depth(), homePages << 1);
     }
 
     long positionOf(long page) {
@@ -124,7 +150,7 @@ final class Run {
 
     /** It covers where the page belongs too, so that a good page in the wrong place fails. */
     int checksum(IoBuffer buffer, int at, long page) {
-        long place = ((start * 31 + end) * 31 + page + 1) * 0x9E3779B97F4A7C15L;
+        long place = ((start * 31 + end) * 31 + page + 1 + hashes.first()) * 0x9E3779B97F4A7C15L;
         return buffer.checksum(at + COUNT_OFFSET, pageBytes - COUNT_OFFSET) ^ Long.hashCode(place);
     }
 }

@@ -5,11 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks the entries of a run that lie in a range of hashes. It throws {@link DamageException} on a bad page. */
 final class RunCursor {
+    /** How much of a former entry's place shares a word with its hash. */
+    private static final int FORMER_PLACE_BITS = Long.SIZE - IdHasher.HEAD_BITS;
+
     long hash;
     long place;
 
     private final IoBuffer buffer;
     private @Nullable Run run;
+    private boolean isFormer;
+    private int entryBytes;
     private long base;
     private long lastHash;
     private long lastHomePage;
@@ -33,6 +38,8 @@ final class RunCursor {
     void seek(Run run, long firstHash, long lastHash) {
         this.run = run;
         this.lastHash = lastHash;
+        isFormer = run.kind == Run.Kind.FORMER;
+        entryBytes = run.entryBytes;
         base = Place.base(run.start);
         lastHomePage = run.homePage(lastHash);
         buffered = 0;
@@ -72,14 +79,15 @@ final class RunCursor {
     }
 
     /** The offset of the first block with an entry in a thin run's stretch, or -1. The cursor then needs a new seek. */
-    long firstBlockOf(Run source, int stretch) {
+    long firstBlockOf(Run source, long stretch) {
         ThinFormat thin = Objects.requireNonNull(source.thin);
         long number = source.pages + stretch / thin.stretchesPerPage();
         if (!source.equals(run) || number != firstBuffered || buffered == 0) {
             run = source;
             fill(source, number);
         }
-        char start = buffer.view.getChar(Run.ENTRIES_OFFSET + stretch % thin.stretchesPerPage() * Character.BYTES);
+        char start =
+                buffer.view.getChar(Run.ENTRIES_OFFSET + (int) (stretch % thin.stretchesPerPage()) * Character.BYTES);
         return start == ThinFormat.NO_BLOCK ? -1 : thin.startOf(stretch) + start;
     }
 
@@ -95,11 +103,8 @@ final class RunCursor {
             place = places[index++];
             return hash <= lastHash;
         }
-        int at = pageAt + Run.ENTRIES_OFFSET + index++ * Run.ENTRY_BYTES;
-        long word = buffer.view.getLong(at);
-        hash = word >>> Run.HASH_SHIFT;
-        long high = word & ((1L << Run.HASH_SHIFT) - 1);
-        place = base + (high << Integer.SIZE | Integer.toUnsignedLong(buffer.view.getInt(at + Long.BYTES)));
+        hash = hashAt(index);
+        place = base + relativePlaceAt(index++);
         return hash <= lastHash;
     }
 
@@ -116,7 +121,16 @@ final class RunCursor {
         if (isThin()) {
             return hashes[entry];
         }
-        return buffer.view.getLong(pageAt + Run.ENTRIES_OFFSET + entry * Run.ENTRY_BYTES) >>> Run.HASH_SHIFT;
+        long word = buffer.view.getLong(pageAt + Run.ENTRIES_OFFSET + entry * entryBytes);
+        return isFormer ? word >>> FORMER_PLACE_BITS << IdHasher.REST_BITS : word;
+    }
+
+    private long relativePlaceAt(int entry) {
+        int at = pageAt + Run.ENTRIES_OFFSET + entry * entryBytes;
+        long low = Integer.toUnsignedLong(buffer.view.getInt(at + Long.BYTES));
+        return isFormer
+                ? Place.ofFormer((buffer.view.getLong(at) & ((1L << FORMER_PLACE_BITS) - 1)) << Integer.SIZE | low)
+                : (long) buffer.view.getChar(at + Long.BYTES + Integer.BYTES) << Integer.SIZE | low;
     }
 
     /** Pages past the file's end count as empty. */

@@ -1,6 +1,5 @@
 package halyard.history;
 
-import halyard.runtime.DiskFile;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -21,23 +20,13 @@ final class RunWriter {
     private int usedBits;
     private long lastHash;
 
-    /** The buffer holds at least a page. {@code entries} must be exact. With {@code stretchBits} above 0 it is thin. */
-    RunWriter(
-            Storage storage,
-            IdHasher hasher,
-            IoBuffer buffer,
-            long start,
-            long end,
-            long entries,
-            int lastInstrument,
-            int stretchBits) {
+    /** The buffer holds at least a page. */
+    RunWriter(Storage storage, IoBuffer buffer, Run.Plan plan) {
         this.storage = storage;
         this.buffer = buffer;
-        String name = storage.freshName(Run.PREFIX + FileHeader.inName(start) + "-" + FileHeader.inName(end));
-        DiskFile file = storage.open(name + UNFINISHED);
-        run = new Run(
-                name, file, hasher, start, end, entries, lastInstrument, storage.settings.pageBytes(), stretchBits);
-        firstBlocks = new char[run.thin == null ? 0 : run.thin.stretches];
+        String name = storage.freshName(stemOf(plan));
+        run = new Run(name, storage.open(name + UNFINISHED), plan, storage.settings.pageBytes());
+        firstBlocks = new char[run.thin != null && run.hasTable() ? Math.toIntExact(run.thin.stretches) : 0];
         Arrays.fill(firstBlocks, ThinFormat.NO_BLOCK);
         entriesPerPage = run.entriesPerPage();
         buffer.zero();
@@ -45,6 +34,13 @@ final class RunWriter {
 
     /** Returns true if a chunk went to disk meanwhile. */
     boolean add(long hash, long place) {
+        if (run.hasTable() && Place.kind(place) != Place.STRETCH) {
+            noteBlock(Place.blockOffset(place));
+        }
+        if (run.kind == Run.Kind.TABLE) {
+            return false;
+        }
+        run.entries++;
         long before = pagesWritten;
         if (run.thin != null) {
             addThin(run.thin, hash, place);
@@ -54,29 +50,32 @@ final class RunWriter {
             endPage();
         }
         long relative = place - Place.base(run.start);
-        int at = pageAt + Run.ENTRIES_OFFSET + count++ * Run.ENTRY_BYTES;
-        buffer.view.putLong(at, hash << Run.HASH_SHIFT | relative >>> Integer.SIZE);
+        int at = pageAt + Run.ENTRIES_OFFSET + count++ * run.entryBytes;
+        buffer.view.putLong(at, hash);
         buffer.view.putInt(at + Long.BYTES, (int) relative);
+        buffer.view.putChar(at + Long.BYTES + Integer.BYTES, (char) (relative >>> Integer.SIZE));
         return pagesWritten != before;
     }
 
-    /** Tells a thin run of a block that has entries. */
-    void noteBlock(long offset) {
-        ThinFormat thin = Objects.requireNonNull(run.thin);
-        int stretch = thin.stretchOf(offset);
-        firstBlocks[stretch] = (char) Math.min(firstBlocks[stretch], offset - thin.startOf(stretch));
+    /** Takes over a source's table, if both have one. */
+    void copyTable(Run source, RunCursor cursor) {
+        if (source.thin != null && source.hasTable() && run.hasTable()) {
+            for (long stretch = 0; stretch < source.thin.stretches; stretch++) {
+                noteBlock(cursor.firstBlockOf(source, stretch));
+            }
+        }
     }
 
     /** About how much is still to be written. */
     long bytesLeft() {
-        return (run.homePage(IdHasher.MAX_HASH) + 1 - pagesWritten) * run.pageBytes;
+        return (run.homePage(run.hashes.last()) + 1 - pagesWritten) * run.pageBytes;
     }
 
     /** Gives the file its name once all of it is durable. */
     Run finish() {
         endPage();
         run.pages = page;
-        if (run.thin != null) {
+        if (run.thin != null && run.hasTable()) {
             writeTable(run.thin);
         }
         run.writeHeader(storage);
@@ -91,6 +90,25 @@ final class RunWriter {
         storage.disk.delete(run.name + UNFINISHED);
     }
 
+    private static String stemOf(Run.Plan plan) {
+        String span = FileHeader.inName(plan.span().start()) + "-"
+                + FileHeader.inName(plan.span().end());
+        return switch (plan.kind()) {
+            case SLICE ->
+                Run.PREFIX + span + "-slice-" + FileHeader.inName(plan.hashes().first());
+            case TABLE -> Run.PREFIX + span + "-table";
+            case YOUNG, FORMER -> Run.PREFIX + span;
+        };
+    }
+
+    private void noteBlock(long offset) {
+        if (offset >= run.start) {
+            ThinFormat thin = Objects.requireNonNull(run.thin);
+            int stretch = (int) thin.stretchOf(offset);
+            firstBlocks[stretch] = (char) Math.min(firstBlocks[stretch], offset - thin.startOf(stretch));
+        }
+    }
+
     private void addThin(ThinFormat thin, long hash, long place) {
         for (long home = run.homePage(hash); page < home; ) {
             endPage();
@@ -100,9 +118,6 @@ final class RunWriter {
             endPage();
         }
         long offset = Place.blockOffset(place);
-        if (Place.kind(place) != Place.STRETCH) {
-            noteBlock(offset);
-        }
         usedBits = thin.write(buffer.view, pageAt, usedBits, lastHash, hash, thin.stretchOf(offset));
         lastHash = hash;
         count++;

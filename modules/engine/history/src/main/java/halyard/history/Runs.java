@@ -1,11 +1,17 @@
 package halyard.history;
 
+import halyard.runtime.DiskFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The runs in use, in the order of the log. They don't overlap, but there are holes where one is to be rebuilt. */
+/**
+ * The index files in use: the {@link Levels}, and after them the young runs, in the order of the log. There are holes
+ * where a file is to be rebuilt. The runs of a former release serve until all that they cover has been indexed again.
+ */
 final class Runs {
     /** A stretch of the log without a run, and the instrument of the last action before it. */
     record Hole(long start, long end, int instrument) {}
@@ -17,45 +23,59 @@ final class Runs {
     private final List<Run> retired = new ArrayList<>();
     private final List<Run> deleting = new ArrayList<>();
     private final Lane lane;
-    private List<Run> all = List.of();
+
+    private Levels levels = new Levels(List.of());
+    private List<Run> young;
+    private List<Run> former;
+    private List<Run> serving = List.of();
+    private List<Long> generationEnds = List.of();
     private long end;
     private long wholeEnd;
     private long entries;
 
-    /** Opens the widest usable runs that the log bears out, and deletes the others. */
-    Runs(Storage storage, IdHasher hasher, IdHasher publicHasher, long logEnd) {
+    /** Opens the widest usable files that the log bears out, and deletes the others. */
+    Runs(Storage storage, IdHasher hasher, long publicSeed, long logEnd) {
         this.storage = storage;
         lane = new Lane(storage, "delete", () -> deleting.forEach(this::delete), damage -> deleting.clear());
-        List<Run> found = new ArrayList<>();
         List<String> names = storage.disk.list().stream()
                 .filter(name -> name.startsWith(Run.PREFIX))
                 .toList();
-        for (String name : names) {
-            Run run =
-                    name.endsWith(RunWriter.UNFINISHED) ? null : Run.open(storage, List.of(hasher, publicHasher), name);
-            if (run == null) {
-                storage.disk.delete(name);
-            } else {
-                found.add(run);
-            }
-        }
-        found.sort(Comparator.<Run>comparingLong(run -> run.start).thenComparingLong(run -> -run.end));
-        for (Run run : found) {
-            if (run.start >= end && run.end <= logEnd) {
-                replace(List.of(), run);
-            } else {
-                delete(run);
-            }
-        }
-        if (all.size() < names.size()) {
+        storage.avoidNames(names);
+        List<Run> found = open(names, run -> run.end <= logEnd && isHashedWith(run, hasher, publicSeed));
+        young = widest(found, Run.Kind.YOUNG);
+        former = withFirstInstruments(widest(found, Run.Kind.FORMER));
+        setLevels(found.stream()
+                .filter(run -> run.kind == Run.Kind.SLICE || run.kind == Run.Kind.TABLE)
+                .toList());
+        formerHasher = former.stream()
+                .map(run -> run.hasher)
+                .filter(other -> other.seed() != hasher.seed())
+                .findAny()
+                .orElse(null);
+        if (found.size() - retired.size() < names.size()) {
+            retired.forEach(this::delete);
+            retired.clear();
             storage.disk.syncFolder();
         }
-        formerHasher = all.stream().anyMatch(run -> !run.hasher.equals(hasher)) ? publicHasher : null;
     }
 
-    /** A list that never changes. */
-    List<Run> all() {
-        return all;
+    Levels levels() {
+        return levels;
+    }
+
+    /** They don't overlap. The list never changes. */
+    List<Run> young() {
+        return young;
+    }
+
+    /** The young and former runs that a lookup needs, in the order of their ends. The list never changes. */
+    List<Run> serving() {
+        return serving;
+    }
+
+    /** Where each whole generation of young runs ends. These stay put, as long as no merge joins two generations. */
+    List<Long> generationEnds() {
+        return generationEnds;
     }
 
     /** The furthest that runs have reached since the start. It never goes back. */
@@ -68,6 +88,7 @@ final class Runs {
         return wholeEnd == end;
     }
 
+    /** Of the {@link #serving} runs. */
     long entries() {
         return entries;
     }
@@ -77,30 +98,25 @@ final class Runs {
         end = Math.max(end, offset);
     }
 
-    /** How far the runs go on from an offset without a hole. */
+    /** How far the index goes on from an offset without a hole. */
     long coveredFrom(long offset) {
-        long covered = offset;
-        for (int i = 0; i < all.size() && all.get(i).start <= covered; i++) {
-            covered = Math.max(covered, all.get(i).end);
-        }
-        return covered;
+        return offset <= wholeEnd ? wholeEnd : coveredBy(serving, offset);
     }
 
     /** The first stretch without a run between two offsets, or null. */
     @Nullable
     Hole firstHole(long from, long to) {
-        long start = from <= wholeEnd ? wholeEnd : coveredFrom(from);
-        if (start >= to) {
-            return null;
-        }
-        int instrument = 0;
-        for (Run run : all) {
-            if (run.start > start) {
-                return new Hole(start, Math.min(to, run.start), instrument);
-            }
-            instrument = run.lastInstrument;
-        }
-        return new Hole(start, to, instrument);
+        return holeAt(coveredFrom(from), to, serving);
+    }
+
+    boolean hasFormer() {
+        return !former.isEmpty();
+    }
+
+    /** The first stretch that only former runs have. It is null if there is none, and while there is a hole. */
+    @Nullable
+    Hole firstToConvert() {
+        return hasFormer() && isWhole() ? holeAt(coveredBy(young, levels.end()), end, young) : null;
     }
 
     /** Keeps the files of these runs open until {@link #release}. */
@@ -117,40 +133,30 @@ final class Runs {
         }
     }
 
-    /** Takes runs out of use and puts another in, if any. */
-    void replace(List<Run> old, @Nullable Run made) {
-        List<Run> next = new ArrayList<>(all);
-        for (Run run : old) {
-            if (next.remove(run)) {
-                retire(run);
-            }
-        }
-        if (made != null) {
-            next.add(made);
-            next.sort(Comparator.comparingLong(run -> run.start));
-            end = Math.max(end, made.end);
-        }
-        all = List.copyOf(next);
-        wholeEnd = 0;
-        entries = 0;
-        for (Run run : all) {
-            wholeEnd = run.start == wholeEnd ? run.end : wholeEnd;
-            entries += run.entries;
+    /** Puts a new file to use in place of those that it covers. Damage found meanwhile may have left it no place. */
+    void add(Run made) {
+        if (made.kind != Run.Kind.YOUNG) {
+            setLevels(Stream.concat(levels.files.stream(), Stream.of(made)).toList());
+        } else if (young.stream().anyMatch(run -> crosses(run, made.start) || crosses(run, made.end))) {
+            retired.add(made);
+        } else {
+            List<Run> others = retire(young, run -> run.start >= made.start && run.end <= made.end);
+            young = byEnd(others.stream(), Stream.of(made));
+            review();
         }
     }
 
     void dropDamaged(Run run) {
-        if (all.contains(run)) {
-            storage.loop.log("history: " + run.name + " is damaged, and will be rebuilt from the log");
-            replace(List.of(run), null);
+        if (!young.contains(run) && !former.contains(run) && !levels.files.contains(run)) {
+            return;
         }
+        storage.loop.log("history: " + run.name + " is damaged, and will be rebuilt from the log");
+        young = retire(young, run::equals);
+        former = retire(former, run::equals);
+        setLevels(retire(List.copyOf(levels.files), run::equals));
     }
 
-    /** Deletes a run once nothing reads it. */
-    void retire(Run run) {
-        retired.add(run);
-    }
-
+    /** Deletes the files that are out of use, once nothing reads them. */
     void work() {
         if (retired.isEmpty() || lane.isBusy()) {
             return;
@@ -163,6 +169,129 @@ final class Runs {
         if (!deleting.isEmpty()) {
             lane.start();
         }
+    }
+
+    private static boolean isHashedWith(Run run, IdHasher hasher, long publicSeed) {
+        if (run.kind != Run.Kind.FORMER) {
+            return run.hasher.equals(hasher);
+        }
+        return run.hasher.usedBits() == Math.min(hasher.usedBits(), IdHasher.HEAD_BITS)
+                && (run.hasher.seed() == hasher.seed() || run.hasher.seed() == publicSeed);
+    }
+
+    private List<Run> open(List<String> names, Predicate<Run> isUsable) {
+        List<Run> found = new ArrayList<>();
+        for (String name : names) {
+            DiskFile file = storage.open(name);
+            Run run = name.endsWith(RunWriter.UNFINISHED) ? null : Run.in(file, name);
+            if (run != null && run.pageBytes == storage.settings.pageBytes() && isUsable.test(run)) {
+                found.add(run);
+            } else {
+                storage.close(file);
+                storage.disk.delete(name);
+            }
+        }
+        found.sort(Comparator.<Run>comparingLong(run -> run.start).thenComparingLong(run -> -run.end));
+        return found;
+    }
+
+    private List<Run> widest(List<Run> found, Run.Kind kind) {
+        List<Run> taken = new ArrayList<>();
+        for (Run run : found) {
+            if (run.kind == kind) {
+                boolean follows = taken.isEmpty() || run.start >= taken.get(taken.size() - 1).end;
+                (follows ? taken : retired).add(run);
+            }
+        }
+        return taken;
+    }
+
+    /** A thin run can't be searched without, so one that has lost the run before it is rebuilt too. */
+    private List<Run> withFirstInstruments(List<Run> runs) {
+        List<Run> usable = new ArrayList<>();
+        var before = new Span(0, 0, 0, 0);
+        for (Run run : runs) {
+            if (run.start == before.end()) {
+                run.span = before.after().through(run.span);
+            }
+            (run.start == before.end() || run.thin == null ? usable : retired).add(run);
+            before = run.span;
+        }
+        return usable;
+    }
+
+    private void setLevels(List<Run> candidates) {
+        levels = new Levels(candidates);
+        retire(candidates, run -> !levels.files.contains(run));
+        review();
+    }
+
+    private void review() {
+        young = retire(young, run -> run.end <= levels.end());
+        long converted = coveredBy(young, levels.end());
+        if (hasFormer() && converted >= former.get(former.size() - 1).end) {
+            former = retire(former, run -> true);
+            storage.loop.log("history: the index is converted");
+        }
+        serving = byEnd(
+                former.stream().filter(run -> run.end > levels.end()),
+                young.stream().filter(run -> coveredBy(former, run.start) < run.end));
+        wholeEnd = coveredBy(serving, levels.end());
+        reach(serving.isEmpty() ? wholeEnd : serving.get(serving.size() - 1).end);
+        entries = serving.stream().mapToLong(run -> run.entries).sum();
+        generationEnds = generationEndsBy(converted);
+    }
+
+    private List<Long> generationEndsBy(long limit) {
+        List<Long> ends = new ArrayList<>();
+        long count = 0;
+        for (Run run : young) {
+            count += run.entries;
+            if (count >= storage.settings.generationEntries() && run.end <= limit) {
+                ends.add(run.end);
+                count = 0;
+            }
+        }
+        return ends;
+    }
+
+    private @Nullable Hole holeAt(long start, long limit, List<Run> runs) {
+        if (start >= limit) {
+            return null;
+        }
+        int instrument = start == levels.end() ? levels.shortest.after().lastInstrument() : 0;
+        long holeEnd = limit;
+        for (Run run : runs) {
+            instrument = run.end == start ? run.span.lastInstrument() : instrument;
+            holeEnd = run.start > start ? Math.min(holeEnd, run.start) : holeEnd;
+        }
+        return new Hole(start, holeEnd, instrument);
+    }
+
+    /** Returns the others. */
+    private List<Run> retire(List<Run> runs, Predicate<Run> isUnwanted) {
+        List<Run> kept = new ArrayList<>();
+        runs.forEach(run -> (isUnwanted.test(run) ? retired : kept).add(run));
+        return kept;
+    }
+
+    private static long coveredBy(List<Run> byEnd, long offset) {
+        long covered = offset;
+        for (int i = 0; i < byEnd.size(); i++) {
+            Run run = byEnd.get(i);
+            covered = run.start <= covered ? Math.max(covered, run.end) : covered;
+        }
+        return covered;
+    }
+
+    private static boolean crosses(Run run, long offset) {
+        return run.start < offset && offset < run.end;
+    }
+
+    private static List<Run> byEnd(Stream<Run> some, Stream<Run> others) {
+        return Stream.concat(some, others)
+                .sorted(Comparator.comparingLong(run -> run.end))
+                .toList();
     }
 
     private void delete(Run run) {

@@ -38,6 +38,12 @@ final class Search {
         forgetGroup();
     }
 
+    /** Notes that every entry from a place on has been examined. */
+    void reach(long place) {
+        searchedFrom = Math.min(searchedFrom, place);
+        isComplete = !findings.lacks(Place.ACTION) || !findings.lacks(Place.RESERVATION);
+    }
+
     void forgetGroup() {
         group = null;
         isGroupWhole = false;

@@ -4,6 +4,7 @@ import halyard.runtime.Disk;
 import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -15,6 +16,7 @@ final class Storage extends Folder {
 
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private final AtomicLong namesMade = new AtomicLong();
+    private Set<String> taken = Set.of();
     private volatile boolean closed;
 
     Storage(Loop loop, Disk disk, HistorySettings settings, long owner) {
@@ -22,9 +24,13 @@ final class Storage extends Folder {
         this.loop = loop;
     }
 
+    /** At start-up: the names that {@link #freshName} must not give. */
+    void avoidNames(List<String> names) {
+        taken = Set.copyOf(names);
+    }
+
     /** A name that no file has had since opening, so that deleting a damaged file can't hit its successor. */
     String freshName(String stem) {
-        List<String> taken = disk.list();
         String name;
         do {
             name = stem + "-" + namesMade.incrementAndGet();

@@ -23,7 +23,7 @@ public final class StoredIndex {
     public List<String> files() {
         return folder.disk.list().stream()
                 .filter(name ->
-                        name.equals(MarksFile.NAME) || name.equals(SeedFile.NAME) || name.startsWith(Run.PREFIX))
+                        name.equals(RangesFile.NAME) || name.equals(SeedFile.NAME) || name.startsWith(Run.PREFIX))
                 .filter(name -> !name.endsWith(RunWriter.UNFINISHED))
                 .toList();
     }
@@ -36,10 +36,10 @@ public final class StoredIndex {
             if (header == null || name.equals(SeedFile.NAME)) {
                 return header != null;
             }
-            if (name.equals(MarksFile.NAME)) {
-                return MarksFile.isIntact(folder, file, header);
+            if (name.equals(RangesFile.NAME)) {
+                return RangesFile.isIntact(folder, file, header);
             }
-            Run run = Run.described(name, file, header);
+            Run run = Run.in(file, name);
             if (run != null) {
                 cursor.checkEveryPage(run);
             }
@@ -57,17 +57,19 @@ public final class StoredIndex {
      */
     public long searchStart(int account, int instrument, ClientId id) {
         long covered = 0;
-        for (String name : files()) {
-            if (!name.startsWith(Run.PREFIX)) {
-                continue;
-            }
+        List<String> names =
+                files().stream().filter(name -> name.startsWith(Run.PREFIX)).toList();
+        for (String name : names) {
             try (DiskFile file = folder.disk.open(name)) {
-                long[] header = FileHeader.read(file, name);
-                Run run = header == null ? null : Run.described(name, file, header);
-                if (run != null && run.start <= covered && run.end > covered && run.end <= logEnd) {
-                    long first = firstBlockWith(run, run.hasher.hash(account, instrument, id));
+                Run run = Run.in(file, name);
+                if (run == null || run.kind == Run.Kind.TABLE || run.end > logEnd) {
+                    continue;
+                }
+                long hash = run.hasher.hash(account, instrument, id);
+                if (run.start <= covered && run.end > covered && run.hashes.includes(hash)) {
+                    long first = firstOffsetWith(run, hash);
                     if (first < run.end) {
-                        return first;
+                        return run.thin == null ? first : Math.max(covered, firstBlockInStretch(first, names));
                     }
                     covered = run.end;
                 }
@@ -78,12 +80,26 @@ public final class StoredIndex {
         return covered;
     }
 
-    private long firstBlockWith(Run run, long hash) {
+    /** That of a block, or in a thin run that of a stretch. */
+    private long firstOffsetWith(Run run, long hash) {
         long first = run.end;
         cursor.seek(run, hash, hash);
         while (cursor.next()) {
             first = Math.min(first, Place.blockOffset(cursor.place));
         }
-        return run.thin == null || first == run.end ? first : cursor.firstBlockOf(run, run.thin.stretchOf(first));
+        return first;
+    }
+
+    /** It is -1 if no table tells. */
+    private long firstBlockInStretch(long start, List<String> names) {
+        for (String name : names) {
+            try (DiskFile file = folder.disk.open(name)) {
+                Run run = Run.in(file, name);
+                if (run != null && run.thin != null && run.hasTable() && run.start <= start && start < run.end) {
+                    return cursor.firstBlockOf(run, run.thin.stretchOf(start));
+                }
+            }
+        }
+        return -1;
     }
 }

@@ -1,6 +1,7 @@
 package halyard.history;
 
 import halyard.events.EventBlock;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds an ID's events in the stretch of the log that a thin run names. For one helper thread. */
@@ -11,9 +12,9 @@ final class StretchSearch {
         final Findings findings = new Findings();
 
         private @Nullable Run run;
-        private int stretch;
+        private long stretch;
         /** The next stretch in which to look for the start of a group. */
-        private int earlier;
+        private long earlier;
         /** The next block to scan, or -1 until that start is known. */
         private long offset;
 
@@ -47,18 +48,19 @@ final class StretchSearch {
         table = new RunCursor(storage.allocate(storage.settings.pageBytes()));
     }
 
-    /** Takes the instrument of the last action before the run, since a fill doesn't name its own. */
-    void search(Run run, ThinFormat thin, long place, int instrumentBefore, Search search) {
+    /** Searches as much of a stretch as lies in a run that has a table. */
+    void search(Run run, long place, Search search) {
+        ThinFormat thin = Objects.requireNonNull(run.thin);
         IdKey key = search.probe.key;
         Bookmark at = search.stretch;
-        int stretch = thin.stretchOf(Place.blockOffset(place));
+        long stretch = thin.stretchOf(Place.blockOffset(place));
         if (!run.equals(at.run) || stretch != at.stretch) {
             at.clear();
             at.run = run;
             at.stretch = stretch;
             at.earlier = stretch;
             at.offset = -1;
-            at.instrument = instrumentBefore;
+            at.instrument = run.span.firstInstrument();
         }
         if (at.offset < 0) {
             at.offset = groupStart(run, at);

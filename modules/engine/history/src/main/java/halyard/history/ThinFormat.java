@@ -4,11 +4,12 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * The pages of a thin run, which indexes archived events in a third of the space. An entry keeps its whole hash, so new
+ * The pages of a thin run, which indexes old events in half of the space. An entry keeps its whole hash, so new
  * IDs are ruled out as before, but of its place only the stretch of the log. A lookup reads through that stretch.
  *
  * <p>A page's first hash is whole. Each later one is its distance from the last, in a Rice code. The stretch's number
- * follows each. After these pages comes a table of where the first block with an entry starts in each stretch.
+ * follows each. After these pages comes a table of where the first block with an entry starts in each stretch. Slices
+ * share theirs, in files of its own.
  */
 final class ThinFormat {
     /** Set in a page's count when the next entry didn't fit. */
@@ -18,31 +19,39 @@ final class ThinFormat {
 
     static final int MAX_STRETCH_BITS = 15;
 
+    private static final int MAX_BITS_AN_ACCESS = Long.SIZE - Byte.SIZE;
+
     final int stretchBits;
-    final int stretches;
+    final long stretches;
     final long homePages;
 
     private final long firstStretch;
+    private final long firstHash;
+    private final int lackedBits;
+    private final int hashBits;
     private final int numberBits;
     private final int riceBits;
     private final int pageBytes;
 
-    ThinFormat(long start, long end, long entries, int pageBytes, int stretchBits) {
-        this.stretchBits = stretchBits;
+    ThinFormat(Run.Plan plan, int pageBytes) {
         this.pageBytes = pageBytes;
-        firstStretch = start >>> stretchBits;
-        stretches = (int) (((end - 1) >>> stretchBits) - firstStretch + 1);
+        stretchBits = plan.stretchBits();
+        firstStretch = plan.span().start() >>> stretchBits;
+        stretches = ((plan.span().end() - 1) >>> stretchBits) - firstStretch + 1;
         numberBits = bitsFor(stretches - 1);
-        riceBits = Math.max(0, IdHasher.BITS - bitsFor(entries));
-        long bits = entries * (riceBits + 1 + numberBits) + (IdHasher.MAX_HASH >>> riceBits);
+        firstHash = plan.hashes().first();
+        lackedBits = plan.kind() == Run.Kind.FORMER ? IdHasher.REST_BITS : 0;
+        hashBits = IdHasher.BITS - plan.hashes().depth() - lackedBits;
+        riceBits = Math.max(0, hashBits - bitsFor(plan.plannedEntries()));
+        long bits = plan.plannedEntries() * (riceBits + 1 + numberBits) + (((1L << hashBits) - 1) >>> riceBits);
         homePages = bits * 20 / ((pageBits() - Long.SIZE) * 19L) + 1;
     }
 
-    int stretchOf(long offset) {
-        return (int) ((offset >>> stretchBits) - firstStretch);
+    long stretchOf(long offset) {
+        return (offset >>> stretchBits) - firstStretch;
     }
 
-    long startOf(int stretch) {
+    long startOf(long stretch) {
         return (firstStretch + stretch) << stretchBits;
     }
 
@@ -50,7 +59,7 @@ final class ThinFormat {
         return (pageBytes - Run.ENTRIES_OFFSET) / Character.BYTES;
     }
 
-    int tablePages() {
+    long tablePages() {
         return (stretches - 1) / stretchesPerPage() + 1;
     }
 
@@ -60,10 +69,10 @@ final class ThinFormat {
     }
 
     /** Adds an entry to a page that began as zeros. Returns the bits that are now used. */
-    int write(MutableDirectBuffer buffer, int page, int used, long lastHash, long hash, int stretch) {
+    int write(MutableDirectBuffer buffer, int page, int used, long lastHash, long hash, long stretch) {
         int bit = used;
         if (used == 0) {
-            bit = put(buffer, page, bit, hash, IdHasher.BITS);
+            bit = put(buffer, page, bit, hash - firstHash, hashBits);
         } else {
             long distance = hash - lastHash;
             bit = put(buffer, page, bit + (int) (distance >>> riceBits), 1, 1);
@@ -76,8 +85,8 @@ final class ThinFormat {
     void read(DirectBuffer buffer, int page, int count, long[] hashes, long[] places) {
         for (int i = 0, bit = 0; i < count; i++) {
             if (i == 0) {
-                hashes[0] = get(buffer, page, bit, IdHasher.BITS);
-                bit += IdHasher.BITS;
+                hashes[0] = firstHash + (get(buffer, page, bit, hashBits) << lackedBits);
+                bit += hashBits;
             } else {
                 int from = bit;
                 long word;
@@ -85,10 +94,11 @@ final class ThinFormat {
                     bit += Integer.SIZE;
                 }
                 bit += Long.numberOfTrailingZeros(word);
-                hashes[i] = hashes[i - 1] + ((long) (bit - from) << riceBits | get(buffer, page, bit + 1, riceBits));
+                long distance = (long) (bit - from) << riceBits | get(buffer, page, bit + 1, riceBits);
+                hashes[i] = hashes[i - 1] + (distance << lackedBits);
                 bit += 1 + riceBits;
             }
-            places[i] = Place.of(startOf((int) get(buffer, page, bit, numberBits)), 0, Place.STRETCH);
+            places[i] = Place.of(startOf(get(buffer, page, bit, numberBits)), 0, Place.STRETCH);
             bit += numberBits;
         }
     }
@@ -99,12 +109,23 @@ final class ThinFormat {
     }
 
     private static int put(MutableDirectBuffer buffer, int page, int bit, long value, int bits) {
+        if (bits > MAX_BITS_AN_ACCESS) {
+            int middle = put(buffer, page, bit, value & 0xFFFF_FFFFL, Integer.SIZE);
+            return put(buffer, page, middle, value >>> Integer.SIZE, bits - Integer.SIZE);
+        }
         int at = page + Run.ENTRIES_OFFSET + bit / Byte.SIZE;
         buffer.putLong(at, buffer.getLong(at) | value << (bit % Byte.SIZE));
         return bit + bits;
     }
 
     private static long get(DirectBuffer buffer, int page, int bit, int bits) {
+        return bits <= MAX_BITS_AN_ACCESS
+                ? getFew(buffer, page, bit, bits)
+                : getFew(buffer, page, bit, Integer.SIZE)
+                        | getFew(buffer, page, bit + Integer.SIZE, bits - Integer.SIZE) << Integer.SIZE;
+    }
+
+    private static long getFew(DirectBuffer buffer, int page, int bit, int bits) {
         return (buffer.getLong(page + Run.ENTRIES_OFFSET + bit / Byte.SIZE) >>> (bit % Byte.SIZE)) & ((1L << bits) - 1);
     }
 

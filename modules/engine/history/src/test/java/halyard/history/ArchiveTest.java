@@ -49,7 +49,7 @@ final class ArchiveTest {
 
         replica.loop.kill();
         replica.files("ids-").forEach(replica.disk::delete);
-        replica.disk.delete(MarksFile.NAME);
+        replica.disk.delete(RangesFile.NAME);
         replica.syncedOffset = 0;
         replica.restart();
 
@@ -152,14 +152,14 @@ final class ArchiveTest {
     }
 
     @Test
-    void theIndexOfArchivedEventsTakesUnderHalfTheSpace() {
-        var whole = new Replica(12);
-        var thinned = new Replica(12, CAPPED);
+    void theIndexOfArchivedEventsTakesUnderTwoThirdsOfTheSpace() {
+        var whole = new Replica(12, Replica.NEVER_AGEING);
+        var thinned = new Replica(12, Replica.NEVER_AGEING.keepingRecent(CAP));
         for (Replica replica : List.of(whole, thinned)) {
             replica.trade(20_000);
             replica.world.runFor(60 * SECOND);
         }
-        assertThat(indexBytes(thinned)).isLessThan(indexBytes(whole) / 2);
+        assertThat(indexBytes(thinned)).isLessThan(indexBytes(whole) * 2 / 3);
         thinned.repairs = false;
         thinned.restart();
         thinned.checkSome(2000);
@@ -224,7 +224,7 @@ final class ArchiveTest {
         replica.trade(6000);
         replica.sync();
         replica.loop.kill();
-        replica.disk.delete(MarksFile.NAME);
+        replica.disk.delete(RangesFile.NAME);
         replica.restart();
         replica.loop.setWorkerLatency("archive-pages", 30 * SECOND, 30 * SECOND);
         replica.repairs = peersRepair;
@@ -233,13 +233,13 @@ final class ArchiveTest {
         replica.sync();
         replica.world.runFor(10 * SECOND);
         if (!peersRepair) { // With their blocks, the counters need not wait for the archive.
-            assertThat(replica.files(MarksFile.NAME)).isEmpty();
+            assertThat(replica.files(RangesFile.NAME)).isEmpty();
         }
         assertThat(unarchivedBytes(replica)).isLessThan(CAP);
         assertThat(recentBytes(replica)).isLessThan(CAP + (peersRepair ? CAPPED.maxPatchedBytes() : 0));
 
         replica.loop.setWorkerLatency(50_000, 500_000);
-        replica.await(() -> replica.disk.list().contains(MarksFile.NAME));
+        replica.await(() -> replica.disk.list().contains(RangesFile.NAME));
         checkEverything(replica);
     }
 

@@ -64,7 +64,7 @@ public final class HistoryBenchmark {
         var benchmark = new HistoryBenchmark(args);
         benchmark.fill();
         benchmark.reopen("reopened");
-        benchmark.delete(Run.PREFIX, "counters");
+        benchmark.delete(Run.PREFIX, RangesFile.NAME);
         benchmark.reopen("rebuilt the index");
         benchmark.delete("");
         Files.delete(benchmark.folder);

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class IdIndexTest {
     @ParameterizedTest
-    @ValueSource(ints = {44, 9, 2})
+    @ValueSource(ints = {63, 9, 2})
     void agreesWithPlainMapsHoweverOftenHashesCollide(int hashBits) {
         var replica = new Replica(hashBits, Replica.tiny(2048, 2048, hashBits));
         for (int round = 0; round < 40; round++) {
@@ -26,8 +26,8 @@ class IdIndexTest {
     }
 
     @Test
-    void mergesKeepTheRunsFew() {
-        var replica = new Replica(1);
+    void mergesKeepAGenerationsRunsFew() {
+        var replica = new Replica(1, Replica.NEVER_AGEING);
         replica.trade(10_000);
         replica.world.runFor(20 * SECOND);
 
@@ -65,7 +65,7 @@ class IdIndexTest {
 
     @Test
     void anAnswerFromDiskIncludesWhatWasAppendedWhileItWasRead() {
-        var replica = new Replica(4, Replica.tiny(2048, 512, 44));
+        var replica = new Replica(4, Replica.tiny(2048, 512, 63));
         replica.trade(3000);
         ScopedId late = Market.key(1, 1, "late");
         replica.loop.setWorkerLatency("probe", 5 * SECOND, 5 * SECOND);
@@ -138,7 +138,7 @@ class IdIndexTest {
     @ParameterizedTest
     @ValueSource(strings = {"account", "session", "global"})
     void countersNeedNoDiskEvenWithAFullFilterAndAfterARestart(String scope) {
-        var replica = new Replica(7, Replica.tiny(8192, 512, 44));
+        var replica = new Replica(7, Replica.tiny(8192, 512, 63));
         long[] counters = new long[21];
         for (int i = 0; i < 4000; i++) {
             if (i == 3000) {
@@ -163,7 +163,7 @@ class IdIndexTest {
 
     @Test
     void newUuidsAlmostNeverNeedTheDiskWhileTheFilterFits() {
-        var replica = new Replica(8, Replica.tiny(8192, 1 << 20, 44));
+        var replica = new Replica(8, Replica.tiny(8192, 1 << 20, 63));
         replica.trade(10_000);
         replica.world.runFor(SECOND);
         RandomGenerator random = replica.world.random();

@@ -49,6 +49,7 @@ final class Market {
     private final EventWriter writer = new EventWriter(this::onBlock);
     private final EventReader reader = new EventReader();
     private final Map<ScopedId, Group> groups = new HashMap<>();
+    private final Map<ScopedId, Integer> firstOffsets = new HashMap<>();
     private final Set<ScopedId> sequenced = new HashSet<>();
     private final Set<ScopedId> reserved = new HashSet<>();
     private final Map<ScopedId, Ending> endings = new HashMap<>();
@@ -68,6 +69,11 @@ final class Market {
 
     IdState state(ScopedId key) {
         return sequenced.contains(key) ? IdState.SEQUENCED : reserved.contains(key) ? IdState.RESERVED : IdState.ABSENT;
+    }
+
+    /** That of the block in which an action first had or reserved it. */
+    long firstOffset(ScopedId key) {
+        return Objects.requireNonNull(firstOffsets.get(key));
     }
 
     Group group(ScopedId key) {
@@ -174,6 +180,7 @@ final class Market {
         books.apply(action, result, fill -> fills.add(copy(fill)));
         position++;
         writer.action(action, result, position);
+        firstOffsets.putIfAbsent(key, length);
         for (Fill fill : fills) {
             writer.fill(fill, position, position);
             var maker = new ScopedId(fill.makerAccount, action.instrument, fill.makerId);
@@ -181,6 +188,7 @@ final class Market {
         }
         if (result.outcome == Outcome.RESERVED) {
             reserved.add(subject);
+            firstOffsets.putIfAbsent(subject, length);
             keys.add(subject);
         } else if (result.orderId != 0) {
             OrderStatus status = switch (result.outcome) {

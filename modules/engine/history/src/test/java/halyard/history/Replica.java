@@ -21,13 +21,18 @@ final class Replica {
     static final long SECOND = TimeUnit.SECONDS.toNanos(1);
     static final long HASH_SEED = 42;
 
+    /** Its generations are too large to end in a test. */
+    static final HistorySettings NEVER_AGEING = tiny(2048, 1 << 20, IdHasher.BITS);
+
     final FakeWorld world;
     final FakeDisk disk;
+    final CountingDisk counted;
     final Market market;
     FakeLoop loop;
     History history;
     long syncedOffset;
     boolean repairs = true;
+    boolean holdsMerges;
 
     HistorySettings settings;
 
@@ -39,6 +44,7 @@ final class Replica {
         this.settings = settings;
         world = new FakeWorld(seed);
         disk = world.newDisk();
+        counted = new CountingDisk(disk);
         market = new Market(seed);
         loop = world.newLoop("replica", 0);
         history = open();
@@ -53,7 +59,7 @@ final class Replica {
                 tiny.pageBytes(),
                 tiny.slabBytes(),
                 filterBytes,
-                tiny.marksBytes(),
+                tiny.rangesBytes(),
                 tiny.mergeWidth(),
                 tiny.maxProbes(),
                 hashBits,
@@ -65,6 +71,27 @@ final class Replica {
         loop.kill();
         loop = world.newLoop("replica", 0);
         history = open();
+    }
+
+    /**
+     * Starts again and again from the present files, with a power cut one write later each time, until the background
+     * work ends without one. Runs a check after each restart, and returns the number of cuts.
+     */
+    int cutPowerAtEachWrite(Runnable check) {
+        loop.kill();
+        FakeDisk before = disk.copy();
+        for (int writes = 0; ; writes++) {
+            loop.kill();
+            disk.restore(before);
+            restart();
+            disk.armPowerCut(writes, () -> {});
+            if (!world.runUntil(() -> !loop.isAlive(), 30 * SECOND)) {
+                disk.disarmPowerCut();
+                return writes;
+            }
+            restart();
+            check.run();
+        }
     }
 
     /** Appends all that the market has and history lacks, unless the loop dies first. */
@@ -125,6 +152,12 @@ final class Replica {
 
     /** Compares all that history says of an ID with the market's word. */
     void check(ScopedId key) {
+        IdScreen screen = history.screen();
+        long hash = screen.hash(key.account(), key.instrument(), key.id());
+        assertThat(screen.mayHold(hash, key.account(), key.instrument(), key.id(), true)
+                        || market.state(key) == IdState.ABSENT)
+                .as("the screen's word on %s with seed %d", key, world.seed())
+                .isTrue();
         assertThat(lookUp(key)).as("%s with seed %d", key, world.seed()).isEqualTo(market.state(key));
         if (market.state(key) == IdState.SEQUENCED) {
             var stored = new StoredAction();
@@ -174,9 +207,10 @@ final class Replica {
     }
 
     private History open() {
-        var opened = new History(loop, disk, settings, 1, HASH_SEED, syncedOffset);
+        var opened = new History(loop, counted, settings, 1, HASH_SEED, syncedOffset);
         syncedOffset = Math.min(syncedOffset, opened.end());
         loop.start(unused -> nowNs -> {
+            opened.holdMerges(holdsMerges);
             long deadlineNs = opened.work(nowNs);
             int damaged = (int) opened.damagedOffset();
             if (repairs && damaged >= 0) {

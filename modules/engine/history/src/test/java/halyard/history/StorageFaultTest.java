@@ -46,7 +46,7 @@ class StorageFaultTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void noMixOfFaultsGivesAWrongAnswer(long seed) {
-        var replica = new Replica(seed, Replica.tiny(2048, 2048, seed % 2 == 0 ? 44 : 8));
+        var replica = new Replica(seed, Replica.tiny(2048, 2048, seed % 2 == 0 ? 63 : 8));
         RandomGenerator random = replica.world.random();
         for (int round = 0; round < 25; round++) {
             if (random.nextInt(40) == 0) {
@@ -226,7 +226,7 @@ class StorageFaultTest {
         Replica replica = settled();
         replica.loop.kill();
         replica.files("ids").forEach(replica.disk::delete);
-        replica.disk.delete("counters");
+        replica.disk.delete("ranges");
         replica.restart();
 
         replica.checkAll();
@@ -234,7 +234,7 @@ class StorageFaultTest {
 
     @Test
     void mergesWaitForRoomOnTheDisk() {
-        var replica = new Replica(1);
+        var replica = new Replica(1, Replica.NEVER_AGEING);
         for (int i = 0; i < 500; i++) {
             replica.disk.setFreeBytes(15_000);
             replica.trade(10);
@@ -250,7 +250,7 @@ class StorageFaultTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"events", "ids", "counters"})
+    @ValueSource(strings = {"events", "ids", "ranges"})
     void aFileOfAnotherVersionIsRefused(String kind) {
         Replica replica = settled();
         replica.loop.kill();

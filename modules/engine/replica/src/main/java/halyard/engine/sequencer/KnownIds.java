@@ -25,6 +25,7 @@ public final class KnownIds {
     private final SequencedIds latest;
     private final History history;
     private final long[] screenHashes = new long[GROUP];
+    private final int[] screenAccounts = new int[GROUP];
     private final int[] screened = new int[GROUP];
     // Pairs, oldest first: all IDs before the number lie before the history offset.
     private final LongArrayList markOffsets = new LongArrayList();
@@ -218,10 +219,11 @@ public final class KnownIds {
             group[i].historyReaches = withRecent ? firstUnmatched : screenedUpTo;
             if (withRecent || !screen.isPlainlyRecent(action.clientId)) {
                 screenHashes[doubts] = screen.hash(action.account, action.instrument, action.clientId);
+                screenAccounts[doubts] = action.account;
                 screened[doubts++] = i;
             }
         }
-        loaded += screen.warm(screenHashes, doubts, withRecent);
+        loaded += screen.warm(screenHashes, screenAccounts, doubts, withRecent);
         for (int i = 0; i < doubts; i++) {
             Attempt attempt = group[screened[i]];
             Action action = attempt.action;

@@ -6,15 +6,15 @@ import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the counter marks up to the runs after a restart, a page of the log at a time. Other threads read the pages,
+ * Brings the ranges up to the runs after a restart, a page of the log at a time. Other threads read the pages,
  * so the indexer never waits for one that is in the archive.
  */
-final class MarksCatchUp {
+final class RangesCatchUp {
     private static final long RETRY_NS = 1_000_000_000;
 
     private final Storage storage;
     private final EventLog log;
-    private final CounterMarks marks;
+    private final IdRanges ranges;
     private final EntryScanner scanner;
     private final ExpandableArrayBuffer page = new ExpandableArrayBuffer();
     private boolean reading;
@@ -23,22 +23,22 @@ final class MarksCatchUp {
     private long stalledAtRepairs = -1;
     private long retryNs;
 
-    MarksCatchUp(Storage storage, EventLog log, IdHasher hasher, CounterMarks marks) {
+    RangesCatchUp(Storage storage, EventLog log, IdHasher hasher, IdRanges ranges) {
         this.storage = storage;
         this.log = log;
-        this.marks = marks;
-        scanner = new EntryScanner(hasher, marks::raise);
+        this.ranges = ranges;
+        scanner = new EntryScanner(hasher, ranges::add);
     }
 
-    /** A job for the indexer's thread, or null while its page is being read. */
+    /** A job for the indexer's thread, or null while its page is being read. The log is durable up to the limit. */
     @Nullable
-    Job nextJob() {
+    Job nextJob(long limit) {
         if (pageLength > 0) {
-            return new Scan();
+            return new Scan(limit);
         }
         if (!reading && (stalledAtRepairs != log.repair.repairs() || storage.loop.nanoTime() >= retryNs)) {
             reading = true;
-            log.pages.read(marks.end(), 0, 2 * storage.settings.chunkBytes(), this::onPage);
+            log.pages.read(ranges.end(), 0, 2 * storage.settings.chunkBytes(), this::onPage);
         }
         return null;
     }
@@ -57,18 +57,26 @@ final class MarksCatchUp {
     }
 
     private final class Scan implements Job {
+        private final long limit;
+
+        Scan(long limit) {
+            this.limit = limit;
+        }
+
         @Override
         public boolean step() {
-            for (int block = 0; block < pageLength; block += EventBlock.length(page, block)) {
+            for (int block = 0;
+                    block < Math.min(pageLength, limit - pageStart);
+                    block += EventBlock.length(page, block)) {
+                ranges.beginBlock(pageStart + block, EventBlock.length(page, block));
                 scanner.scan(page, block, pageStart + block);
             }
-            marks.flush();
+            ranges.flush();
             return true;
         }
 
         @Override
         public void end(boolean complete) {
-            marks.cover(pageStart, pageStart + pageLength);
             pageLength = 0;
         }
     }

@@ -1,0 +1,177 @@
+package halyard.history;
+
+import halyard.orders.ClientId;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each account, ranges that cover every ID it has used or reserved, in memory that doesn't grow with age. An ID
+ * outside them is new. The indexer's thread adds the log's IDs in order, while others ask through a {@link Reader}.
+ */
+final class IdRanges {
+    /**
+     * What stored ranges depend on.
+     *
+     * @param pageBytes the unit in which pools take memory, and the size of the stems' marks
+     * @param tickBytes how much log makes one tick of a {@link RangePool}'s time
+     */
+    record Layout(long seed, int pageBytes, int pages, long tickBytes) {
+        static Layout of(HistorySettings settings, long seed) {
+            int pageBytes = Math.max(RangePool.BYTES, settings.slabBytes());
+            long tickBytes = Math.max(1, settings.periodBytes() / RangePool.TICKS_A_PERIOD);
+            return new Layout(seed, pageBytes, (int) (settings.rangesBytes() / pageBytes), tickBytes);
+        }
+
+        int poolsPerPage() {
+            return pageBytes / RangePool.BYTES;
+        }
+
+        long bytes() {
+            return (long) pages * pageBytes;
+        }
+    }
+
+    private static final int WAITING = 128;
+
+    final Layout layout;
+    final StemMarks stems;
+
+    /** What a copy of the pools would take. */
+    long usedBytes;
+
+    private final int pools;
+    private final Storage storage;
+    private final int poolBits;
+
+    /** Each is made on first use. */
+    private final AtomicReferenceArray<@Nullable UnsafeBuffer> pages;
+
+    private final RangePool pool = new RangePool();
+    private final Reader warmer = new Reader();
+    private final int[] accounts = new int[WAITING];
+    private final SortKey[] keys = new SortKey[WAITING];
+    private int waiting;
+    private int tick;
+    private boolean takesBlock;
+    private long added;
+    private long end;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
+
+    /** Its memory must then be filled with what was stored at {@code end}. */
+    IdRanges(Storage storage, Layout layout, long end) {
+        this.storage = storage;
+        this.layout = layout;
+        this.end = end;
+        added = end;
+        poolBits = Integer.numberOfTrailingZeros(layout.poolsPerPage());
+        pools = layout.pages << poolBits;
+        pages = new AtomicReferenceArray<>(layout.pages);
+        stems = new StemMarks(storage.allocate(layout.pageBytes).view, layout.seed);
+        Arrays.setAll(keys, i -> new SortKey());
+    }
+
+    /** They cover the log up to here. */
+    long end() {
+        return end;
+    }
+
+    /** On the loop's thread, after a job that has added blocks and flushed. */
+    void publish() {
+        end = added;
+    }
+
+    /** Comes before a block's IDs. They are taken only if it is the next block that the ranges lack. */
+    void beginBlock(long offset, int length) {
+        takesBlock = offset == added;
+        if (takesBlock) {
+            if (tickAt(offset) != tick) {
+                flush();
+                tick = tickAt(offset);
+            }
+            added += length;
+        }
+    }
+
+    /** It may not take effect until {@link #flush}. */
+    void add(int account, ClientId id) {
+        if (takesBlock) {
+            stems.raise(id);
+            accounts[waiting] = account;
+            keys[waiting].set(id);
+            if (++waiting == WAITING) {
+                flush();
+            }
+        }
+    }
+
+    void flush() {
+        loaded = warmer.warm(accounts, waiting);
+        for (int i = 0; i < waiting; i++) {
+            usedBytes -= make(poolOf(accounts[i]), pool).usedBytes();
+            pool.add(slotOf(accounts[i]), keys[i], tick);
+            usedBytes += pool.usedBytes();
+        }
+        waiting = 0;
+    }
+
+    /** Points a view at a pool, unless that has no memory yet. */
+    boolean find(int number, RangePool view) {
+        UnsafeBuffer page = pages.get(number >>> poolBits);
+        if (page != null) {
+            view.wrap(page, (number & ((1 << poolBits) - 1)) * RangePool.BYTES);
+        }
+        return page != null;
+    }
+
+    RangePool make(int number, RangePool view) {
+        while (!find(number, view)) {
+            pages.set(number >>> poolBits, storage.allocate(layout.pageBytes).view);
+            usedBytes += (long) layout.poolsPerPage() * RangePool.EMPTY_BYTES;
+        }
+        return view;
+    }
+
+    /** A firm's accounts are neighbours, and so get different pools. Accounts past the last slot share the first. */
+    private int poolOf(int account) {
+        return Integer.remainderUnsigned(account, pools);
+    }
+
+    private int slotOf(int account) {
+        return (int) (Integer.toUnsignedLong(account) / pools % RangePool.SLOTS);
+    }
+
+    private int tickAt(long offset) {
+        return (int) Math.min(RangePool.MAX_TICK, offset / layout.tickBytes);
+    }
+
+    /** For one thread. */
+    final class Reader {
+        private final RangePool view = new RangePool();
+        private final SortKey key = new SortKey();
+
+        /** False if the log before an offset, which the ranges must have reached, lacks the ID. */
+        boolean mayHoldBefore(long offset, int account, ClientId id) {
+            if (stems.isBelow(id) || !find(poolOf(account), view)) {
+                return false;
+            }
+            key.set(id);
+            return view.covers(slotOf(account), key, tickAt(offset - 1));
+        }
+
+        /** Loads what these accounts need into the cache, all at once. The result means nothing, but must be kept. */
+        long warm(int[] wanted, int count) {
+            long sum = 0;
+            for (int i = 0; i < count; i++) {
+                sum += find(poolOf(wanted[i]), view) ? view.usedBytes() : 0;
+            }
+            for (int i = 0; i < count; i++) {
+                sum += find(poolOf(wanted[i]), view) ? view.warm(slotOf(wanted[i])) : 0;
+            }
+            return sum;
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package halyard.history;
+
+import halyard.runtime.DiskFile;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A copy of the {@link IdRanges} on disk, made now and then. After a restart they catch up from the log. */
+final class RangesFile {
+    static final String NAME = "ranges";
+
+    private static final String UNFINISHED = NAME + RunWriter.UNFINISHED;
+
+    /** What releases before 0.3.0 kept in its place. */
+    private static final List<String> FORMER_NAMES = List.of("counters", "counters" + RunWriter.UNFINISHED);
+
+    /** The log grows by this many times the file's size between two copies. */
+    private static final int LOG_BYTES_PER_BYTE = 8;
+
+    // A record is a checksum, its own length, a page's number, and the used part of each of that page's pools.
+    private static final int LENGTH_OFFSET = 4;
+    private static final int NUMBER_OFFSET = 8;
+    private static final int CONTENT_OFFSET = 16;
+
+    /** In place of a page's number, in the first record. */
+    private static final int STEMS = -1;
+
+    final IdRanges ranges;
+
+    private final Storage storage;
+    private final RangePool pool = new RangePool();
+    private @Nullable IoBuffer record;
+    private long savedEnd;
+
+    /** Loads the ranges at start-up, or deletes a file that is of no use. */
+    RangesFile(Storage storage, long seed, long logEnd) {
+        this.storage = storage;
+        var wanted = IdRanges.Layout.of(storage.settings, seed);
+        List<String> names = storage.disk.list();
+        FORMER_NAMES.stream().filter(names::contains).forEach(storage.disk::delete);
+        IdRanges stored = names.contains(NAME) ? load(wanted, logEnd) : null;
+        if (stored == null && names.contains(NAME)) {
+            storage.loop.log("history: its ranges are of no use, and will be rebuilt from the log");
+            storage.disk.delete(NAME);
+            storage.disk.syncFolder();
+        }
+        ranges = stored != null ? stored : new IdRanges(storage, wanted, 0);
+        savedEnd = ranges.end();
+    }
+
+    /** A job that saves the ranges, or null if none is due. Nothing may be added while it runs. */
+    @Nullable
+    Job nextJob() {
+        return ranges.end() - savedEnd > ranges.usedBytes * LOG_BYTES_PER_BYTE ? new Save() : null;
+    }
+
+    /** Whether every record that an intact header announces is intact too. */
+    static boolean isIntact(Folder folder, DiskFile file, long[] header) {
+        return readRecords(folder, file, header, (content, number) -> {});
+    }
+
+    /** Another layout takes the whole log to build, so the stored one stays unless memory has doubled or halved. */
+    private @Nullable IdRanges load(IdRanges.Layout wanted, long logEnd) {
+        try (DiskFile file = storage.disk.open(NAME)) {
+            long[] header = FileHeader.read(file, NAME);
+            if (header == null || header[0] != wanted.seed() || header[4] > logEnd) {
+                return null;
+            }
+            var layout = new IdRanges.Layout(header[0], (int) header[1], (int) header[2], header[3]);
+            if (layout.bytes() >= 2 * wanted.bytes() || wanted.bytes() >= 2 * layout.bytes()) {
+                return null;
+            }
+            var loaded = new IdRanges(storage, layout, header[4]);
+            return readRecords(storage, file, header, (content, number) -> restore(loaded, content, number))
+                    ? loaded
+                    : null;
+        }
+    }
+
+    private void restore(IdRanges into, DirectBuffer content, int page) {
+        if (page == STEMS) {
+            into.stems.slots.putBytes(0, content, CONTENT_OFFSET, into.layout.pageBytes());
+            return;
+        }
+        int count = into.layout.poolsPerPage();
+        for (int i = 0, at = CONTENT_OFFSET; i < count; i++, at += pool.usedBytes()) {
+            into.make(page * count + i, pool).restore(content, at);
+            into.usedBytes += pool.usedBytes() - RangePool.EMPTY_BYTES;
+        }
+    }
+
+    private static boolean readRecords(Folder folder, DiskFile file, long[] header, ObjIntConsumer<DirectBuffer> then) {
+        IoBuffer record = folder.allocate(CONTENT_OFFSET + (int) header[1]);
+        for (long position = FileHeader.LENGTH; position < header[5]; ) {
+            int read = file.read(position, record.range(0, record.capacity()));
+            int length = record.view.getInt(LENGTH_OFFSET);
+            if (length < CONTENT_OFFSET
+                    || length > read
+                    || record.view.getInt(0) != checksum(record, length, position, header[4])) {
+                return false;
+            }
+            then.accept(record.view, record.view.getInt(NUMBER_OFFSET));
+            position += length;
+        }
+        return true;
+    }
+
+    private static int checksum(IoBuffer record, int length, long position, long end) {
+        return record.checksum(LENGTH_OFFSET, length - LENGTH_OFFSET)
+                ^ Long.hashCode((end * 31 + position) * 0x9E3779B97F4A7C15L);
+    }
+
+    private final class Save implements Job {
+        private final IdRanges.Layout layout = ranges.layout;
+        private final long end = ranges.end();
+        private @Nullable DiskFile file;
+        private int page = STEMS;
+        private long position = FileHeader.LENGTH;
+
+        @Override
+        public boolean step() {
+            if (file == null) {
+                file = storage.open(UNFINISHED);
+                file.truncate(0);
+            }
+            for (long limit = position + storage.settings.chunkBytes();
+                    position < limit && page < layout.pages();
+                    page++) {
+                if (page == STEMS || ranges.find(page * layout.poolsPerPage(), pool)) {
+                    writeRecord(file);
+                }
+            }
+            if (page < layout.pages()) {
+                file.sync();
+                return false;
+            }
+            storage.writeHeader(
+                    file, layout.seed(), layout.pageBytes(), layout.pages(), layout.tickBytes(), end, position);
+            file.sync();
+            storage.close(file);
+            storage.disk.rename(UNFINISHED, NAME);
+            storage.disk.syncFolder();
+            return true;
+        }
+
+        @Override
+        public void end(boolean complete) {
+            savedEnd = end;
+        }
+
+        private void writeRecord(DiskFile out) {
+            if (record == null) {
+                record = storage.allocate(CONTENT_OFFSET + layout.pageBytes());
+            }
+            int length = CONTENT_OFFSET;
+            if (page == STEMS) {
+                record.view.putBytes(length, ranges.stems.slots, 0, layout.pageBytes());
+                length += layout.pageBytes();
+            } else {
+                for (int i = 0; i < layout.poolsPerPage(); i++, length += pool.usedBytes()) {
+                    ranges.make(page * layout.poolsPerPage() + i, pool).save(record.view, length);
+                }
+            }
+            record.view.putInt(LENGTH_OFFSET, length);
+            record.view.putInt(NUMBER_OFFSET, page);
+            record.view.putInt(0, checksum(record, length, position, end));
+            out.write(position, record.range(0, length));
+            position += length;
+        }
+    }
+}
