@@ -15,11 +15,19 @@ import halyard.orders.Site;
 import halyard.testbed.ClusterPlan;
 import halyard.testbed.LocalCluster;
 import halyard.testbed.ScratchCluster;
+import halyard.venue.Firm;
+import halyard.venue.Service;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,13 +42,7 @@ class DialectsTest {
             LocalCluster cluster = scratch.cluster();
             cluster.up(LocalCluster.DEFAULT_PATIENCE);
             Path record = parent.resolve("record");
-            var settings = new LoadSettings(cluster.venue(), cluster.folder()::keyOf)
-                    .via(Dialect.named(via))
-                    .warmUp(false)
-                    .threads(1)
-                    .sessionsPerSite(1)
-                    .silence(Duration.ofSeconds(3))
-                    .record(record);
+            LoadSettings settings = settings(cluster, via, record);
             Profile profile =
                     Profile.of(Profile.freshSeed(), Phase.of(500, 2)).withScope(FlowScope.of(cluster.venue()));
             Site leader = Objects.requireNonNull(cluster.shards().get(0).primary());
@@ -64,5 +66,63 @@ class DialectsTest {
             assertThat(Checker.check(record, CheckSettings.standard()).violations())
                     .isEmpty();
         }
+    }
+
+    @Test
+    void aRecordOverWebSocketPassesOverAnInstrumentThatTheVenueFileLacks(@TempDir Path parent) throws IOException {
+        try (var scratch = new ScratchCluster(parent, "listed", new ClusterPlan(1, null, null, null))) {
+            LocalCluster cluster = scratch.cluster();
+            cluster.up(LocalCluster.DEFAULT_PATIENCE);
+            Run.of(
+                            "instrument",
+                            "list",
+                            "ACME",
+                            "--tick",
+                            1,
+                            "--lot",
+                            1,
+                            "--dir",
+                            cluster.folder().path())
+                    .succeeds();
+            buyAcme(cluster);
+            Path record = parent.resolve("record");
+            Profile profile = Profile.of(1, Phase.of(100, 2)).withScope(FlowScope.of(cluster.venue()));
+
+            LoadReport report = new LoadRun(settings(cluster, "websocket", record), profile.source())
+                    .run(progress -> buyAcme(cluster));
+
+            assertThat(report.problems()).isEmpty();
+            assertThat(report.acked()).isEqualTo(200);
+            assertThat(Checker.check(record, CheckSettings.standard()).violations())
+                    .isEmpty();
+        }
+    }
+
+    private static LoadSettings settings(LocalCluster cluster, String via, Path record) {
+        return new LoadSettings(cluster.venue(), cluster.folder()::keyOf)
+                .via(Dialect.named(via))
+                .warmUp(false)
+                .threads(1)
+                .sessionsPerSite(1)
+                .silence(Duration.ofSeconds(3))
+                .record(record);
+    }
+
+    private static void buyAcme(LocalCluster cluster) {
+        Firm firm = cluster.venue().firms().get(0);
+        String order = "{'account':%d,'instrument':'ACME','client_id':'%s','side':'buy','quantity':1,'price':1}"
+                .formatted(firm.firstAccount(), UUID.randomUUID());
+        var request = HttpRequest.newBuilder(URI.create(
+                        "http://" + cluster.venue().gateways().get(0).services().get(Service.HTTP) + "/v1/orders"))
+                .header("Authorization", "Bearer " + cluster.folder().keyOf(firm))
+                .POST(HttpRequest.BodyPublishers.ofString(order.replace('\'', '"')))
+                .build();
+        HttpClient client = HttpClient.newHttpClient();
+        HttpResponse<String> answer;
+        do {
+            answer = client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                    .join();
+        } while (answer.headers().firstValue("Retry-After").isPresent());
+        assertThat(answer.body()).contains("rested");
     }
 }

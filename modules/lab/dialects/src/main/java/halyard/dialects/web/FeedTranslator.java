@@ -16,6 +16,7 @@ import halyard.clientprotocol.sbe.SnapshotPartEncoder;
 import halyard.clientprotocol.sbe.SubscribedEncoder;
 import halyard.load.dialect.Answers;
 import halyard.venue.Instrument;
+import java.util.List;
 
 /** Takes a WebSocket's feed and heartbeats to a load's client. */
 final class FeedTranslator {
@@ -51,8 +52,9 @@ final class FeedTranslator {
 
     void onIdle(JsonNode message) {
         FeedHeartbeatEncoder out = answers.begin(new FeedHeartbeatEncoder());
-        var instruments = out.instrumentsCount(message.required("sequences").size());
-        for (JsonNode entry : message.required("sequences")) {
+        List<JsonNode> idle = known(message, "sequences");
+        var instruments = out.instrumentsCount(idle.size());
+        for (JsonNode entry : idle) {
             instruments.next().instrument(listing.of(entry).id()).sequence(wide(entry, "sequence"));
         }
         answers.send(out);
@@ -65,12 +67,14 @@ final class FeedTranslator {
                 .first(bool(message, "first"))
                 .last(bool(message, "last"))
                 .era(integer(message, "era"));
-        var sequences = out.sequencesCount(message.required("sequences").size());
-        for (JsonNode entry : message.required("sequences")) {
+        List<JsonNode> books = known(message, "sequences");
+        var sequences = out.sequencesCount(books.size());
+        for (JsonNode entry : books) {
             sequences.next().instrument(listing.of(entry).id()).sequence(wide(entry, "sequence"));
         }
-        var orders = out.ordersCount(message.required("orders").size());
-        for (JsonNode order : message.required("orders")) {
+        List<JsonNode> resting = known(message, "orders");
+        var orders = out.ordersCount(resting.size());
+        for (JsonNode order : resting) {
             Instrument instrument = listing.of(order);
             orders.next()
                     .orderId(wide(order, "order_id"))
@@ -84,6 +88,9 @@ final class FeedTranslator {
     }
 
     void onUpdate(JsonNode message) {
+        if (!listing.has(message)) {
+            return;
+        }
         Instrument instrument = listing.of(message);
         var events = answers.begin(update)
                 .position(wide(message, "position"))
@@ -102,6 +109,10 @@ final class FeedTranslator {
                     .side(choice(event, "side", SideCode.class));
         }
         answers.send(update);
+    }
+
+    private List<JsonNode> known(JsonNode message, String array) {
+        return message.required(array).valueStream().filter(listing::has).toList();
     }
 
     private static Bool bool(JsonNode message, String name) {

@@ -46,6 +46,11 @@ final class Translator {
             return Objects.requireNonNull(byId.get(id));
         }
 
+        /** The whole venue's feed also has the instruments that an operator has listed, which no load trades. */
+        boolean has(JsonNode message) {
+            return bySymbol.containsKey(message.required("instrument").asText());
+        }
+
         Instrument of(JsonNode message) {
             return Objects.requireNonNull(
                     bySymbol.get(message.required("instrument").asText()));
