@@ -37,6 +37,25 @@ class DescriptionTest {
                         Description.DOCUMENT.at(reference.substring(1)).isObject());
     }
 
+    /** OpenAPI Generator makes a class of each schema, and an Object of one that only points at others. */
+    @Test
+    void everySchemaSuitsAGeneratedJavaClient() {
+        JsonNode schemas = Description.DOCUMENT.at("/components/schemas");
+        assertThat(schemas.fieldNames())
+                .toIterable()
+                .doesNotContain("Level", "Logger", "List", "Map", "Set", "Type", "Pair");
+        for (var schema : schemas.properties()) {
+            if (!schema.getValue().has("type")) {
+                assertThat(schema.getValue().findValuesAsText("$ref"))
+                        .as(schema.getKey())
+                        .noneMatch(reference -> Description.DOCUMENT
+                                .at(reference.substring(1) + "/type")
+                                .asText()
+                                .equals("string"));
+            }
+        }
+    }
+
     private static void assertListed(String schema, Class<? extends Enum<?>> type) {
         JsonNode listed = Description.DOCUMENT.at("/components/schemas/" + schema + "/enum");
         assertThat(listed.valueStream().map(JsonNode::asText)).containsExactlyInAnyOrderElementsOf(Names.all(type));
