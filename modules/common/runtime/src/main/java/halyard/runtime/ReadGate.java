@@ -1,8 +1,10 @@
 package halyard.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.ChannelInputShutdownReadComplete;
@@ -31,6 +33,9 @@ public final class ReadGate extends ChannelDuplexHandler {
     private @Nullable ChannelHandlerContext own;
     /** A member of the venue has none. */
     private @Nullable Share share;
+
+    /** Null if the end of the input closes the socket. */
+    private @Nullable Runnable afterInput;
 
     private boolean wanted = true;
     private boolean queued;
@@ -80,6 +85,15 @@ public final class ReadGate extends ChannelDuplexHandler {
         setOwner(ReadTurns.STRANGERS);
     }
 
+    /**
+     * Keeps the socket open for output when its peer has no more to send. The task then runs, perhaps more than once,
+     * after all the input has been passed on. Null has the socket closed at that point, as it is by default.
+     */
+    public void setAfterInput(@Nullable Runnable task) {
+        afterInput = task;
+        channel.config().setAllowHalfClosure(task != null || !deferred.isEmpty());
+    }
+
     public void setWanted(boolean wanted) {
         this.wanted = wanted;
         apply();
@@ -124,8 +138,24 @@ public final class ReadGate extends ChannelDuplexHandler {
         }
     }
 
-    /** From now on input is only read so that the close is no reset. */
-    void discardInput() {
+    /** TLS has its own end of input, which comes in the middle of a read. */
+    static void onCloseNotify(Channel channel) {
+        ReadGate gate = channel.pipeline().get(ReadGate.class);
+        if (gate == null || gate.afterInput == null) {
+            channel.close();
+        } else {
+            gate.defer(() -> gate.inputEnded = true);
+        }
+    }
+
+    /** From now on input is only read so that the close is no reset. Its end closes the socket once all is sent. */
+    void linger() {
+        afterInput = () -> channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        wanted = true;
+        discardInput();
+    }
+
+    private void discardInput() {
         discards = true;
         leaveLine();
         while (!deferred.isEmpty()) {
@@ -137,6 +167,7 @@ public final class ReadGate extends ChannelDuplexHandler {
     }
 
     void abort() {
+        afterInput = null;
         protocolBytes = 0;
         discardInput();
         Sockets.abort(channel);
@@ -188,6 +219,7 @@ public final class ReadGate extends ChannelDuplexHandler {
             context.fireChannelRead(deferred.remove());
         }
         wanted = false;
+        afterInput = null;
         protocolBytes = 0;
         discardInput();
         share = null;
@@ -231,11 +263,15 @@ public final class ReadGate extends ChannelDuplexHandler {
         context.fireChannelReadComplete();
     }
 
-    /** The end of the input comes as an event only while work is deferred, and must not overtake that. */
+    /** The end of the input must not overtake deferred work. */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent || event instanceof ChannelInputShutdownReadComplete) {
             inputEnded = true;
+            Transport.keepWatchingOutput(channel);
+            if (deferred.isEmpty()) {
+                onCaughtUp();
+            }
         } else {
             context.fireUserEventTriggered(event);
         }
@@ -297,11 +333,13 @@ public final class ReadGate extends ChannelDuplexHandler {
 
     private void onCaughtUp() {
         if (channel.isOpen()) {
-            channel.config().setAllowHalfClosure(false);
-            if (inputEnded) {
-                channel.close();
-            } else {
+            channel.config().setAllowHalfClosure(afterInput != null);
+            if (!inputEnded) {
                 apply();
+            } else if (afterInput != null) {
+                afterInput.run();
+            } else {
+                channel.close();
             }
         }
     }

@@ -167,8 +167,7 @@ public final class Sockets {
         channel.closeFuture().addListener(closed -> limit.cancel(false));
         ReadGate gate = channel.pipeline().get(ReadGate.class);
         if (gate != null) {
-            gate.discardInput();
-            gate.setWanted(true);
+            gate.linger();
         }
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> endOutput(channel));
     }

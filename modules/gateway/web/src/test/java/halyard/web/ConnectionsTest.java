@@ -68,7 +68,6 @@ class ConnectionsTest extends VenueTest {
     void whatIsNotHttpGetsAReasonAndAnEnd() throws IOException {
         for (String text : List.of(
                 "\u0013\0\0\0 binary\r\n\r\n",
-                "GET /" + "x".repeat(5000) + " HTTP/1.1\r\n\r\n",
                 "GET / HTTP/1.1\r\nBig: " + "x".repeat(9000) + "\r\n\r\n",
                 "POST /v1/orders HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
                 "POST /v1/orders HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n",

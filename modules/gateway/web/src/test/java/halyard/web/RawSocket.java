@@ -50,6 +50,11 @@ final class RawSocket implements AutoCloseable {
         return this;
     }
 
+    RawSocket shutOutput() throws IOException {
+        socket.shutdownOutput();
+        return this;
+    }
+
     RawSocket upgrade() throws IOException {
         write(UPGRADE);
         response();

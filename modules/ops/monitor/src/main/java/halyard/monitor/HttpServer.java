@@ -1,7 +1,10 @@
 package halyard.monitor;
 
 import halyard.adapter.HeaderLimit;
+import halyard.adapter.HttpDate;
+import halyard.adapter.HttpRules;
 import halyard.runtime.Loop;
+import halyard.runtime.ReadGate;
 import halyard.runtime.Sockets;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,12 +34,14 @@ final class HttpServer {
 
     private final Routes routes;
     private final Loop loop;
+    private final HttpDate date;
     /** The one that has been idle longest comes first. */
     private final Set<SocketChannel> connections = new LinkedHashSet<>();
 
     HttpServer(Routes routes, Loop loop) {
         this.routes = routes;
         this.loop = loop;
+        date = new HttpDate(loop);
     }
 
     /** Makes room rather than refuse, or idle connections could keep the health checks out. */
@@ -62,6 +67,7 @@ final class HttpServer {
 
         Connection(SocketChannel channel) {
             this.channel = channel;
+            ReadGate.of(channel).setAfterInput(this::endOnceAnswered);
         }
 
         @Override
@@ -69,14 +75,15 @@ final class HttpServer {
             if (!(message instanceof HttpRequest request) || ending) {
                 return;
             }
-            if (answering || !channel.isWritable()) {
-                // It asks on without waiting for its answers, which would have to be queued.
+            HttpRules.Refusal refusal = HttpRules.check(request);
+            if (!channel.isWritable()) {
                 ending = true;
                 Sockets.abort(channel);
-            } else if (request.decoderResult().isFailure()) {
-                refuse(
-                        HttpResponseStatus.BAD_REQUEST,
-                        "the request is not HTTP, or its head is over 8 KB or 100 headers");
+            } else if (answering) {
+                // Nothing is queued. A client that pipelines sends the rest again when it sees the close.
+                endOnceAnswered();
+            } else if (refusal != null) {
+                refuse(refusal.status(), refusal.reason());
             } else if (HttpUtil.getContentLength(request, 0L) > 0 || HttpUtil.isTransferEncodingChunked(request)) {
                 refuse(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "no page here takes a body");
             } else if (isOverRate()) {
@@ -101,7 +108,14 @@ final class HttpServer {
             }
             answering = true;
             boolean keepAlive = request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
-            routes.answer(request, reply -> send(reply, keepAlive));
+            routes.answer(request, reply -> send(reply, keepAlive && !ending));
+        }
+
+        private void endOnceAnswered() {
+            if (!ending && !answering) {
+                Sockets.closeGently(channel);
+            }
+            ending = true;
         }
 
         private boolean isOverRate() {
@@ -122,6 +136,7 @@ final class HttpServer {
                     HttpVersion.HTTP_1_1, reply.status(), Unpooled.wrappedBuffer(reply.body()));
             // Any origin may ask: there are no cookies, so a page gets only what its own key allows.
             response.headers()
+                    .set(HttpHeaderNames.DATE, date.now())
                     .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
                     .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                     .set("X-Content-Type-Options", "nosniff");

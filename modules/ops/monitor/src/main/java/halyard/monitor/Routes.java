@@ -1,5 +1,6 @@
 package halyard.monitor;
 
+import halyard.adapter.HttpRules;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -47,17 +48,21 @@ final class Routes {
     }
 
     void answer(HttpRequest request, Consumer<Reply> reply) {
-        Route route = byPath.get(new QueryStringDecoder(request.uri()).rawPath());
+        Route route = byPath.get(new QueryStringDecoder(HttpRules.targetOf(request)).rawPath());
         HttpMethod method = request.method();
         if (route == null) {
             reply.accept(Reply.text(HttpResponseStatus.NOT_FOUND, "there is no such page"));
-        } else if (method.equals(HttpMethod.OPTIONS)) {
+        } else if (HttpRules.isPreflight(request)) {
             reply.accept(PREFLIGHT);
-        } else if (!method.equals(HttpMethod.GET) && !method.equals(HttpMethod.HEAD)) {
+        } else if (!method.equals(HttpMethod.GET)
+                && !method.equals(HttpMethod.HEAD)
+                && !method.equals(HttpMethod.OPTIONS)) {
             reply.accept(
                     Reply.text(HttpResponseStatus.METHOD_NOT_ALLOWED, "use GET").with("Allow", METHODS));
         } else if (route.needsKey && !showsOperatorKey(request)) {
             reply.accept(UNAUTHORIZED);
+        } else if (method.equals(HttpMethod.OPTIONS)) {
+            route.page.answer(page -> reply.accept(page.with("Allow", METHODS)));
         } else {
             route.page.answer(reply);
         }

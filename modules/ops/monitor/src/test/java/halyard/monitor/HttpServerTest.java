@@ -12,7 +12,9 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,10 @@ class HttpServerTest {
         port = FreePorts.one().port();
         var routes = new Routes("the-key"::equals);
         routes.open("/open", reply -> reply.accept(Reply.OK));
-        routes.open("/slow", reply -> {});
+        routes.open(
+                "/slow",
+                reply -> CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, loop::execute)
+                        .execute(() -> reply.accept(Reply.readiness(false))));
         routes.open("/broken", reply -> {
             throw new IllegalStateException("a bug");
         });
@@ -62,12 +67,15 @@ class HttpServerTest {
         assertThat(List.of(
                         ask("GET /private"),
                         ask("HEAD /private"),
+                        ask("OPTIONS /private"),
                         ask("GET /private?key=the-key"),
                         ask("GET /private", "Authorization: Bearer "),
                         ask("GET /private", "Authorization: Bearer another"),
                         ask("GET /private", "Authorization: the-key")))
                 .allSatisfy(answer -> assertThat(answer).contains("401").doesNotContain("secret"));
-        assertThat(ask("OPTIONS /private")).contains("200 OK").doesNotContain("secret");
+        assertThat(ask("OPTIONS /private", "Access-Control-Request-Method: GET"))
+                .contains("200 OK")
+                .doesNotContain("secret");
     }
 
     @Test
@@ -96,7 +104,28 @@ class HttpServerTest {
         assertThat(exchange("GET /open HTTP/1.1\r\n\r\n".repeat(5 * HttpServer.MAX_REQUESTS_PER_SECOND)))
                 .containsOnlyOnce("429 Too Many Requests");
         assertThat(exchange("GET /slow HTTP/1.1\r\n\r\nGET /open HTTP/1.1\r\n\r\n"))
-                .isEmpty();
+                .contains("not ready", "connection: close")
+                .doesNotContain("200 OK");
+    }
+
+    @Test
+    void aBalancerThatChecksWithOptionsGetsThePagesStatus() throws IOException {
+        assertThat(exchange("OPTIONS /slow HTTP/1.0\r\n\r\n")).contains(" 503 ", "Allow: GET, HEAD, OPTIONS");
+    }
+
+    @Test
+    void aClientThatHasShutItsSendingSideGetsItsAnswer() throws IOException {
+        Socket socket = connect();
+        socket.getOutputStream().write("GET /slow HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+        socket.shutdownOutput();
+
+        assertThat(socket.getInputStream()).asString(UTF_8).endsWith("not ready\n");
+    }
+
+    @Test
+    void itKeepsTheCommonRulesOfHttp() throws IOException {
+        assertThat(ask("GET http://node/open")).contains("200 OK", "date: ");
+        assertThat(ask("GET /open", "Host: a", "Host: b")).contains("400");
     }
 
     @Test

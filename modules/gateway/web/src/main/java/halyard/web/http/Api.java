@@ -1,6 +1,7 @@
 package halyard.web.http;
 
 import halyard.adapter.Host;
+import halyard.adapter.HttpDate;
 import halyard.adapter.OnDemandCore;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
@@ -44,6 +45,8 @@ public final class Api {
     private static final int KEYLESS_PER_SECOND = 500;
     private static final int LIMIT_RETRY_MS = 100;
 
+    final HttpDate date;
+
     private final Host host;
     private final Loop loop;
     private final OnDemandCore cores;
@@ -60,13 +63,16 @@ public final class Api {
         this.cores = cores;
         this.market = market;
         this.sockets = sockets;
+        date = new HttpDate(loop);
         sessions = new SharedSessions(host.venue().current().shardCount(), chains);
         fillPages = new FillPage.Shared(sessions.shardCount, new Int2IntCounterMap(0), cores::later);
     }
 
     /** Returns whether the connection has become a WebSocket. */
     boolean upgrade(Peer peer, HttpRequest request) {
-        return request.uri().equals(Route.STREAM.path) && sockets.upgrade(peer, request);
+        return request.uri().equals(Route.STREAM.path)
+                && request.protocolVersion().minorVersion() > 0
+                && sockets.upgrade(peer, request);
     }
 
     @Nullable
@@ -164,6 +170,7 @@ public final class Api {
             default -> {
                 exchange.headers
                         .set(HttpHeaderNames.UPGRADE, "websocket")
+                        .set(HttpHeaderNames.CONNECTION, HttpHeaderNames.UPGRADE)
                         .set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, 13);
                 exchange.refuse(HttpResponseStatus.UPGRADE_REQUIRED, "open this path as a WebSocket, with no query");
             }

@@ -1,5 +1,6 @@
 package halyard.web.http;
 
+import halyard.adapter.HttpRules;
 import halyard.gateway.core.directory.Login;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
@@ -31,6 +32,7 @@ final class Exchange implements Reply {
     final HttpRequest request;
 
     final boolean showsKey;
+    final boolean isPreflight;
     /** As of when it was read. */
     final @Nullable Login login;
 
@@ -56,6 +58,7 @@ final class Exchange implements Reply {
                 request.protocolVersion(), request.method(), request.uri(), EmptyHttpHeaders.INSTANCE, false);
         this.login = login;
         showsKey = request.headers().contains(HttpHeaderNames.AUTHORIZATION);
+        isPreflight = HttpRules.isPreflight(request);
         keptBytes = OWN_BYTES + request.method().name().length() + request.uri().length() + bodyBytes;
         readNs = connection.peer.clockNs();
         expiresNs = connection.peer.expiryNs();

@@ -1,6 +1,7 @@
 package halyard.web.http;
 
 import halyard.adapter.HeaderLimit;
+import halyard.adapter.HttpRules;
 import halyard.gateway.core.directory.Login;
 import halyard.web.net.Peer;
 import io.netty.buffer.ByteBuf;
@@ -54,6 +55,7 @@ public final class HttpConnection implements Peer.Protocol {
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
     private @Nullable HttpRequest head;
     private byte[] body = NOTHING;
+    private boolean owesContinue;
     private boolean used;
     /** Reading has paused until the client takes its answers. */
     private boolean awaitsReader;
@@ -72,7 +74,7 @@ public final class HttpConnection implements Peer.Protocol {
 
     public static void serve(Peer peer, Api api) {
         var connection = new HttpConnection(peer, api);
-        peer.speak(connection);
+        peer.speak(connection, connection::onInputEnded);
         peer.channel().pipeline().addLast(connection.decoder, new HttpResponseEncoder(), peer);
     }
 
@@ -81,12 +83,10 @@ public final class HttpConnection implements Peer.Protocol {
         if (ending || !(message instanceof HttpObject part)) {
             return;
         }
-        if (part.decoderResult().isFailure()) {
-            refuseMalformed("its line, headers or chunks are malformed, too long or too many");
-            return;
-        }
         if (part instanceof HttpRequest request) {
             onHead(request);
+        } else if (part.decoderResult().isFailure()) {
+            refuseMalformed("its chunks or trailers are malformed, too long or too many");
         }
         if (part instanceof HttpContent content && head != null) {
             onContent(head, content);
@@ -107,6 +107,8 @@ public final class HttpConnection implements Peer.Protocol {
             exchanges.remove();
             send(first, first.answer);
         }
+        continueInTurn();
+        closing |= ending && exchanges.isEmpty();
         if (awaitsReader) {
             peer.excusePauseSince(lastTurnStamp);
         }
@@ -151,9 +153,29 @@ public final class HttpConnection implements Peer.Protocol {
     private void onHead(HttpRequest request) {
         head = request;
         body = NOTHING;
-        if (HttpUtil.getContentLength(request, 0L) > MAX_BODY_BYTES) {
+        HttpRules.Refusal refusal = HttpRules.check(request);
+        if (refusal != null) {
+            refuseAndEnd(refusal.status(), refusal.reason());
+        } else if (HttpUtil.getContentLength(request, 0L) > MAX_BODY_BYTES) {
             refuseBody();
-        } else if (exchanges.isEmpty() && HttpUtil.is100ContinueExpected(request)) {
+        } else {
+            request.setUri(HttpRules.targetOf(request));
+            owesContinue = HttpUtil.is100ContinueExpected(request);
+            continueInTurn();
+        }
+    }
+
+    private void onInputEnded() {
+        if (head != null) {
+            refuseMalformed("it ends in the middle of its body");
+        }
+        ending = true;
+        peer.markDue();
+    }
+
+    private void continueInTurn() {
+        if (owesContinue && head != null && exchanges.isEmpty()) {
+            owesContinue = false;
             peer.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), HEAD_BYTES);
         }
     }
@@ -220,9 +242,9 @@ public final class HttpConnection implements Peer.Protocol {
     private void refuseAndEnd(HttpResponseStatus status, String reason) {
         if (!ending) {
             ending = true;
+            HttpMethod method = head == null ? HttpMethod.GET : head.method();
             head = null;
-            var exchange =
-                    new Exchange(this, new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"), null, 0);
+            var exchange = new Exchange(this, new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, "/"), null, 0);
             peer.hold(exchange.keptBytes);
             exchange.started = true;
             exchange.endsConnection = true;
@@ -234,6 +256,7 @@ public final class HttpConnection implements Peer.Protocol {
     private void send(Exchange exchange, byte[] json) {
         peer.hold(-json.length - exchange.keptBytes);
         HttpHeaders headers = exchange.headers
+                .add(HttpHeaderNames.DATE, api.date.now())
                 .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                 .addInt(HttpHeaderNames.CONTENT_LENGTH, json.length)
                 .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)

@@ -49,11 +49,17 @@ enum Route {
         }
         String allowed = Arrays.stream(values())
                 .filter(route -> route.path.equals(path))
-                .map(route -> route.method().name())
+                .map(route -> route.isAction() ? "POST" : "GET, HEAD")
                 .collect(Collectors.joining(", "));
         if (allowed.isEmpty()) {
             exchange.refuse(
                     HttpResponseStatus.NOT_FOUND, "there is no path " + BadRequest.quote(path) + "; see /openapi.json");
+        } else if (exchange.isPreflight
+                && ALL.stream().anyMatch(route -> route.path.equals(path) && route.isPublic())) {
+            exchange.headers
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "*");
+            exchange.respond(HttpResponseStatus.OK, new byte[] {'{', '}'});
         } else {
             exchange.headers.set(HttpHeaderNames.ALLOW, allowed);
             exchange.refuse(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path takes " + allowed);

@@ -85,8 +85,15 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         drainedNs = heardNs;
     }
 
+    /** The end of the client's input ends the connection. */
     public void speak(Protocol next) {
+        speak(next, null);
+    }
+
+    /** With {@code afterInput}, the protocol hears of that end, and closes the peer once it has answered. */
+    public void speak(Protocol next, @Nullable Runnable afterInput) {
         protocol = next;
+        gate.setAfterInput(afterInput);
     }
 
     public SocketChannel channel() {
