@@ -77,7 +77,6 @@ class OrderStateTest extends SharedVenue {
     }
 
     @Test
-    @KnownBug(value = "new-order-passes-fix-replay", race = true)
     void soIsANewOrder() {
         String symbol = venue().newSymbol();
         RawClient first = missManyFills(symbol);

@@ -184,7 +184,7 @@ public final class OrderEntry extends QuietClient {
     @Override
     public void onAck(EventReader event, boolean repeat) {
         if (repeat) {
-            withholdsRepeat = wouldPassItsOrder(event);
+            withholdsRepeat = wouldPassOlderReports(event);
             if (withholdsRepeat) {
                 requests.leaveToReplay(event.action, event.position);
             }
@@ -367,12 +367,11 @@ public final class OrderEntry extends QuietClient {
     }
 
     /**
-     * A client drops the second report with an ExecID. So an amendment's that came ahead of its place would be followed
+     * A client drops the second report with an ExecID. So one that came ahead of its place would be followed
      * only by older ones, and the client would end with their state.
      */
-    private boolean wouldPassItsOrder(EventReader event) {
-        return event.action.hasRef()
-                && event.action.session
+    private boolean wouldPassOlderReports(EventReader event) {
+        return event.action.session
                         == SessionKey.of(
                                 context.login().firm().id(), context.logon().session())
                 && !marks.of(event.action.instrument).hasPassed(event.position);

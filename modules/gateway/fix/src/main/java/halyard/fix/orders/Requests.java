@@ -5,6 +5,7 @@ import halyard.fix.reports.Orders;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
+import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
@@ -371,6 +372,9 @@ public final class Requests {
         } else if (request.isQuestion()) {
             firstIds.takeFromReports(request);
             session.queryOrder(request.number, action.account, action.instrument, action.refId);
+        } else if (!action.hasRef() && marks.of(action.instrument).isReplaying()) {
+            // It would be live and unreported for as long as the replay takes. A resubmission still gets its outcome.
+            session.submit(request.number, action, request.resubmission, Expiry.PAST);
         } else {
             session.submit(request.number, action, request.resubmission, request.expiresNs);
         }

@@ -109,9 +109,12 @@ public final class ShardCursor {
 
     /** Answers are best given behind the replay, but a long one must not stop trading. */
     public boolean takesRequests() {
-        return started
-                && (context.core().awakeNs() - startedNs > REPLAY_WAIT_NS
-                        || session.reportPosition(shard) >= caughtUpAt);
+        return started && (context.core().awakeNs() - startedNs > REPLAY_WAIT_NS || !isReplaying());
+    }
+
+    /** Whether reports from before the logon have yet to be sent. */
+    public boolean isReplaying() {
+        return session.reportPosition(shard) < caughtUpAt;
     }
 
     boolean hasWork() {
