@@ -90,6 +90,9 @@
     <field name="missingSite" id="1" type="uint8"/>
     <field name="leastEra" id="2" type="uint16" description="Earlier ones may have been used by overrides that neither disk remembers."/>
   </sbe:message>
+  <sbe:message name="QueryOverride" id="130" description="An operator asks what has become of a Resume. Answered by OverrideState.">
+    <field name="withdraw" id="1" type="Bool" description="First ends one that has not begun its era."/>
+  </sbe:message>
   <sbe:message name="CopyHistory" id="13" description="Like Follow, for a peer that is catching up. Sent again to raise the limit.">
     <field name="historyOffset" id="1" type="int64" description="Used only the first time."/>
     <field name="upTo" id="2" type="int64" description="No message starts at or past this offset."/>
@@ -215,7 +218,12 @@
   </sbe:message>
   <sbe:message name="CommandResult" id="30">
     <field name="accepted" id="1" type="Bool"/>
+    <field name="inDoubt" id="3" type="Bool" description="It is not confirmed, but some or all of it may stand."/>
     <data name="message" id="2" type="Text"/>
+  </sbe:message>
+  <sbe:message name="OverrideState" id="131">
+    <field name="forcedEpoch" id="1" type="int32" description="The epoch that the last override began, or 0."/>
+    <field name="pending" id="2" type="Bool" description="An override may yet be used, or that epoch may not be on the disk yet."/>
   </sbe:message>
   <sbe:message name="CheckpointPart" id="31" description="Each part starts where the last one ended.">
     <field name="fileLength" id="1" type="int64"/>

@@ -113,6 +113,8 @@ test("halts show without a key, for as long as they last", async () => {
   await sees("#book-state", "halted");
   await instrument("open", "--all");
   await sees("#book-state", "open");
+  await sees("#halts", /^Cancel-only: I0002$/);
+  await instrument("open", "I0002");
   await page.locator("#halts").waitFor({ state: "hidden" });
 });
 

@@ -8,6 +8,7 @@ import halyard.admin.InitCommand;
 import halyard.admin.InstrumentCommand;
 import halyard.admin.KeyCommand;
 import halyard.admin.ResumeCommand;
+import halyard.admin.UnfinishedException;
 import halyard.admin.journal.JournalCommand;
 import halyard.labcommands.BenchCommand;
 import halyard.labcommands.ChaosCommand;
@@ -35,7 +36,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
 
-/** The root command. Any exception from a command becomes one line on standard error and exit status 1. */
+/** The root command. Any exception from a command becomes one line on standard error and exit status 1, or 5 if it may have had an effect. */
 @Command(
         name = "halyard",
         description = "A matching backend that acks an order once it is safe in two sites.",
@@ -71,6 +72,10 @@ public final class Halyard {
     /** The commands whose threads, or whose children's, are on the path of an ack. */
     private static final Set<String> TIMED = Set.of("node", "load", "floor", "demo", "chaos", "scenario", "bench");
 
+    /** The operator's commands that change a venue, for which exit status 1 says that they have not. */
+    private static final Set<String> CHANGING =
+            Set.of("init", "credentials", "key", "venue", "handover", "resume", "instrument", "firm", "end-of-day");
+
     public static void main(String[] args) {
         int status = CommandLine.ExitCode.SOFTWARE;
         try {
@@ -81,7 +86,7 @@ public final class Halyard {
             // The stream keeps a full disk or a closed pipe to itself.
             if (status == CommandLine.ExitCode.OK && System.out.checkError()) {
                 System.err.println("halyard: the command was carried out, but its output could not be written");
-                status = CommandLine.ExitCode.SOFTWARE;
+                status = CHANGING.contains(args[0]) ? UnfinishedException.EXIT_STATUS : CommandLine.ExitCode.SOFTWARE;
             }
         } catch (Error failure) {
             System.err.println("halyard: " + failure);
@@ -138,6 +143,6 @@ public final class Halyard {
             failure.printStackTrace(command.getErr());
         }
         command.getErr().println("halyard: " + Failures.describe(failure));
-        return CommandLine.ExitCode.SOFTWARE;
+        return failure instanceof UnfinishedException ? UnfinishedException.EXIT_STATUS : CommandLine.ExitCode.SOFTWARE;
     }
 }

@@ -92,8 +92,12 @@ class ClusterCommandsTest {
         assertThat(status().at("/shards/0/primary").isNull()).isTrue();
         // An earlier override, which these disks know nothing of.
         Files.createFile(folder.resolve("eras/shard-0-era-2"));
-        Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--accept-loss")
-                .succeeds();
+        assertThat(Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west", "--accept-loss")
+                        .succeeds())
+                .contains("in effect: era 3 has begun", "Keep west's folder");
+        assertThat(Run.of("resume", "--dir", folder, "--shard", 0, "--without", "west")
+                        .out())
+                .contains("The last override that took effect began era 3.");
         awaitPrimary("north", "south");
         assertThat(status().at("/shards/0/epoch").asInt()).isBetween(3_000_000, 3_000_100);
         assertThat(folder.resolve("eras/shard-0-era-3")).exists();

@@ -79,6 +79,31 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void onlyACommandThatChangedNothingExitsWithOne() throws IOException {
+        Path file = copyOfVenueFile("half.toml", OperatorCommandsTest::withShardOneOutOfReach);
+
+        assertThat(run("instrument halt I0022", file).status()).isEqualTo(1);
+        assertThat(run("end-of-day --shard 1", file).status()).isEqualTo(1);
+        assertThat(run("instrument halt I0021 I0022", file).status()).isEqualTo(5);
+        assertThat(run("firm rate firm-4 9", file).status()).isEqualTo(5);
+        assertThat(run("end-of-day", file).status()).isEqualTo(5);
+        run("firm rate firm-4 none", file).failsWith("'halyard firm show' tells");
+    }
+
+    @Test
+    void closingAndOpeningTheVenueLeavesAHaltedInstrumentHalted() {
+        run("instrument halt I0031", venueFile()).succeeds();
+
+        run("instrument cancel-only --all", venueFile()).succeeds();
+        String said = run("instrument open --all", venueFile()).succeeds();
+
+        assertThat(run("instrument show I0031 I0033", venueFile()).succeeds())
+                .containsPattern("I0031 .* halted")
+                .containsPattern("I0033 .* open");
+        assertThat(said).contains("I0031 stays halted");
+    }
+
+    @Test
     void anInstrumentThatOnlyTheFileHasGetsNoSettingUnlessItIsListed() throws IOException {
         Path file = copyOfVenueFile(
                 "draft.toml",

@@ -22,6 +22,7 @@ final class ControlCodec {
     private static final int DAY_END = FIRST_TAG + 15;
     private static final int SIGNATURE = FIRST_TAG + 16;
     private static final int ACCESS = FIRST_TAG + 17;
+    private static final int ASKED_STATE = FIRST_TAG + 18;
     private static final int DIRECTORY_CHANGE = FIRST_TAG + 24;
     private static final int REVOCATION = FIRST_TAG + 25;
     private static final TradingState[] STATES = TradingState.values();
@@ -65,6 +66,8 @@ final class ControlCodec {
                             in.readVarInt(), readText(in), in.readVarInt(), in.readVarInt(), in.readVarInt());
                 case SEEDED -> new Setting.Seeded(in.readVarInt());
                 case TRADING -> new Setting.Trading(in.readVarInt(), ByteReader.constant(STATES, in.readVarInt()));
+                case ASKED_STATE ->
+                    new Setting.AskedState(in.readVarInt(), ByteReader.constant(STATES, in.readVarInt()));
                 case LIMITS, ENTRY_LIMITS ->
                     new Setting.Limits(
                             in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readVarLong(), tag == LIMITS);
@@ -121,6 +124,8 @@ final class ControlCodec {
             write(out, SEEDED, seeded.firstInstrument());
         } else if (setting instanceof Setting.Trading trading) {
             write(out, TRADING, trading.instrument(), trading.state().ordinal());
+        } else if (setting instanceof Setting.AskedState asked) {
+            write(out, ASKED_STATE, asked.instrument(), asked.state().ordinal());
         } else if (setting instanceof Setting.Limits limits) {
             int tag = limits.boundsTrades() ? LIMITS : ENTRY_LIMITS;
             write(out, tag, limits.instrument(), limits.maxQuantity(), limits.minPrice(), limits.maxPrice());

@@ -11,6 +11,7 @@ public final class Rules {
     private final Definitions definitions = new Definitions();
     // The key of each is its subject.
     private final Int2ObjectHashMap<Setting> tradings = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Setting> askedStates = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> limits = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> blocks = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Setting> rates = new Int2ObjectHashMap<>();
@@ -47,6 +48,11 @@ public final class Rules {
 
     public TradingState stateOf(int instrument) {
         return tradings.get(instrument) instanceof Setting.Trading trading ? trading.state() : TradingState.OPEN;
+    }
+
+    /** See {@link Setting.AskedState}. */
+    public @Nullable TradingState askedStateOf(int instrument) {
+        return askedStates.get(instrument) instanceof Setting.AskedState asked ? asked.state() : null;
     }
 
     public Setting.Limits limitsOf(int instrument) {
@@ -119,7 +125,7 @@ public final class Rules {
     /** All but the guards. */
     public List<Setting> forOperators() {
         List<Setting> settings = forGateways(0);
-        Stream.of(tradings, limits, blocks, dayEnds).forEach(table -> settings.addAll(table.values()));
+        Stream.of(tradings, askedStates, limits, blocks, dayEnds).forEach(table -> settings.addAll(table.values()));
         return settings;
     }
 
@@ -166,6 +172,9 @@ public final class Rules {
         }
         if (setting instanceof Setting.Trading) {
             return tradings;
+        }
+        if (setting instanceof Setting.AskedState) {
+            return askedStates;
         }
         if (setting instanceof Setting.Limits) {
             return limits;

@@ -129,6 +129,35 @@ public sealed interface Setting extends Control {
     }
 
     /**
+     * The state that an operator last asked for, for one instrument by name or for the whole venue. It refuses nothing itself:
+     * commands work out each {@link Trading} from these.
+     */
+    record AskedState(int instrument, TradingState state) implements Setting {
+        public static final int VENUE = 0;
+
+        public AskedState {
+            if (instrument != VENUE) {
+                requireInstrument(instrument);
+            }
+        }
+
+        public boolean isForVenue() {
+            return instrument == VENUE;
+        }
+
+        @Override
+        public int subject() {
+            return instrument;
+        }
+
+        /** Even an open one is kept, since having none marks a state that an earlier release set. */
+        @Override
+        public boolean isDefault() {
+            return false;
+        }
+    }
+
+    /**
      * The largest order in lots, and the band of prices in ticks. Each end is allowed.
      *
      * @param boundsTrades false for one that release 0.1.0 stored, whose band bounds only the prices that orders name

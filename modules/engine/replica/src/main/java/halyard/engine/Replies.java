@@ -35,6 +35,7 @@ import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NoReportsEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
+import halyard.shardprotocol.sbe.OverrideStateEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.RefusalEncoder;
@@ -333,10 +334,26 @@ public final class Replies {
 
     /** Answers an operator's command, which was accepted if there is no objection. */
     public void commandResult(@Nullable String objection) {
-        String message = objection == null ? "" : objection;
+        answerCommand(objection == null, false, objection == null ? "" : objection);
+    }
+
+    public void commandInDoubt(String why) {
+        answerCommand(false, true, why);
+    }
+
+    public void overrideState(int forcedEpoch, boolean pending) {
+        link.commit(new OverrideStateEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .forcedEpoch(forcedEpoch)
+                .pending(pending ? Bool.YES : Bool.NO)
+                .limit());
+    }
+
+    private void answerCommand(boolean accepted, boolean inDoubt, String message) {
         link.commit(new CommandResultEncoder()
                 .wrapAndApplyHeader(claim(message.length() * 3), 0, header)
-                .accepted(objection == null ? Bool.YES : Bool.NO)
+                .accepted(accepted ? Bool.YES : Bool.NO)
+                .inDoubt(inDoubt ? Bool.YES : Bool.NO)
                 .message(message)
                 .limit());
     }

@@ -66,7 +66,7 @@ final class Inbox implements PeerLinks.Listener {
             }
         } else if (template == EntriesDecoder.TEMPLATE_ID && Intake.isWellFormed(frame)) {
             if (!readers.intake.take(peer, entries.wrapAndApplyHeader(frame, 0, header), frame)) {
-                readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s" + Replication.EMPTY_IT);
+                readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s" + Replication.SET_IT_ASIDE);
             }
         } else {
             throw new MalformedDataException("it sent a frame that no replica sends");
@@ -153,7 +153,7 @@ final class Inbox implements PeerLinks.Listener {
             boolean tookPart = journal.state().promisedInOverride() == status.incarnation()
                     || journal.lastEpoch() >= status.incarnation();
             if (!tookPart && journal.end() > 0) {
-                readers.stop.accept("an operator let the shard go on without it" + Replication.EMPTY_IT);
+                readers.stop.accept("an operator let the shard go on without it" + Replication.SET_IT_ASIDE);
                 return false;
             }
             self.enterIncarnation(status.incarnation());

@@ -22,6 +22,10 @@ final class Obstacles {
         if (missing == null ? self.life.isClaimed() : self.life.isBeingSettledWith(present)) {
             return "catching up";
         }
+        if (missing != null && isCatchingUpAfterOverride(self, present)) {
+            return "resumed without " + missing.site + ", and takes orders once "
+                    + (self.recovering ? self.site : present.site) + " has caught up";
+        }
         if (missing != null && (self.recovering || !present.isSound())) {
             return "halted: a replica restarted without its witness while " + missing.site + " is away. Bring "
                     + missing.site
@@ -36,5 +40,12 @@ final class Obstacles {
             return "catching up";
         }
         return self.role == Role.PRIMARY ? "waiting for a backup to confirm" : "has lost the primary";
+    }
+
+    private static boolean isCatchingUpAfterOverride(Standing self, Peer partner) {
+        int forcedEpoch = self.journal.state().incarnation();
+        return self.role == Role.PRIMARY
+                ? self.epoch == forcedEpoch && !partner.isSound() && partner.said.waived() != Standing.NO_SITE
+                : self.recovering && self.isOverriding() && partner.leads(forcedEpoch);
     }
 }

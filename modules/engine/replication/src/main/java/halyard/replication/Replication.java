@@ -23,10 +23,12 @@ import org.jspecify.annotations.Nullable;
  * its own. Each turn the engine calls {@link #decide}, appends what it may, and calls {@link #act}.
  */
 public final class Replication {
-    /** Less than 'halyard resume' waits, so that a command which has failed can't take effect later. */
+    /** So that a 'halyard resume' which was killed or cut off, and couldn't withdraw it, can't take effect much later. */
     private static final long WAIVER_LIFE_NS = 12_000_000_000L;
 
-    static final String EMPTY_IT = "; empty this replica's folder and start it again";
+    static final String SET_IT_ASIDE =
+            "; its folder may have the only copy of acked actions, so move it away and keep it,"
+                    + " with a copy of the node's commit-log, before starting it again";
 
     private final Loop loop;
     private final Journal journal;
@@ -280,10 +282,22 @@ public final class Replication {
         return null;
     }
 
+    /** Whether an override may yet begin an era here, or {@link #incarnation} may not be on the disk yet. */
+    public boolean isOverridePending() {
+        return (self.hasUnusedWaiver() && !self.diverged) || !journal.state().isDurable();
+    }
+
+    /** Ends an override that has not begun its era. This replica then can't begin one. */
+    public void withdrawWaiver() {
+        if (self.hasUnusedWaiver()) {
+            endWaiver("the operator's command has given up");
+        }
+    }
+
     /** Stops taking part for as long as its folder lasts, because its answers can't be trusted. */
     public void diverge(String why) {
         journal.state().markDiverged();
-        stop(why + EMPTY_IT);
+        stop(why + SET_IT_ASIDE);
     }
 
     /** This is not stored: the fault may be the peer's, and otherwise each start finds it again before it serves. */
@@ -308,7 +322,7 @@ public final class Replication {
         }
         if (backing.awaitsVerdict(nowNs)) {
             return "halted: its peers' states differed, and it is too far behind to judge which to copy."
-                    + " Start the wrong one on an empty folder";
+                    + " Move the wrong one's folder away and keep it, and start that replica again";
         }
         boolean served = isPrimary() ? leadership.isConfirmed(nowNs) : self.isSound() && hearsPrimary(nowNs);
         return served ? "" : Obstacles.describe(self, peers, nowNs, timeouts);
@@ -327,7 +341,7 @@ public final class Replication {
             return;
         }
         links.work(nowNs);
-        if (self.waived != Standing.NO_SITE && !self.waiverUsed) {
+        if (self.hasUnusedWaiver()) {
             reviewWaiver(Site.at(self.waived), nowNs);
         }
         self.disk.measureBesideSlowCandidate(peers);
@@ -370,9 +384,13 @@ public final class Replication {
         Peer peer = peerIn(missing);
         boolean isBack = peer.heardWithin(nowNs, timeouts.takeoverNs()) && !peer.isIncomplete();
         if (isBack || nowNs >= waiverEndsNs) {
-            loop.log("may no longer go on without " + missing + ": " + (isBack ? "it is back" : "the time is up"));
-            self.waived = Standing.NO_SITE;
+            endWaiver(isBack ? "it is back" : "the time is up");
         }
+    }
+
+    private void endWaiver(String why) {
+        loop.log("may no longer go on without " + Site.at(self.waived) + ": " + why);
+        self.waived = Standing.NO_SITE;
     }
 
     private Peer peerIn(Site site) {

@@ -98,6 +98,10 @@ final class Standing {
         return waived != NO_SITE && waiverUsed;
     }
 
+    boolean hasUnusedWaiver() {
+        return waived != NO_SITE && !waiverUsed;
+    }
+
     boolean sharesIncarnationWith(Peer peer) {
         return peer.heard && peer.said.incarnation() >= journal.state().incarnation();
     }

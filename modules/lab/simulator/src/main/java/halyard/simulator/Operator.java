@@ -5,12 +5,15 @@ import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.OverrideStateDecoder;
+import halyard.shardprotocol.sbe.QueryOverrideEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
 import halyard.venue.Venue;
@@ -51,6 +54,18 @@ final class Operator implements LinkHandler {
                         .missingSite((short) without.ordinal())
                         .leastEra(leastEra)
                         .limit()));
+    }
+
+    /** Ends an override that has not been used. Returns the epoch that the last one began, or 0. */
+    static int withdrawOverride(SimulatedVenue venue, SimulatedReplica at) {
+        return Integer.parseInt(call(
+                venue,
+                venue.venue,
+                at,
+                link -> link.commit(new QueryOverrideEncoder()
+                        .wrapAndApplyHeader(link.claim(MAX_FRAME), 0, new MessageHeaderEncoder())
+                        .withdraw(Bool.YES)
+                        .limit())));
     }
 
     /** Returns the replica's objection, or an empty text. The operator holds the venue file {@code identity}. */
@@ -96,6 +111,10 @@ final class Operator implements LinkHandler {
             answer = new CommandResultDecoder()
                     .wrapAndApplyHeader(frame, 0, kind)
                     .message();
+        } else if (kind.templateId() == OverrideStateDecoder.TEMPLATE_ID) {
+            answer = Integer.toString(new OverrideStateDecoder()
+                    .wrapAndApplyHeader(frame, 0, kind)
+                    .forcedEpoch());
         } else if (kind.templateId() == RefusalDecoder.TEMPLATE_ID) {
             answer = new RefusalDecoder().wrapAndApplyHeader(frame, 0, kind).reason();
         }

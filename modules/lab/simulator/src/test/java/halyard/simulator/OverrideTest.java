@@ -10,6 +10,8 @@ import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** North is lost and South has restarted without its witness, so the shard waits for an operator. */
 final class OverrideTest extends Scenario {
@@ -30,6 +32,52 @@ final class OverrideTest extends Scenario {
 
         assertNoAckFor(send(west, 1), 5 * SECOND);
         assertThat(journal(south).state().incarnation()).isZero();
+    }
+
+    @Test
+    void oneThatIsWithdrawnNeverTakesEffect() {
+        cut(south, west);
+        resume();
+        assertThat(withdraw()).isZero();
+
+        network.heal();
+
+        assertNoAckFor(send(west, 1), 5 * SECOND);
+        assertThat(incarnationOf(south) + incarnationOf(west)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 40, 60, 80, 100, 120, 160, 200, 400, 760, 800, 840, 2000})
+    void theAnswersToAWithdrawalAtAnyMomentStayTrue(int afterMs) {
+        resume();
+        world.runFor(afterMs * MS);
+
+        int said = withdraw();
+        world.runFor(3 * SECOND);
+
+        assertThat(Math.max(incarnationOf(south), incarnationOf(west))).isEqualTo(said);
+        if (said > 0) {
+            restartWith(north, FakeDisk::wipe);
+        }
+    }
+
+    @Test
+    void onceOneIsInEffectNoNoteAsksForTheMissingSiteOrItsEmptying() {
+        restartWith(west, FakeDisk::wipe);
+        world.runFor(SECOND);
+        resume();
+        runUntil("the override", 3 * SECOND, () -> incarnationOf(south) > 0);
+        slowSyncs(west, 2 * SECOND); // In place of a long history to copy.
+
+        runUntilLogged(south, "note: resumed without north");
+        runUntilLogged(west, "note: resumed without north");
+
+        slowSyncs(west, MS);
+        north.startIfDown();
+        north.expectAlarm();
+        runUntilLogged(north, "may have the only copy of acked actions, so move it away and keep it");
+        runUntil("the shard to serve", 10 * SECOND, () -> south.isServing() && west.isServing());
+        restartWith(north, FakeDisk::wipe);
     }
 
     @Test
@@ -83,6 +131,10 @@ final class OverrideTest extends Scenario {
     private void resume() {
         assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
         assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+    }
+
+    private int withdraw() {
+        return Math.max(Operator.withdrawOverride(venue, south), Operator.withdrawOverride(venue, west));
     }
 
     private static int incarnationOf(SimulatedReplica replica) {

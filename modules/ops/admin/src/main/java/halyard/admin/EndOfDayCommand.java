@@ -33,6 +33,11 @@ public final class EndOfDayCommand extends RulesCommand {
         }
     }
 
+    @Override
+    String adviceInDoubt() {
+        return "'halyard journal controls' lists the days that each shard has ended";
+    }
+
     private static String forShell(String word) {
         return word.matches("[\\w/.-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
     }

@@ -35,7 +35,7 @@ public final class FirmCommand {
         final void run(Venue venue, VenueOperator operator, PrintWriter out) {
             Firm firm = beforeAnyChange(() -> operator.firm(name));
             operator.change(List.of(settingFor(firm.id())));
-            show(List.of(firm), operator, out);
+            afterChange(() -> show(List.of(firm), operator, out));
         }
     }
 

@@ -30,11 +30,12 @@ public final class HandoverCommand implements Runnable {
     public void run() {
         Venue venue = source.read();
         IntStream shards = shard == null ? IntStream.range(0, venue.shardCount()) : IntStream.of(shard);
-        shards.forEach(id -> {
-            ShardState state = new ShardOperator(venue, id).handOver(to);
-            spec.commandLine()
-                    .getOut()
-                    .println("Shard " + id + " is led by " + to + " in epoch " + state.epoch() + ".");
-        });
+        var effects = new Effects();
+        effects.run(() -> shards.forEach(id -> handOver(venue, id, effects)), "'halyard status' shows who leads");
+    }
+
+    private void handOver(Venue venue, int id, Effects effects) {
+        ShardState state = new ShardOperator(venue, id).handOver(to, effects);
+        spec.commandLine().getOut().println("Shard " + id + " is led by " + to + " in epoch " + state.epoch() + ".");
     }
 }

@@ -8,9 +8,11 @@ import halyard.venue.Step;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,7 +65,7 @@ public final class InstrumentCommand {
         }
     }
 
-    /** Gives some instruments, or all, one setting each. */
+    /** Gives some instruments, or all, their settings. */
     abstract static class Change extends RulesCommand {
         @Parameters(paramLabel = "SYMBOL", description = "In any letter case.")
         List<String> symbols = new ArrayList<>();
@@ -72,7 +74,17 @@ public final class InstrumentCommand {
         boolean all;
 
         /** It may be asked again, with later rules. */
-        abstract Setting settingFor(Instrument instrument, Rules rules);
+        abstract List<Setting> settingsFor(Instrument instrument, Rules rules);
+
+        /** The same for all of one shard's instruments. */
+        List<Setting> settingsForAll(List<Instrument> instruments, Rules rules, VenueOperator operator) {
+            return instruments.stream()
+                    .flatMap(each -> settingsFor(each, rules).stream())
+                    .toList();
+        }
+
+        /** Names the instruments that a change of all has left as they were. */
+        void showExceptions(PrintWriter out) {}
 
         /** Throws if the setting doesn't suit one of the instruments (null for all), before any shard obeys. */
         void requireSuited(@Nullable List<Instrument> instruments, VenueOperator operator) {}
@@ -92,10 +104,13 @@ public final class InstrumentCommand {
                 return found;
             });
             if (all) {
-                Set<Integer> changed = operator.changeAll(this::settingFor).stream()
-                        .map(Setting::subject)
-                        .collect(Collectors.toSet());
+                Set<Integer> changed =
+                        operator.changeAll((listed, rules) -> settingsForAll(listed, rules, operator)).stream()
+                                .map(Setting::subject)
+                                .filter(subject -> subject != Setting.AskedState.VENUE)
+                                .collect(Collectors.toSet());
                 out.println("Instruments changed: " + changed.size() + ".");
+                showExceptions(out);
                 long unlisted = venue.instruments().stream()
                         .filter(each -> !changed.contains(each.id()))
                         .count();
@@ -104,12 +119,12 @@ public final class InstrumentCommand {
                             + ". They will be listed open.");
                 }
             } else {
-                for (Setting setting : operator.changeEach(named, this::settingFor)) {
+                for (Setting setting : operator.changeEach(named, this::settingsFor)) {
                     if (setting instanceof Setting.Listing listing) {
                         out.println(listing.symbol() + " was only in the venue file, and is now listed.");
                     }
                 }
-                show(named, operator, out);
+                afterChange(() -> show(named, operator, out));
                 if (!unknown.isEmpty()) {
                     throw new ClusterException(unknown.get(0).getMessage()
                             + " (the instruments shown obey; the command is safe to run again)");
@@ -118,27 +133,70 @@ public final class InstrumentCommand {
         }
     }
 
-    @Command(name = "halt", description = "Refuses every action, cancels too. Mass cancels still work.")
-    static final class Halt extends Change {
+    /** By name, the state holds at once and becomes the instrument's own. For all, see {@link VenueState}. */
+    abstract static class SetState extends Change {
+        private final TradingState state;
+        private final Map<String, TradingState> stricter = new ConcurrentSkipListMap<>();
+        private @Nullable TradingState leftOnVenue;
+
+        SetState(TradingState state) {
+            this.state = state;
+        }
+
         @Override
-        Setting settingFor(Instrument instrument, Rules rules) {
-            return new Setting.Trading(instrument.id(), TradingState.HALTED);
+        List<Setting> settingsFor(Instrument instrument, Rules rules) {
+            return List.of(new Setting.AskedState(instrument.id(), state), new Setting.Trading(instrument.id(), state));
+        }
+
+        @Override
+        List<Setting> settingsForAll(List<Instrument> instruments, Rules rules, VenueOperator operator) {
+            List<Setting> settings = VenueState.plan(state, instruments, rules, () -> leftOnVenue(operator));
+            var planned = new Rules();
+            settings.forEach(planned::apply);
+            for (Instrument each : instruments) {
+                TradingState result = planned.stateOf(each.id());
+                stricter.compute(each.symbol(), (symbol, earlier) -> result == state ? null : result);
+            }
+            return settings;
+        }
+
+        @Override
+        void showExceptions(PrintWriter out) {
+            stricter.forEach(
+                    (symbol, own) -> out.println(symbol + " stays " + own.word() + " until it is opened by name."));
+        }
+
+        /** Read once, before any shard that asks for it has changed. */
+        private synchronized TradingState leftOnVenue(VenueOperator operator) {
+            if (leftOnVenue == null) {
+                List<Rules> rules = operator.allRules();
+                leftOnVenue = Collections.min(operator.shards().stream()
+                        .map(shard ->
+                                VenueState.leftOnAll(operator.listedOn(shard, rules.get(shard)), rules.get(shard)))
+                        .toList());
+            }
+            return leftOnVenue;
+        }
+    }
+
+    @Command(name = "halt", description = "Refuses every action, cancels too. Mass cancels still work.")
+    static final class Halt extends SetState {
+        Halt() {
+            super(TradingState.HALTED);
         }
     }
 
     @Command(name = "cancel-only", description = "Refuses new orders and replaces.")
-    static final class CancelOnly extends Change {
-        @Override
-        Setting settingFor(Instrument instrument, Rules rules) {
-            return new Setting.Trading(instrument.id(), TradingState.CANCEL_ONLY);
+    static final class CancelOnly extends SetState {
+        CancelOnly() {
+            super(TradingState.CANCEL_ONLY);
         }
     }
 
-    @Command(name = "open", description = "Resumes trading after 'halt' or 'cancel-only'.")
-    static final class Open extends Change {
-        @Override
-        Setting settingFor(Instrument instrument, Rules rules) {
-            return new Setting.Trading(instrument.id(), TradingState.OPEN);
+    @Command(name = "open", description = "Resumes trading. With --all, what was closed by name stays closed.")
+    static final class Open extends SetState {
+        Open() {
+            super(TradingState.OPEN);
         }
     }
 
@@ -164,19 +222,19 @@ public final class InstrumentCommand {
             if (maxQuantity == null && minPrice == null && maxPrice == null) {
                 throw new ParameterException(spec.commandLine(), "give --max-quantity, --min-price or --max-price");
             }
-            operator.rehearse(instruments, this::settingFor);
+            operator.rehearse(instruments, this::settingsFor);
         }
 
         @Override
-        Setting settingFor(Instrument instrument, Rules rules) {
+        List<Setting> settingsFor(Instrument instrument, Rules rules) {
             int id = instrument.id();
             Setting.Limits now = rules.limitsOf(id);
             Setting.Limits widest = Setting.Limits.widest(id);
-            return new Setting.Limits(
+            return List.of(new Setting.Limits(
                     id,
                     count("--max-quantity", maxQuantity, instrument.lot(), now.maxQuantity(), widest.maxQuantity()),
                     count("--min-price", minPrice, instrument.tick(), now.minPrice(), widest.minPrice()),
-                    count("--max-price", maxPrice, instrument.tick(), now.maxPrice(), widest.maxPrice()));
+                    count("--max-price", maxPrice, instrument.tick(), now.maxPrice(), widest.maxPrice())));
         }
 
         private static long count(String option, @Nullable String text, Step step, long now, long widest) {
@@ -216,10 +274,7 @@ public final class InstrumentCommand {
                     each.lot().toString(),
                     operator.isUnlisted(each)
                             ? "unlisted"
-                            : rules.stateOf(each.id())
-                                    .name()
-                                    .toLowerCase(Locale.ROOT)
-                                    .replace('_', '-'),
+                            : rules.stateOf(each.id()).word(),
                     format(each.lot(), limits.maxQuantity(), widest.maxQuantity()),
                     format(each.tick(), limits.minPrice(), widest.minPrice()),
                     format(each.tick(), limits.maxPrice(), widest.maxPrice())));

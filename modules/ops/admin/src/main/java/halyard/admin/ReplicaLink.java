@@ -19,8 +19,10 @@ import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.OverrideStateDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
+import halyard.shardprotocol.sbe.QueryOverrideEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
@@ -34,6 +36,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +55,20 @@ public final class ReplicaLink implements AutoCloseable {
 
     private static final int MAX_FRAME_LENGTH = 128 << 20;
 
-    record Answer(boolean accepted, String message) {}
+    /** @param inDoubt it was not confirmed, but may have been obeyed, or may yet be */
+    record Answer(boolean accepted, boolean inDoubt, String message) {
+        static final Answer ACCEPTED = new Answer(true, false, "");
+
+        static Answer refused(String why) {
+            return new Answer(false, false, why);
+        }
+    }
+
+    /**
+     * @param forcedEpoch the epoch that the last override began, or 0
+     * @param isPending an override may yet be used, or that epoch may not be on the disk yet
+     */
+    record OverrideState(int forcedEpoch, boolean isPending) {}
 
     record Reading(Rules rules, int lastUsedInstrument) {}
 
@@ -128,6 +144,21 @@ public final class ReplicaLink implements AutoCloseable {
                         .encodedLength());
     }
 
+    static Optional<OverrideState> askOverride(Venue venue, int shard, Site site, boolean withdraw) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
+            link.greet(venue, shard, site);
+            link.send(new QueryOverrideEncoder()
+                    .wrapAndApplyHeader(link.out, 0, link.header)
+                    .withdraw(withdraw ? Bool.YES : Bool.NO)
+                    .encodedLength());
+            DirectBuffer frame = link.receive(OverrideStateDecoder.TEMPLATE_ID, STATUS_LIMIT);
+            var state = new OverrideStateDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
+            return Optional.of(new OverrideState(state.forcedEpoch(), state.pending() == Bool.YES));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
     /** Is accepted once the settings are final. */
     static Answer changeRules(Venue venue, int shard, Site primary, List<Setting> settings) {
         byte[] bytes = Setting.encode(settings);
@@ -196,15 +227,17 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     private static Answer command(Venue venue, int shard, Site site, ToIntFunction<ReplicaLink> encoder) {
+        boolean sent = false;
         try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
             link.greet(venue, shard, site);
+            sent = true;
             link.send(encoder.applyAsInt(link));
             DirectBuffer frame = link.receive(CommandResultDecoder.TEMPLATE_ID, COMMAND_LIMIT);
             CommandResultDecoder result =
                     new CommandResultDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
-            return new Answer(result.accepted() == Bool.YES, result.message());
+            return new Answer(result.accepted() == Bool.YES, result.inDoubt() == Bool.YES, result.message());
         } catch (IOException e) {
-            return new Answer(false, describe(e));
+            return new Answer(false, sent, describe(e));
         }
     }
 

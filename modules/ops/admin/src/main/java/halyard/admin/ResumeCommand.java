@@ -47,12 +47,19 @@ public final class ResumeCommand implements Runnable {
             throw new ParameterException(spec.commandLine(), "--era must be from 1 to " + MAX_GIVEN_ERA);
         }
         ShardOperator operator = new ShardOperator(source.read(), shard);
+        out.println(operator.pastOverrides(missing));
         out.println(operator.riskOfResumingWithout(missing));
         if (!acceptLoss) {
             throw new ClusterException("nothing was changed; bring " + missing + " back, or add --accept-loss");
         }
-        ShardState state =
+        ShardOperator.Resumed resumed =
                 operator.resumeWithout(missing, new UsedEras(VenueFolder.beside(source.path())), era == null ? 0 : era);
-        out.println("Shard " + shard + " is led by " + state.primary() + " in epoch " + state.epoch() + ".");
+        ShardState state = resumed.state();
+        out.println("The override is in effect: era " + resumed.era() + " has begun without " + missing + ". Keep "
+                + missing + "'s folder, which may have the only copy of acked actions.");
+        out.println(
+                state.primary() == null
+                        ? "There is no primary yet, so watch 'halyard status'; " + state
+                        : "Shard " + shard + " is led by " + state.primary() + " in epoch " + state.epoch() + ".");
     }
 }

@@ -24,7 +24,21 @@ abstract class RulesCommand implements Runnable {
     @Override
     public final void run() {
         Venue venue = source.read();
-        run(venue, new VenueOperator(venue), spec.commandLine().getOut());
+        var operator = new VenueOperator(venue);
+        operator.effects().run(() -> run(venue, operator, spec.commandLine().getOut()), adviceInDoubt());
+    }
+
+    String adviceInDoubt() {
+        return "'" + spec.parent().qualifiedName() + " show' tells";
+    }
+
+    /** Shows what a change has come to. The change stands even if that fails, so the command doesn't. */
+    void afterChange(Runnable show) {
+        try {
+            show.run();
+        } catch (ClusterException e) {
+            spec.commandLine().getOut().println("The change is final, but can't be shown: " + e.getMessage());
+        }
     }
 
     /** Looks up what a change is about. If that fails, no shard has been changed, not even those in reach. */

@@ -8,16 +8,20 @@ import halyard.orders.Site;
 import halyard.venue.Venue;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** What an operator can ask of one shard, on this machine or on others. Failures are {@link ClusterException}s. */
+/** What an operator can ask of one shard, on this machine or on others. */
 public final class ShardOperator {
     private static final Duration SETTLE_LIMIT = Duration.ofSeconds(15);
 
     private final Venue venue;
     private final int shard;
+
+    /** An override that is in effect. The shard may have no primary yet. */
+    public record Resumed(int era, ShardState state) {}
 
     public ShardOperator(Venue venue, int shard) {
         if (shard < 0 || shard >= venue.shardCount()) {
@@ -29,16 +33,26 @@ public final class ShardOperator {
 
     /** Returns once the site leads, with the shard's state then. */
     public ShardState handOver(Site to) {
+        return handOver(to, new Effects());
+    }
+
+    ShardState handOver(Site to, Effects effects) {
         ShardState before = state();
         Site primary = before.primary();
         if (primary == null) {
             throw new ClusterException("there is no primary to hand over; " + before);
         }
-        ReplicaLink.Answer answer = ReplicaLink.handover(venue, shard, primary, to);
+        ReplicaLink.Answer answer = effects.note(ReplicaLink.handover(venue, shard, primary, to));
         if (!answer.accepted()) {
-            throw new ClusterException(primary + " did not hand shard " + shard + " over: " + answer.message());
+            throw new ClusterException(primary + (answer.inDoubt() ? " did not confirm" : " refused")
+                    + " the handover of shard " + shard + ": " + answer.message());
         }
         return await(state -> state.primary() == to, to + " did not take over");
+    }
+
+    /** What became of earlier overrides. Throws unless both other replicas answer. */
+    String pastOverrides(Site missing) {
+        return resumption(missing).past();
     }
 
     /** Refuses unless the shard is halted for want of just this site, and says what going on could lose. */
@@ -69,12 +83,13 @@ public final class ShardOperator {
     }
 
     /**
-     * Returns once the two remaining replicas have a primary. The era is noted before it can be used. With no record of
-     * the eras and no word from the operator, the replicas go on only if both remember them.
+     * Returns only if the override is in effect, and fails as {@link Resumption#run} does. The era is noted before it can be
+     * used. With no record of the eras and no word from the operator, the replicas go on only if both remember them.
      *
      * @param leastEra the operator's word that it and all later ones are unused, or 0
      */
-    public ShardState resumeWithout(Site missing, UsedEras used, int leastEra) {
+    public Resumed resumeWithout(Site missing, UsedEras used, int leastEra) {
+        Resumption resumption = resumption(missing);
         int reached = state().replicas().stream()
                 .mapToInt(replica -> Era.of(replica.epoch()))
                 .max()
@@ -85,17 +100,31 @@ public final class ShardOperator {
             era = Math.max(leastEra, Math.max(reached, recorded.orElse(0)) + 1);
             used.note(shard, era);
         }
-        for (Site site : Site.values()) {
-            if (site != missing) {
-                ReplicaLink.Answer answer = ReplicaLink.resume(venue, shard, site, missing, era);
-                if (!answer.accepted()) {
-                    throw new ClusterException(site + " did not resume shard " + shard + ": " + answer.message());
-                }
-            }
+        int begun = resumption.run(era);
+        try {
+            used.note(shard, begun);
+        } catch (RuntimeException e) {
+            throw new UnfinishedException(
+                    "the override is in effect, but era " + begun
+                            + " could not be noted, so give the next one a higher --era",
+                    e);
         }
-        ShardState resumed = await(state -> state.primary() != null, "no primary appeared");
-        used.note(shard, Era.of(resumed.epoch()));
-        return resumed;
+        return new Resumed(begun, Wait.poll(SETTLE_LIMIT, this::state, state -> state.primary() != null));
+    }
+
+    private Resumption resumption(Site missing) {
+        var replicas = new Resumption.Replicas() {
+            @Override
+            public ReplicaLink.Answer resume(Site site, Site without, int leastEra) {
+                return ReplicaLink.resume(venue, shard, site, without, leastEra);
+            }
+
+            @Override
+            public Optional<ReplicaLink.OverrideState> ask(Site site, boolean withdraw) {
+                return ReplicaLink.askOverride(venue, shard, site, withdraw);
+            }
+        };
+        return new Resumption(replicas, missing, SETTLE_LIMIT);
     }
 
     private ShardState state() {

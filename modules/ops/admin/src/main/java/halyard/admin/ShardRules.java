@@ -16,7 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Reads and changes one shard's rules at its primary, and waits out a takeover. Failures are {@link ClusterException}s. */
-record ShardRules(Venue venue, int shard) {
+record ShardRules(Venue venue, int shard, Effects effects) {
     private static final Duration PRIMARY_LIMIT = Duration.ofSeconds(15);
     private static final Duration SPREAD_LIMIT = Duration.ofSeconds(2);
     private static final Duration SWEEP_LIMIT = Duration.ofMinutes(30);
@@ -84,35 +84,48 @@ record ShardRules(Venue venue, int shard) {
 
     /** Gives the backups a moment to match what the primary has, since gateways learn of changes from them. */
     private void awaitBackups() {
-        long position = state().position();
+        long position = probe().position();
         Wait.until(
                 SPREAD_LIMIT,
-                () -> state().replicas().stream()
+                () -> probe().replicas().stream()
                         .allMatch(replica -> !replica.serves() || replica.position() >= position));
     }
 
-    /** Limits keep what was read of them, and a listing takes an ID that was free. A halt need not wait for a check. */
     private ReplicaLink.Answer tryToChange(List<Setting> settings, Rules read) {
-        boolean dependsOnRead =
-                settings.stream().anyMatch(each -> each instanceof Setting.Limits || each instanceof Setting.Listing);
-        var answer = new ReplicaLink.Answer(true, "");
+        boolean dependsOnRead = settings.stream().anyMatch(ShardRules::dependsOnRead);
+        ReplicaLink.Answer answer = ReplicaLink.Answer.ACCEPTED;
         for (int from = 0; from < settings.size() && answer.accepted(); from += SETTINGS_A_COMMAND) {
             List<Setting> some = settings.subList(from, Math.min(settings.size(), from + SETTINGS_A_COMMAND));
             ShardState state = state();
             Site primary = state.primary();
             if (primary == null) {
-                return new ReplicaLink.Answer(false, state.toString());
+                return ReplicaLink.Answer.refused(state.toString());
             }
             answer = dependsOnRead
                     ? ReplicaLink.changeRulesIf(venue, shard, primary, read.operatorHash(), some)
                     : ReplicaLink.changeRules(venue, shard, primary, some);
+            effects.note(answer);
             some.forEach(read::apply);
         }
         return answer;
     }
 
+    /**
+     * Limits keep what was read of them, a listing takes an ID that was free, and the venue's state goes by each instrument's
+     * own. A halt by name need not wait for a check.
+     */
+    private static boolean dependsOnRead(Setting setting) {
+        return setting instanceof Setting.Limits
+                || setting instanceof Setting.Listing
+                || (setting instanceof Setting.AskedState asked && asked.isForVenue());
+    }
+
+    private ShardState probe() {
+        return ReplicaLink.probe(venue, shard, Set.of()).join();
+    }
+
     private ShardState state() {
-        ShardState state = ReplicaLink.probe(venue, shard, Set.of()).join();
+        ShardState state = probe();
         if (state.replicas().stream().allMatch(replica -> replica.phase() == Standing.UNREACHABLE)) {
             throw new ClusterException("no replica answers; " + state);
         }

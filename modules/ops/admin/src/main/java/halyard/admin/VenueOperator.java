@@ -34,16 +34,21 @@ import org.jspecify.annotations.Nullable;
 public final class VenueOperator {
     private final Venue venue;
     private final Map<Integer, Rules> rulesByShard = new ConcurrentHashMap<>();
+    private final Effects effects = new Effects();
 
     public VenueOperator(Venue venue) {
         this.venue = venue;
+    }
+
+    Effects effects() {
+        return effects;
     }
 
     /** A shard's rules as they were when this was first asked since the last change. Throws if the file contradicts them. */
     public Rules rules(int shard) {
         Rules known = rulesByShard.get(shard);
         if (known == null) {
-            known = new ShardRules(venue, shard).read();
+            known = shard(shard).read();
             rulesByShard.put(shard, known);
         }
         return known;
@@ -164,7 +169,7 @@ public final class VenueOperator {
         Optional<Instrument> known = find(symbol);
         if (known.isEmpty()) {
             int home = homeOf(symbol);
-            int lastUsed = new ShardRules(venue, home).lastUsedInstrument();
+            int lastUsed = shard(home).lastUsedInstrument();
             change(
                     List.of(home),
                     (shard, rules) -> rules.definitions().listingOf(symbol) != null
@@ -201,10 +206,10 @@ public final class VenueOperator {
     }
 
     /**
-     * Gives instruments one setting each, and first lists any that only the file has. Returns all that was journaled. If
+     * Gives instruments their settings, and first lists any that only the file has. Returns all that was journaled. If
      * one can't be listed, it throws once the others obey.
      */
-    List<Setting> changeEach(List<Instrument> instruments, BiFunction<Instrument, Rules, Setting> settingFor) {
+    List<Setting> changeEach(List<Instrument> instruments, BiFunction<Instrument, Rules, List<Setting>> settingsFor) {
         Map<Integer, List<Instrument>> byShard =
                 instruments.stream().distinct().collect(Collectors.groupingBy(each -> shardOf(each.id())));
         var unlistable = new ConcurrentSkipListMap<String, String>();
@@ -218,7 +223,7 @@ public final class VenueOperator {
                     unlistable.put(each.symbol(), String.valueOf(e.getMessage()));
                     continue;
                 }
-                settings.add(settingFor.apply(each, rules));
+                settings.addAll(settingsFor.apply(each, rules));
             }
             return settings;
         });
@@ -229,26 +234,28 @@ public final class VenueOperator {
         return journaled;
     }
 
-    /** Gives every instrument one setting, but for those that only the file has. Returns the settings. */
-    List<Setting> changeAll(BiFunction<Instrument, Rules, Setting> settingFor) {
-        return change(
-                shards(),
-                (shard, rules) -> instrumentsOf(shard, rules)
-                        .filter(each -> !isUnlisted(each, rules))
-                        .map(each -> settingFor.apply(each, rules))
-                        .toList());
+    /** Gives each shard the settings that a plan makes of its {@link #listedOn instruments} and rules. Returns them all. */
+    List<Setting> changeAll(BiFunction<List<Instrument>, Rules, List<Setting>> plan) {
+        return change(shards(), (shard, rules) -> plan.apply(listedOn(shard, rules), rules));
+    }
+
+    /** A shard's instruments, but for those that only the file has. */
+    List<Instrument> listedOn(int shard, Rules rules) {
+        return instrumentsOf(shard, rules)
+                .filter(each -> !isUnlisted(each, rules))
+                .toList();
     }
 
     /** Ends the day on some shards, all at once. {@code onEnded} hears of each on a thread of its own. Returns the failures. */
     SortedMap<Integer, String> endDay(Collection<Integer> shards, BiConsumer<Integer, Setting.DayEnd> onEnded) {
-        return ShardJobs.run(shards, shard -> onEnded.accept(shard, new ShardRules(venue, shard).endDay()));
+        return ShardJobs.run(shards, shard -> onEnded.accept(shard, shard(shard).endDay()));
     }
 
     /** Each shard is read and changed by itself, so that those in reach obey at once. */
     private List<Setting> change(Collection<Integer> shards, BiFunction<Integer, Rules, List<Setting>> plan) {
         var journaled = new ConcurrentLinkedQueue<Setting>();
         SortedMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
-            journaled.addAll(new ShardRules(venue, shard).change(rules -> plan.apply(shard, rules)));
+            journaled.addAll(shard(shard).change(rules -> plan.apply(shard, rules)));
             rulesByShard.remove(shard);
         });
         if (!failures.isEmpty()) {
@@ -265,7 +272,7 @@ public final class VenueOperator {
             return Stream.empty();
         }
         allRules(); // Another shard may have the symbol.
-        if (instrument.id() <= new ShardRules(venue, shardOf(instrument.id())).lastUsedInstrument()) {
+        if (instrument.id() <= shard(shardOf(instrument.id())).lastUsedInstrument()) {
             throw new ClusterException("a delisted instrument may have used the ID of " + instrument.symbol()
                     + "; give it a higher one, or copy the venue file to a gateway, which lists it if that is safe");
         }
@@ -310,6 +317,10 @@ public final class VenueOperator {
 
     private Stream<Instrument> instrumentsOf(int shard, Rules rules) {
         return new Seed(venue).instrumentsWith(rules.definitions(), shard).stream();
+    }
+
+    private ShardRules shard(int shard) {
+        return new ShardRules(venue, shard, effects);
     }
 
     List<Integer> shards() {

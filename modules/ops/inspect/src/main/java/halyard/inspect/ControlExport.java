@@ -70,7 +70,8 @@ public final class ControlExport {
             // A venue file's definitions are unsigned, and begin with its firms. So was all that 0.1.0's operators
             // gave.
             seedHasBegun |= setting instanceof Setting.Accounts || setting instanceof Setting.Seeded;
-            if (wanted && (signed || !seedHasBegun || !(setting instanceof Setting.Definition))) {
+            boolean isChange = !(setting instanceof Setting.AskedState); // The states that come of it follow.
+            if (wanted && isChange && (signed || !seedHasBegun || !(setting instanceof Setting.Definition))) {
                 writeRow(signed ? operator : "", describe(setting), shard);
             }
         }

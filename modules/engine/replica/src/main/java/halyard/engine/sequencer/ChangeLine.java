@@ -3,7 +3,6 @@ package halyard.engine.sequencer;
 import halyard.orders.Setting;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 
@@ -24,7 +23,10 @@ final class ChangeLine {
 
     private static String describe(Setting setting) {
         if (setting instanceof Setting.Trading trading) {
-            return trading.state().name().toLowerCase(Locale.ROOT).replace('_', '-') + " instrument ";
+            return trading.state().word() + " instrument ";
+        }
+        if (setting instanceof Setting.AskedState asked) {
+            return asked.state().word() + (asked.isForVenue() ? " venue" : " by name ");
         }
         if (setting instanceof Setting.Limits limits) {
             return limits.isDefault()

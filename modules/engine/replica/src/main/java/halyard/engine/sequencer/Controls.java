@@ -41,6 +41,12 @@ public final class Controls {
             this.replies = replies;
         }
 
+        void abandon() {
+            if (replies != null) {
+                replies.commandInDoubt("it stopped leading, and the change may or may not stand");
+            }
+        }
+
         void answer(@Nullable String objection) {
             if (replies != null) {
                 replies.commandResult(objection);
@@ -150,7 +156,7 @@ public final class Controls {
         if (epoch != 0 && !sequencer.isReadyIn(epoch)) {
             epoch = 0;
 
-            commands.forEach(command -> command.answer("it stopped leading, and the change may or may not stand"));
+            commands.forEach(Command::abandon);
             commands.clear();
         }
         if (epoch == 0 && admission.isOpen()) {

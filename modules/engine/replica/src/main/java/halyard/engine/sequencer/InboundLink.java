@@ -25,6 +25,7 @@ import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
+import halyard.shardprotocol.sbe.QueryOverrideDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
@@ -287,6 +288,13 @@ public final class InboundLink implements LinkHandler {
                 ResumeDecoder resume = request.as(new ResumeDecoder());
                 replies.commandResult(
                         desk.replication.waive(Site.at(resume.missingSite()), resume.leastEra(), heardNs));
+            }
+            case QueryOverrideDecoder.TEMPLATE_ID -> {
+                require(Role.OPERATOR);
+                if (request.as(new QueryOverrideDecoder()).withdraw() == Bool.YES) {
+                    desk.replication.withdrawWaiver();
+                }
+                replies.overrideState(desk.replication.incarnation(), desk.replication.isOverridePending());
             }
             case FilterDecoder.TEMPLATE_ID -> {
                 requireGateway();
