@@ -23,6 +23,16 @@
     </dependency>
     <dependency>
       <groupId>halyard</groupId>
+      <artifactId>halyard-fix</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-web</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
       <artifactId>halyard-client</artifactId>
       <version>${project.version}</version>
     </dependency>

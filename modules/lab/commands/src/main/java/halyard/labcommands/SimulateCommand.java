@@ -1,10 +1,12 @@
 package halyard.labcommands;
 
+import halyard.simulator.Clients;
 import halyard.simulator.Milestone;
-import halyard.simulator.Simulation;
 import halyard.simulator.SimulationFailure;
 import halyard.simulator.Tally;
+import java.util.EnumSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -29,6 +31,12 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Option(names = "--max-failures", description = "Stops after this many. Default: ${DEFAULT-VALUE}.")
     private long maxFailures = 20;
+
+    @Option(
+            names = "--clients",
+            split = ",",
+            description = "Who trades: binary, or text for FIX, WebSocket and HTTP. Default: a run with each.")
+    private Set<Clients> clients = EnumSet.allOf(Clients.class);
 
     @Spec
     private @Nullable CommandSpec spec;
@@ -55,15 +63,22 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private void runSeeds() {
         for (long index; failures.get() < maxFailures && (index = started.getAndIncrement()) < seeds; ) {
+            run(seed + index);
+        }
+    }
+
+    private void run(long next) {
+        for (Clients each : clients) {
             try {
-                totals.addAll(Simulation.run(seed + index, seeds == 1 ? System.out::println : line -> {}));
+                totals.addAll(each.run(next, seeds == 1 ? System.out::println : line -> {}));
             } catch (RuntimeException | AssertionError e) {
-                report(seed + index, e);
+                report(next, each, e);
+                return;
             }
         }
     }
 
-    private void report(long failedSeed, Throwable failure) {
+    private void report(long failedSeed, Clients failedClients, Throwable failure) {
         failures.incrementAndGet();
         Throwable cause = failure;
         while (cause.getCause() != null) {
@@ -72,7 +87,7 @@ public final class SimulateCommand implements Callable<Integer> {
         if (seeds == 1) {
             cause.printStackTrace();
         }
-        System.out.println(
-                "seed " + failedSeed + ": " + (cause instanceof SimulationFailure ? cause.getMessage() : cause));
+        System.out.println("seed " + failedSeed + ": with " + failedClients + " clients, "
+                + (cause instanceof SimulationFailure ? cause.getMessage() : cause));
     }
 }

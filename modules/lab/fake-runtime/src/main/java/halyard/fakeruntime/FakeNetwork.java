@@ -110,6 +110,11 @@ public final class FakeNetwork {
         loop.links.forEach(FakeLink::reset);
     }
 
+    /** Breaks those that it made. */
+    public void resetDialledLinksOf(FakeLoop loop) {
+        loop.links.stream().filter(link -> !accepted.contains(link)).forEach(FakeLink::reset);
+    }
+
     int windowBytes() {
         return windowBytes;
     }

@@ -52,7 +52,17 @@ public enum Milestone {
     RULE_REFUSAL("refusals by an operator's rule, verified", null),
     RATE_LIMIT_REJECT("rejects past a rate limit", null),
     LISTED_TRADE("orders on an instrument listed under faults", null),
-    VERIFIED_ACTION("actions verified against the reference book", null);
+    VERIFIED_ACTION("actions verified against the reference book", null),
+    FIX_REPORT("FIX reports, verified field by field", null),
+    JSON_REPORT("HTTP and WebSocket reports, verified field by field", null),
+    FIX_REPORT_AGAIN("FIX reports that came again, with PossResend", null),
+    FIX_REQUEST_ASKED_AGAIN("FIX requests that were asked for again", null),
+    FIX_WITHDRAWAL("cut-off FIX ports that stopped listening", "refuses FIX connections"),
+    TEXT_REPORT_FROM_NOW("text reports of streams that started from now", null),
+    TEXT_REPORT_REPLAYED("text reports of streams that started from the beginning", null),
+    TEXT_REPEAT("HTTP and WebSocket answers that were called repeats", null),
+    CHAIN_WITH_FAILED_ID("amendments that reached their order by an ID that was never sequenced", null),
+    CHAIN_WITH_REUSED_ID("amendments that reached their order though an ID was used twice", null);
 
     private final String wording;
     private final @Nullable String logged;

@@ -1,12 +1,27 @@
 package halyard.simulator;
 
+import halyard.adapter.Host;
+import halyard.fakeruntime.FakeChannelLoop;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fix.FixAdapter;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
+import halyard.runtime.Address;
+import halyard.runtime.ChannelLoop;
+import halyard.runtime.Duty;
 import halyard.runtime.Trunks;
+import halyard.simulator.text.Port;
 import halyard.venue.GatewayNode;
+import halyard.venue.Service;
 import halyard.venue.Venue;
+import halyard.venue.VenueWatch;
+import halyard.web.WebServer;
+import halyard.web.net.Peers;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
 
 /** A gateway's process, which comes and goes. */
 final class SimulatedGateway {
@@ -14,6 +29,7 @@ final class SimulatedGateway {
 
     private final FakeWorld world;
     private final Venue venue;
+    private final Map<Service, Port> textPorts = new EnumMap<>(Service.class);
     private FakeLoop loop;
 
     SimulatedGateway(FakeWorld world, Venue venue, GatewayNode node) {
@@ -30,7 +46,27 @@ final class SimulatedGateway {
     void startIfDown() {
         if (!loop.isAlive()) {
             loop = launch();
+            if (!textPorts.isEmpty()) {
+                serveText();
+            }
         }
+    }
+
+    /** From now on it also has a thread for FIX and one for HTTP, as a node with those addresses does. */
+    void serveText() {
+        Host host = new Host(node.name(), node.site(), VenueWatch.fixed(venue), failure -> {})
+                .withSettings(GatewaySettings.TINY);
+        serve(Service.FIX, (thread, address) -> FixAdapter.listen(host, thread, address));
+        serve(Service.HTTP, (thread, address) -> new WebServer(host, thread, address, Peers.Limits.DEFAULT));
+    }
+
+    Port port(Service service) {
+        return Objects.requireNonNull(textPorts.get(service));
+    }
+
+    private void serve(Service service, BiFunction<ChannelLoop, Address, Duty> server) {
+        var address = new Address(node.name(), 300 + service.ordinal());
+        textPorts.put(service, new Port(address, FakeChannelLoop.spawn(loop, thread -> server.apply(thread, address))));
     }
 
     private FakeLoop launch() {

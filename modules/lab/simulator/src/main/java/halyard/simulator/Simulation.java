@@ -22,7 +22,7 @@ import org.agrona.collections.LongArrayList;
  * One seeded run: trading under random faults, then proof that service returns and survives a lost site, and then a
  * check of every promise. The same seed always gives the same run.
  */
-public final class Simulation {
+final class Simulation {
     private static final long TAKEOVER_LIMIT_NS = 2 * SECOND;
     /** Slow disk writes, dead links and a backlog of orders may outlast the faults. */
     private static final long AFTERMATH_LIMIT_NS = 10 * SECOND;
@@ -44,20 +44,20 @@ public final class Simulation {
         boolean isLarge = random.nextInt(4) == 0;
         int shards = sharesEngines() ? 3 : isLarge ? 2 : 1;
         venue = new SimulatedVenue(
-                world, shards, sharesEngines() ? shards : 1, hasManyGateways() ? 3 : 1, settings(), log);
+                world, shards, sharesEngines() ? shards : 1, hasManyGateways() ? 3 : 1, settingsFor(world), log);
         queries = new QueryAudit(venue);
         trading = new RandomTrading(venue, queries);
     }
 
     /** Throws if anything went wrong. */
-    public static Tally run(long seed, Consumer<LogLine> log) {
+    static Tally run(long seed, Consumer<LogLine> log) {
         return new Simulation(seed, log).run();
     }
 
     /** One run in five keeps so little history that most of it is soon in the archive. */
-    private ReplicaSettings settings() {
+    static ReplicaSettings settingsFor(FakeWorld world) {
         ReplicaSettings tiny = ReplicaSettings.tiny();
-        return world.seed() % 5 == 0 ? tiny.keepingRecent(1 << random.nextInt(11, 15)) : tiny;
+        return world.seed() % 5 == 0 ? tiny.keepingRecent(1 << world.random().nextInt(11, 15)) : tiny;
     }
 
     /** With three in a site, some have no reader of the whole feed, and get only excerpts. */
@@ -71,7 +71,7 @@ public final class Simulation {
     }
 
     private Tally run() {
-        shapeNetwork();
+        shapeNetwork(world);
         for (Site site : Site.values()) {
             venue.newClient(site, Retries.ALL).subscribe(Subscription.WHOLE_VENUE);
         }
@@ -100,7 +100,8 @@ public final class Simulation {
         return venue.tally;
     }
 
-    private void shapeNetwork() {
+    static void shapeNetwork(FakeWorld world) {
+        RandomGenerator random = world.random();
         if (random.nextInt(3) == 0) {
             world.network().setWindow(1 << random.nextInt(13, 18));
         }

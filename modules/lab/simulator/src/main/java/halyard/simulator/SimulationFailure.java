@@ -4,7 +4,7 @@ package halyard.simulator;
 public final class SimulationFailure extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    SimulationFailure(String message) {
+    public SimulationFailure(String message) {
         super(message);
     }
 }

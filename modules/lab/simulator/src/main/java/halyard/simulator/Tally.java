@@ -16,7 +16,7 @@ public final class Tally {
         Arrays.setAll(counts, i -> counts[i] + run.counts[i]);
     }
 
-    void add(Milestone milestone, long count) {
+    public void add(Milestone milestone, long count) {
         counts[milestone.ordinal()] += count;
     }
 

@@ -7,36 +7,48 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class SeedsTest {
     @Test
     void aFixedSetOfSeedsPassesAndReachesEveryMilestone() {
         var totals = new Tally();
 
-        LongStream.concat(LongStream.rangeClosed(1, 1000), LongStream.of(15_832, 19_418, 48_503, 64_258))
-                .parallel()
-                .forEach(seed -> {
-                    try {
-                        totals.addAll(Simulation.run(seed, line -> {}));
-                    } catch (RuntimeException e) {
-                        throw new AssertionError("replay it with: halyard simulate --seed " + seed, e);
-                    }
-                });
+        run(
+                Clients.BINARY,
+                LongStream.concat(LongStream.rangeClosed(1, 1000), LongStream.of(15_832, 19_418, 48_503, 64_258)),
+                totals);
+        run(Clients.TEXT, LongStream.rangeClosed(1, 300), totals);
 
         assertThat(Milestone.values()).allMatch(milestone -> totals.of(milestone) >= 5, "is reached once in 200 seeds");
     }
 
-    @Test
-    void aSeedReplaysExactly() {
+    @ParameterizedTest
+    @EnumSource
+    void aSeedReplaysExactly(Clients clients) {
         for (long seed = 1; seed <= 10; seed++) {
-            assertThat(transcriptOf(seed)).isEqualTo(transcriptOf(seed)).isNotEqualTo(transcriptOf(-seed));
+            assertThat(transcriptOf(clients, seed))
+                    .isEqualTo(transcriptOf(clients, seed))
+                    .isNotEqualTo(transcriptOf(clients, -seed));
         }
     }
 
+    private static void run(Clients clients, LongStream seeds, Tally totals) {
+        seeds.parallel().forEach(seed -> {
+            try {
+                totals.addAll(clients.run(seed, line -> {}));
+            } catch (RuntimeException e) {
+                throw new AssertionError(
+                        "replay it with: halyard simulate --clients " + clients + " --seed " + seed, e);
+            }
+        });
+    }
+
     /** Log lines carry their time to the nanosecond, so any difference in scheduling shows. */
-    private static List<Object> transcriptOf(long seed) {
+    private static List<Object> transcriptOf(Clients clients, long seed) {
         var transcript = new ArrayList<Object>();
-        Tally tally = Simulation.run(seed, transcript::add);
+        Tally tally = clients.run(seed, transcript::add);
         Arrays.stream(Milestone.values()).forEach(milestone -> transcript.add(tally.of(milestone)));
         return transcript;
     }

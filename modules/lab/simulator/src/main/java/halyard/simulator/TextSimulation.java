@@ -1,0 +1,131 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+
+import halyard.fakeruntime.FakeLoop;
+import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.LogLine;
+import halyard.simulator.text.Port;
+import halyard.simulator.text.TextClients;
+import halyard.simulator.text.TextVenue;
+import halyard.simulator.text.TrueHistory;
+import halyard.venue.Service;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seeded run of FIX, WebSocket and HTTP clients against the production adapters, under the faults of a
+ * {@link Simulation} and some of the ports' own. All that they hear is then held against the history.
+ */
+final class TextSimulation {
+    private static final long RECOVERY_LIMIT_NS = 20 * SECOND;
+    /** For the bytes of closed connections, and the cancels that gateways hold for them. */
+    private static final long STRAGGLER_LIMIT_NS = 2 * SECOND;
+
+    private final FakeWorld world;
+    private final RandomGenerator random;
+    private final SimulatedVenue venue;
+    private final TextClients clients;
+    private final FakeLoop narrator;
+    private boolean isHealed;
+
+    private TextSimulation(long seed, Consumer<LogLine> log) {
+        world = new FakeWorld(seed);
+        random = world.random();
+        int shards = random.nextInt(3) == 0 ? 2 : 1;
+        venue = new SimulatedVenue(
+                world, shards, random.nextBoolean() ? shards : 1, 1, Simulation.settingsFor(world), log);
+        venue.gateways.forEach(SimulatedGateway::serveText);
+        narrator = world.newLoop("fault", 0);
+        clients = new TextClients(new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, venue.tally, log));
+    }
+
+    /** Throws if anything went wrong. */
+    static Tally run(long seed, Consumer<LogLine> log) {
+        return new TextSimulation(seed, log).run();
+    }
+
+    private Tally run() {
+        Simulation.shapeNetwork(world);
+        if (random.nextInt(8) > 0) {
+            venue.awaitAllServing();
+        }
+        tradeUnderFaults();
+        venue.await("every text client's logon and answers", RECOVERY_LIMIT_NS, clients::areSettled);
+        venue.awaitAllServing();
+        world.runFor(STRAGGLER_LIMIT_NS);
+        venue.settle();
+        TrueHistory history = readHistory();
+        for (long endNs = world.nowNs() + RECOVERY_LIMIT_NS;
+                !clients.haveCaughtUp(history) && world.nowNs() < endNs; ) {
+            world.runFor(100 * MS);
+        }
+        clients.audit(history);
+        return venue.tally;
+    }
+
+    private void tradeUnderFaults() {
+        var faults = new RandomFaults(venue);
+        clients.start();
+        faults.start();
+        if (random.nextInt(4) > 0) {
+            strikePorts(random.nextLong(100, 1500) * MS, random.nextBoolean());
+        }
+        world.runFor(random.nextLong(2 * SECOND, 7 * SECOND));
+        faults.stop();
+        isHealed = true;
+        venue.healEverything();
+        narrator.log("all is healed");
+        world.runFor(random.nextLong(2 * SECOND));
+        clients.stop();
+    }
+
+    private void strikePorts(long meanGapNs, boolean skewsClocks) {
+        world.after(random.nextLong(2 * meanGapNs), () -> {
+            if (!isHealed) {
+                Service service = random.nextBoolean() ? Service.FIX : Service.HTTP;
+                strike(service, venue.gateway(venue.anySite()).port(service).thread(), skewsClocks);
+                strikePorts(meanGapNs, skewsClocks);
+            }
+        });
+    }
+
+    private void strike(Service service, FakeLoop thread, boolean skewsClocks) {
+        String where = " at " + thread.name() + "'s " + service + " port";
+        long lastsNs = random.nextLong(1500 * MS);
+        switch (random.nextInt(skewsClocks ? 4 : 3)) {
+            case 0 -> {
+                narrator.log("links reset" + where);
+                world.network().resetLinksOf(thread);
+            }
+            case 1 -> {
+                narrator.log("links to replicas reset" + where);
+                world.network().resetDialledLinksOf(thread);
+            }
+            case 2 -> {
+                narrator.log("congestion for " + lastsNs / MS + " ms" + where);
+                thread.setSendWindow(1 << random.nextInt(8, 12));
+                world.after(lastsNs, () -> thread.setSendWindow(Integer.MAX_VALUE));
+            }
+            default -> {
+                long micros = random.nextLong(-5_000_000, 5_000_000);
+                narrator.log("the clock jumps by " + micros / 1000 + " ms at " + thread.name());
+                thread.jumpWallClock(micros);
+            }
+        }
+    }
+
+    private List<Port> portsOf(Service service) {
+        return venue.gateways.stream().map(gateway -> gateway.port(service)).toList();
+    }
+
+    private TrueHistory readHistory() {
+        var history = new TrueHistory();
+        for (SimulatedReplica replica : venue.replicasIn(venue.anySite())) {
+            HistoryReader.read(venue, replica.shard, event -> history.add(replica.shard, event));
+        }
+        return history;
+    }
+}

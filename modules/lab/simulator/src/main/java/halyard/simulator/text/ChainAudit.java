@@ -1,0 +1,163 @@
+package halyard.simulator.text;
+
+import halyard.simulator.Milestone;
+import halyard.simulator.text.Findings.Promise;
+import halyard.simulator.text.Request.Answer;
+import halyard.simulator.text.Request.Flaw;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An amendment reaches the order that its sender meant, or none. Where uses of an ID raced, any of them may have been
+ * meant. Where none did, and the manual says that the gateway knows each ID of the chain, "none" is wrong too.
+ */
+final class ChainAudit {
+    private final TextVenue venue;
+    private final SentRequests sent;
+    private final TrueHistory history;
+
+    ChainAudit(TextVenue venue, TrueHistory history) {
+        this.venue = venue;
+        this.history = history;
+        sent = venue.sent;
+    }
+
+    void check() {
+        for (Sequenced entry : history.entries()) {
+            List<Request> sources = sent.sourcesOf(entry);
+            if (entry.action().hasRef() && !sources.isEmpty()) {
+                requireNoOtherOrder(entry, sources);
+                requireItsOrder(entry, sources);
+            }
+        }
+        for (Request request : sent.all()) {
+            venue.findings.require(
+                    request.answer != Answer.INVALID || request.flaw != Flaw.NONE || passesAReusedId(request),
+                    Promise.CHAINS_ARE_FOLLOWED,
+                    () -> "nothing was wrong with " + request);
+        }
+    }
+
+    private void requireNoOtherOrder(Sequenced entry, List<Request> sources) {
+        if (isOrderBefore(entry.firstId(), entry)) {
+            Set<String> meant = new TreeSet<>();
+            sources.forEach(source -> addMeanings(source, meant, new HashSet<>()));
+            venue.findings.require(
+                    meant.contains(entry.firstId()),
+                    Promise.NO_OTHER_ORDER,
+                    () -> sources + " meant " + meant + ", but became " + entry);
+            venue.tally.add(Milestone.CHAIN_WITH_REUSED_ID, passesAReusedId(sources.get(0)) ? 1 : 0);
+        }
+    }
+
+    private void requireItsOrder(Sequenced entry, List<Request> sources) {
+        Request source = sources.get(0);
+        String promised = sources.size() == 1 && !passesAReusedId(source) ? promisedOrder(source) : null;
+        if (promised != null && isOrderBefore(promised, entry)) {
+            venue.findings.require(
+                    entry.firstId().equals(promised),
+                    Promise.CHAINS_ARE_FOLLOWED,
+                    () -> source + " meant " + promised + ", but became " + entry);
+            venue.tally.add(Milestone.CHAIN_WITH_FAILED_ID, history.entry(source.namedId) == null ? 1 : 0);
+        }
+    }
+
+    private boolean isOrderBefore(String id, Sequenced amendment) {
+        Sequenced order = history.entry(id);
+        return order != null && !order.action().hasRef() && order.position() < amendment.position();
+    }
+
+    /** Adds the first ID of each order that the request may have meant. */
+    private void addMeanings(Request request, Set<String> meant, Set<Request> visited) {
+        if (!request.action.hasRef()) {
+            meant.add(request.id);
+        } else if (visited.add(request)) {
+            List<Request> uses = usesNamedBy(request);
+            uses.forEach(use -> addMeanings(use, meant, visited));
+            Sequenced named = history.entry(request.namedId);
+            if (named != null
+                    && named.action().hasRef()
+                    && !isOrderBefore(named.firstId(), named)
+                    && uses.stream().anyMatch(use -> use.couldBe(named))) {
+                // It reached no order, and stands for the ID in its ack, which a resent order or replace may yet bring.
+                meant.add(history.endOfChain(named.firstId()));
+            }
+        }
+    }
+
+    /** An acked ID has one meaning for ever. Any other means what it did when the request came. */
+    private List<Request> usesNamedBy(Request request) {
+        Sequenced named = history.entry(request.namedId);
+        if (named != null && sent.wasAckedBefore(request.namedId, request.sentNs)) {
+            return sent.sourcesOf(named);
+        }
+        List<Request> uses = sent.usesOf(request.namedId);
+        return uses.stream()
+                .filter(use -> use.connection.equals(request.connection)
+                        ? use.number < request.number || (!use.action.hasRef() && use.sentNs < request.answeredNs)
+                        : use.sentNs < request.answeredNs || request.answer == Answer.IN_DOUBT)
+                .filter(use -> uses.stream().noneMatch(later -> displaces(later, use, request)))
+                .toList();
+    }
+
+    /** Whether the request's own connection had given a failed use's ID to another request. */
+    private static boolean displaces(Request later, Request use, Request request) {
+        return use.hasFailed()
+                && use.answeredNs < later.sentNs
+                && later.number < request.number
+                && later.connection.equals(request.connection)
+                && later.flaw == Flaw.NONE
+                && later.answer != Answer.INVALID
+                && !later.isCopy
+                && !later.id.equals(later.namedId);
+    }
+
+    /** Whether any ID of the request's chain, its own included, was ever given to requests that name different things. */
+    private boolean passesAReusedId(Request request) {
+        Set<String> passed = new HashSet<>();
+        for (String id = request.id; !id.isEmpty(); id = sent.usesOf(id).get(0).namedId) {
+            if (!passed.add(id)
+                    || sent.usesOf(id).stream()
+                                    .map(use -> use.namedId)
+                                    .distinct()
+                                    .count()
+                            > 1) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The order at the end of a chain without reuse, or null if the request's gateway need not know every link. */
+    private @Nullable String promisedOrder(Request request) {
+        for (String id = request.namedId; ; ) {
+            Sequenced entry = history.entry(id);
+            if (entry != null && sent.wasAckedBefore(id, request.sentNs)) {
+                return entry.firstId();
+            }
+            List<Request> uses = sent.usesOf(id);
+            Request first = uses.get(0);
+            if (!first.action.hasRef()) {
+                return id;
+            }
+            boolean wentAstray = entry != null && !isOrderBefore(entry.firstId(), entry);
+            if (wentAstray || uses.stream().noneMatch(use -> isKnownTo(request, use))) {
+                return null;
+            }
+            id = first.namedId;
+        }
+    }
+
+    private static boolean isKnownTo(Request request, Request link) {
+        if (link.connection.equals(request.connection)) {
+            return link.number < request.number && (link.flaw == Flaw.NONE || link.connection instanceof FixConnection);
+        }
+        return link.connection.port.equals(request.connection.port)
+                && link.flaw == Flaw.NONE
+                && link.answer == Answer.REJECTED
+                && link.answeredNs < request.sentNs;
+    }
+}

@@ -1,0 +1,169 @@
+package halyard.simulator.text;
+
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.orders.Action;
+import halyard.orders.CancelCause;
+import halyard.simulator.Milestone;
+import halyard.simulator.text.Findings.Promise;
+import halyard.simulator.text.TrueOrder.Status;
+
+/** Holds each field of an ExecutionReport or OrderCancelReject against the history. */
+final class FixReportAudit {
+    private static final double AVERAGE_TOLERANCE = 1e-6;
+
+    private final TextVenue venue;
+    private final TrueHistory history;
+    private final String client;
+    private final int session;
+
+    FixReportAudit(TextVenue venue, TrueHistory history, String client, int session) {
+        this.session = session;
+        this.venue = venue;
+        this.history = history;
+        this.client = client;
+    }
+
+    static int instrumentOf(FixMessage report) {
+        return TextVenue.instrumentOf(report.text(report.has(Tag.SYMBOL) ? Tag.SYMBOL : Tag.ORDER_SYMBOL));
+    }
+
+    /** Its ExecID, or the one that it would have. */
+    static String nameOf(FixMessage report) {
+        return report.has(Tag.EXEC_ID)
+                ? report.text(Tag.EXEC_ID)
+                : TrueReport.nameOf(instrumentOf(report), (int) report.number(Tag.EPOCH), report.number(Tag.SEQUENCE));
+    }
+
+    void check(FixMessage heard) {
+        TrueReport truth = history.report(nameOf(heard));
+        if (truth == null) {
+            contradict(heard, "no such report");
+            return;
+        }
+        Sequenced cause = truth.cause();
+        expect(heard, Tag.MSG_TYPE, cause.isRefusedAmendment() ? MsgType.CANCEL_REJECT : MsgType.EXECUTION_REPORT);
+        expect(heard, Tag.POSITION, cause.position());
+        expect(heard, Tag.SEQUENCE, cause.sequence());
+        int owner = heard.has(Tag.ORDER_SESSION) ? (int) heard.number(Tag.ORDER_SESSION) : session;
+        if (heard.has(Tag.REPORT_NUMBER)
+                && !history.hasNumber(truth.name(), owner, cause.shard(), heard.number(Tag.REPORT_NUMBER))) {
+            contradict(heard, "another ReportNumber");
+        }
+        if (truth instanceof TrueReport.Ack ack) {
+            checkAck(heard, ack);
+        } else if (truth instanceof TrueReport.Fill fill) {
+            checkOrder(heard, 'F', fill.order());
+            expect(heard, Tag.LAST_PX, fill.price());
+            expect(heard, Tag.LAST_QTY, fill.quantity());
+            expect(heard, Tag.LAST_LIQUIDITY_IND, fill.isMaker() ? 1 : 2);
+        } else if (truth instanceof TrueReport.CancelledRest rest) {
+            checkOrder(heard, '4', rest.order());
+        }
+        venue.tally.add(Milestone.FIX_REPORT, 1);
+    }
+
+    private void checkAck(FixMessage heard, TrueReport.Ack ack) {
+        Sequenced cause = ack.cause();
+        TrueOrder order = ack.order();
+        expect(heard, Tag.ACTION_KIND, cause.action().kind);
+        expect(heard, Tag.OUTCOME, cause.outcome());
+        expect(heard, Tag.CANCEL_CAUSE, cause.cancelCause() == CancelCause.NONE ? "" : cause.cancelCause());
+        if (order == null || cause.isRefusedAmendment()) {
+            checkRefusal(heard, ack);
+        } else if (!cause.action().hasRef()) {
+            checkOrder(heard, codeOf(order.status()), order);
+        } else {
+            checkOrder(heard, order.status() == Status.CANCELLED ? '4' : '5', order);
+        }
+        if (cause.action().hasRef() && !cause.action().isByVenue()) {
+            checkPreviousId(heard, ack);
+        }
+    }
+
+    /** It may also be what the request gave. A refusal's event doesn't have that, and so may give the first. */
+    private void checkPreviousId(FixMessage heard, TrueReport.Ack ack) {
+        String said = heard.text(Tag.ORIG_CL_ORD_ID);
+        boolean wasNamed = venue.sent.usesOf(ack.cause().id()).stream().anyMatch(use -> use.namedId.equals(said));
+        boolean isFirst =
+                ack.cause().isRefusedAmendment() && said.equals(ack.cause().firstId());
+        if (!wasNamed && !isFirst) {
+            expect(heard, Tag.ORIG_CL_ORD_ID, ack.previousId());
+        }
+    }
+
+    private void checkRefusal(FixMessage heard, TrueReport.Ack ack) {
+        TrueOrder order = ack.order();
+        String firstId = ack.cause().firstId();
+        expect(heard, Tag.CL_ORD_ID, ack.cause().id());
+        expect(heard, Tag.FIRST_CL_ORD_ID, firstId);
+        boolean staysOpen = order != null && order.open() > 0;
+        expect(heard, Tag.ORDER_LEAVES_QTY, order != null && staysOpen ? order.open() : "");
+        expect(heard, Tag.ORDER_CUM_QTY, order != null && staysOpen ? order.filled() : "");
+        if (!isOfALaterStep(heard, ack)) {
+            expect(heard, Tag.ORDER_ID, order == null ? "NONE" : publicIdOf(order));
+            expect(heard, Tag.ORD_STATUS, codeOf(order == null ? Status.REJECTED : order.status()));
+        }
+    }
+
+    /** With PossResend a refusal has its order's present status. So has one whose order came only after it. */
+    private boolean isOfALaterStep(FixMessage heard, TrueReport.Ack ack) {
+        return (heard.flag(Tag.POSS_RESEND) || ack.order() == null)
+                && history.stepsOf(history.endOfChain(ack.cause().firstId())).stream()
+                        .dropWhile(step -> ack.order() != null && !step.equals(ack.order()))
+                        .anyMatch(step -> heard.text(Tag.ORD_STATUS).charAt(0) == codeOf(step.status())
+                                && heard.text(Tag.ORDER_ID).equals(publicIdOf(step)));
+    }
+
+    private void checkOrder(FixMessage heard, char execType, TrueOrder order) {
+        expect(heard, Tag.EXEC_TYPE, execType);
+        expect(heard, Tag.ORD_STATUS, codeOf(order.status()));
+        expect(heard, Tag.ORDER_ID, publicIdOf(order));
+        expect(heard, Tag.CL_ORD_ID, order.latestId());
+        expect(heard, Tag.FIRST_CL_ORD_ID, order.origin().id());
+        expect(heard, Tag.ACCOUNT, order.origin().action().account);
+        expect(heard, Tag.SIDE, FixRequests.codeOf(order.side()));
+        expect(heard, Tag.LEAVES_QTY, order.open());
+        expect(heard, Tag.CUM_QTY, order.filled());
+        boolean mayLackTerms = heard.text(Tag.ACTION_KIND).matches("CANCEL|REDUCE")
+                || heard.text(Tag.OUTCOME).equals("CANCELLED");
+        if (heard.has(Tag.ORDER_QTY) || !mayLackTerms) {
+            expect(heard, Tag.ORDER_QTY, order.quantity());
+        }
+        if (heard.has(Tag.PRICE) || !mayLackTerms) {
+            expect(heard, Tag.PRICE, order.price() == Action.MARKET_PRICE ? "" : order.price());
+        }
+        double average = order.filled() == 0 ? 0 : (double) order.value() / order.filled();
+        if (Math.abs(Double.parseDouble(heard.text(Tag.AVG_PX)) - average) > AVERAGE_TOLERANCE) {
+            expect(heard, Tag.AVG_PX, average);
+        }
+    }
+
+    private static String publicIdOf(TrueOrder order) {
+        return order.origin().action().instrument + "-" + order.origin().sequence();
+    }
+
+    private static char codeOf(Status status) {
+        return switch (status) {
+            case NEW -> '0';
+            case PARTLY_FILLED -> '1';
+            case FILLED -> '2';
+            case CANCELLED -> '4';
+            case REJECTED -> '8';
+        };
+    }
+
+    /** An empty value means that the tag must be absent. */
+    private void expect(FixMessage heard, int tag, Object value) {
+        if (!heard.text(tag).equals(value.toString())) {
+            contradict(heard, tag + "=" + value);
+        }
+    }
+
+    private void contradict(FixMessage heard, String truth) {
+        venue.findings.require(
+                false,
+                Promise.TRUE_FIX_REPORTS,
+                () -> "the history has " + truth + ", but " + client + " had " + heard);
+    }
+}

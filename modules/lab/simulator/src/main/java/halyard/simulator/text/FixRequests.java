@@ -1,0 +1,61 @@
+package halyard.simulator.text;
+
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Side;
+import halyard.simulator.text.Request.Flaw;
+
+/** Writes a request as docs/fix.md describes it. */
+final class FixRequests {
+    private static final int STOP_PX = 99;
+
+    private FixRequests() {}
+
+    static char codeOf(Side side) {
+        return side == Side.BUY ? '1' : '2';
+    }
+
+    static FixMessage of(Request request) {
+        Action action = request.action;
+        char type = switch (action.kind) {
+            case NEW -> MsgType.NEW_ORDER;
+            case CANCEL, REDUCE -> MsgType.CANCEL;
+            case REPLACE -> MsgType.REPLACE;
+        };
+        FixMessage message = FixMessage.of(type)
+                .putFlag(Tag.POSS_RESEND, request.isResubmission)
+                .put(Tag.CL_ORD_ID, request.id)
+                .put(Tag.ACCOUNT, action.account)
+                .put(Tag.SYMBOL, TextVenue.symbolOf(action.instrument));
+        if (action.hasRef()) {
+            message.put(Tag.ORIG_CL_ORD_ID, request.namedId);
+        } else {
+            putTerms(message, action);
+        }
+        if (action.hasQuantity()) {
+            message.put(action.kind == ActionKind.REDUCE ? Tag.REDUCE_QTY : Tag.ORDER_QTY, request.quantityText());
+        }
+        if (action.hasPrice()) {
+            message.put(Tag.ORD_TYPE, action.price == Action.MARKET_PRICE ? 1 : 2)
+                    .put(Tag.PRICE, action.price);
+        }
+        return request.flaw == Flaw.UNKNOWN_FIELD ? message.put(STOP_PX, 1) : message;
+    }
+
+    private static void putTerms(FixMessage message, Action order) {
+        message.put(Tag.SIDE, codeOf(order.side))
+                .put(
+                        Tag.TIME_IN_FORCE,
+                        switch (order.timeInForce) {
+                            case DAY, DAY_POST -> 0;
+                            case GTC, POST -> 1;
+                            case IOC -> 3;
+                            case FOK -> 4;
+                        });
+        if (order.timeInForce.isPostOnly()) {
+            message.put(Tag.EXEC_INST, 6);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package halyard.simulator.text;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import halyard.simulator.Milestone;
+import halyard.simulator.text.Findings.Promise;
+
+/** Holds each field of an HTTP or WebSocket ack or fill against the history. */
+final class JsonReportAudit {
+    private final TextVenue venue;
+    private final TrueHistory history;
+    private final String client;
+
+    JsonReportAudit(TextVenue venue, TrueHistory history, String client) {
+        this.venue = venue;
+        this.history = history;
+        this.client = client;
+    }
+
+    /** See {@link TrueReport#name}. */
+    static String nameOf(JsonNode report) {
+        String ofAction = TrueReport.nameOf(
+                TextVenue.instrumentOf(report.path("instrument").asText()),
+                report.path("epoch").asInt(),
+                report.path("sequence").asLong());
+        return report.has("fill_index")
+                ? ofAction
+                        + TrueReport.Fill.suffixOf(
+                                report.path("maker").asBoolean(),
+                                report.path("fill_index").asInt())
+                : ofAction;
+    }
+
+    void check(JsonNode heard) {
+        TrueReport truth = history.report(nameOf(heard));
+        expect(
+                heard,
+                "position",
+                truth == null ? "no such report" : truth.cause().position());
+        if (truth instanceof TrueReport.Fill fill) {
+            Sequenced origin = fill.order().origin();
+            expect(heard, "client_id", origin.id());
+            expect(heard, "order_id", origin.sequence());
+            expect(heard, "account", origin.action().account);
+            checkTrade(heard, fill);
+        } else if (truth != null) {
+            checkAck(heard, truth.cause());
+        }
+        venue.tally.add(Milestone.JSON_REPORT, 1);
+    }
+
+    private void checkAck(JsonNode heard, Sequenced entry) {
+        expect(heard, "client_id", entry.id());
+        expect(heard, "ref_id", entry.action().refId);
+        expect(heard, "account", entry.action().account);
+        expect(heard, "kind", Json.wordFor(entry.action().kind));
+        expect(heard, "outcome", Json.wordFor(entry.outcome()));
+        expect(heard, "cancel_cause", Json.wordFor(entry.cancelCause()));
+        expect(heard, "order_id", entry.orderId());
+        expect(heard, "open_quantity", entry.openQuantity());
+        expect(heard, "filled_quantity", entry.filledQuantity());
+        expect(heard, "fill_count", entry.fillCount());
+        for (int i = 0; heard.has("fills") && i < entry.fillCount(); i++) {
+            if (history.report(nameOf(heard) + TrueReport.Fill.suffixOf(false, i)) instanceof TrueReport.Fill fill) {
+                checkTrade(heard.path("fills").path(i), fill);
+            }
+        }
+    }
+
+    private void checkTrade(JsonNode heard, TrueReport.Fill fill) {
+        expect(heard, "side", Json.wordFor(fill.order().side()));
+        expect(heard, "price", fill.price());
+        expect(heard, "quantity", fill.quantity());
+        expect(heard, "open_quantity", fill.order().open());
+    }
+
+    private void expect(JsonNode heard, String field, Object value) {
+        String said = heard.hasNonNull(field) ? heard.path(field).asText() : "";
+        venue.findings.require(
+                said.equals(value.toString()),
+                Promise.TRUE_REPORTS,
+                () -> "the history has " + field + " " + value + ", but " + client + " had " + heard);
+    }
+}

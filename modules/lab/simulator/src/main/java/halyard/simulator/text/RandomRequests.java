@@ -1,0 +1,153 @@
+package halyard.simulator.text;
+
+import static halyard.simulator.text.TextVenue.MS;
+
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import halyard.simulator.text.Request.Flaw;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Seeded requests on a few books. An amendment names the ID of any recent request, whatever became of that. Each run
+ * draws how often requests are invalid and IDs are used again, so some runs are orderly and some are not at all.
+ */
+final class RandomRequests {
+    private static final int ACCOUNTS = 3;
+    private static final List<ActionKind> AMENDMENTS =
+            List.of(ActionKind.REPLACE, ActionKind.REPLACE, ActionKind.REPLACE, ActionKind.REDUCE, ActionKind.CANCEL);
+
+    private final TextVenue venue;
+    private final RandomGenerator random;
+    private final List<TextClient> traders;
+    private final int instruments;
+    private final long meanGapNs;
+    private final int flawPercent;
+    private final int reusePercent;
+    private int ids;
+    private boolean stopped;
+
+    RandomRequests(TextVenue venue, List<TextClient> traders) {
+        this.venue = venue;
+        this.traders = traders;
+        random = venue.random;
+        instruments = venue.shardCount + random.nextInt(2);
+        meanGapNs = random.nextLong(8, 50) * MS;
+        flawPercent = venue.pick(List.of(0, 5, 30));
+        reusePercent = venue.pick(List.of(0, 5, 30));
+    }
+
+    void start() {
+        if (stopped) {
+            return;
+        }
+        List<Connection> ready = traders.stream()
+                .map(TextClient::readyConnection)
+                .filter(Objects::nonNull)
+                .toList();
+        if (!ready.isEmpty()) {
+            Connection chosen = venue.pick(ready);
+            boolean isRace = venue.oneIn(3);
+            for (int burst = venue.oneIn(6) ? random.nextInt(2, venue.oneIn(5) ? 40 : 8) : 1; burst > 0; burst--) {
+                act(isRace ? venue.pick(ready) : chosen);
+            }
+            if (chosen instanceof HttpPipeline http && venue.oneIn(30)) {
+                massCancel(http);
+            }
+        }
+        venue.world.after(random.nextLong(2 * meanGapNs), this::start);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void act(Connection connection) {
+        int pick = venue.sent.all().isEmpty() ? 0 : random.nextInt(100);
+        boolean keepsToItsOwn = !venue.oneIn(3);
+        Action action = newOrder();
+        if (pick >= 85) {
+            boolean prefersFailed = venue.oneIn(2);
+            action.set(recent(each -> !prefersFailed || !isAcked(each)).action);
+        } else if (pick >= 30) {
+            Request named = recent(each -> !keepsToItsOwn || each.connection.equals(connection));
+            action.kind = venue.pick(AMENDMENTS);
+            action.account = named.action.account;
+            action.instrument = named.action.instrument;
+            action.refId.set(named.action.clientId);
+            action.price = random.nextInt(96, 105);
+            action.quantity = action.kind == ActionKind.REDUCE ? random.nextInt(1, 10) : action.quantity;
+        }
+        if (pick > 0 && pick < 85 && random.nextInt(100) < reusePercent) {
+            reuseAnId(action);
+        }
+        boolean isUsed = !venue.sent.usesOf(action.clientId.toString()).isEmpty();
+        // Over HTTP, a client may say that an ID is new only if it surely is.
+        boolean isResubmission = isUsed ? connection instanceof HttpPipeline || !venue.oneIn(3) : venue.oneIn(5);
+        connection.submit(new Request(action, drawFlaw(action), isResubmission, connection, venue.world.nowNs()));
+    }
+
+    /** Its cancels are reports of the orders' own sessions. */
+    private void massCancel(HttpPipeline http) {
+        String body = Json.object()
+                .put("client_id", "m" + ++ids)
+                .put("scope", "account")
+                .put("account", random.nextInt(1, ACCOUNTS + 1))
+                .toString();
+        http.ask("POST /v1/orders/mass_cancel", body, answer -> {});
+    }
+
+    private Action newOrder() {
+        var action = new Action();
+        action.account = random.nextInt(1, ACCOUNTS + 1);
+        action.instrument = random.nextInt(1, instruments + 1);
+        action.clientId.setText("t" + ++ids);
+        action.side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        action.timeInForce = venue.oneIn(5) ? venue.pick(List.of(TimeInForce.values())) : TimeInForce.GTC;
+        action.quantity = random.nextInt(1, venue.oneIn(30) ? 500 : 60);
+        boolean isMarket = !action.timeInForce.mayRest() && venue.oneIn(3);
+        action.price =
+                isMarket ? Action.MARKET_PRICE : 100L + random.nextInt(-3, 4) + (action.side == Side.BUY ? -2 : 2);
+        return action;
+    }
+
+    /** Mostly one that is still free. */
+    private void reuseAnId(Action action) {
+        boolean mayBeAcked = venue.oneIn(4);
+        Predicate<Request> fits = each -> each.action.account == action.account
+                && each.action.instrument == action.instrument
+                && (mayBeAcked || !isAcked(each));
+        Request earlier = recent(fits);
+        if (fits.test(earlier)) {
+            action.clientId.set(earlier.action.clientId);
+        }
+    }
+
+    private Flaw drawFlaw(Action action) {
+        if (random.nextInt(100) >= flawPercent) {
+            return Flaw.NONE;
+        }
+        return action.hasQuantity() && !venue.oneIn(3) ? Flaw.OFF_THE_LOT : Flaw.UNKNOWN_FIELD;
+    }
+
+    private boolean isAcked(Request request) {
+        return venue.sent.wasAckedBefore(request.id, Long.MAX_VALUE);
+    }
+
+    /** One of the latest that fit, or the very latest if none of the last hundred does. */
+    private Request recent(Predicate<Request> fits) {
+        List<Request> all = venue.sent.all();
+        List<Request> fitting = all.subList(Math.max(0, all.size() - 100), all.size()).stream()
+                .filter(fits)
+                .toList();
+        if (fitting.isEmpty()) {
+            return all.get(all.size() - 1);
+        }
+        int reach = Math.min(fitting.size(), venue.pick(List.of(1, 3, 8, 100)));
+        return fitting.get(fitting.size() - 1 - random.nextInt(reach));
+    }
+}

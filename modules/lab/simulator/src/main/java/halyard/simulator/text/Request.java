@@ -1,0 +1,90 @@
+package halyard.simulator.text;
+
+import halyard.orders.Action;
+import java.util.Locale;
+
+/** One attempt of a text client, and its answer. No two accounts or instruments share an ID, so an ID needs no scope. */
+final class Request {
+    /** What is wrong with it on purpose. */
+    enum Flaw {
+        NONE,
+        OFF_THE_LOT,
+        UNKNOWN_FIELD
+    }
+
+    enum Answer {
+        NONE,
+        /** An ack which says that this attempt was the first use of its ID. */
+        ORIGINAL,
+        REPEAT,
+        /** An ack that says neither. */
+        ACKED,
+        REJECTED,
+        INVALID,
+        IN_DOUBT
+    }
+
+    /** Its {@code refId} is any ID of the order's chain. */
+    final Action action;
+
+    final String id;
+    final String namedId;
+    final Flaw flaw;
+    final boolean isResubmission;
+    final Connection connection;
+    final long sentNs;
+
+    /** Its place among all that the run has sent. */
+    int number;
+    /** A FIX message that was sent again under its old number. It must never be sequenced. */
+    boolean isCopy;
+    /** Whether its gateway has run, and its connection has been clear, ever since it was sent. */
+    boolean isTimed;
+
+    Answer answer = Answer.NONE;
+    long answeredNs = Long.MAX_VALUE;
+
+    Request(Action action, Flaw flaw, boolean isResubmission, Connection connection, long sentNs) {
+        this.action = action;
+        this.flaw = flaw;
+        this.isResubmission = isResubmission;
+        this.connection = connection;
+        this.sentNs = sentNs;
+        id = action.clientId.toString();
+        namedId = action.refId.toString();
+    }
+
+    String quantityText() {
+        return action.quantity + (flaw == Flaw.OFF_THE_LOT ? ".5" : "");
+    }
+
+    /** Whether its sender was told that it was not sequenced and never will be. */
+    boolean hasFailed() {
+        return answer == Answer.REJECTED || answer == Answer.INVALID;
+    }
+
+    /** Whether, going by its session and terms, it could be what the journal has under its ID. */
+    boolean couldBe(Sequenced entry) {
+        Action other = entry.action();
+        return flaw == Flaw.NONE
+                && !isCopy
+                && connection.session == entry.session()
+                && action.kind == other.kind
+                && (action.hasRef() || action.side == other.side)
+                && (!action.hasPrice() || action.price == other.price)
+                && (!action.hasQuantity() || action.quantity == other.quantity);
+    }
+
+    @Override
+    public String toString() {
+        return String.format(
+                Locale.ROOT,
+                "[%s %s%s, sent at %.6f s by %s: %s]",
+                action.kind,
+                id,
+                action.hasRef() ? " of " + namedId : "",
+                sentNs / 1e9,
+                connection,
+                answer);
+    }
+}

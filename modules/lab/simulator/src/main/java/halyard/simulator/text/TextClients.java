@@ -1,0 +1,55 @@
+package halyard.simulator.text;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The FIX, WebSocket and HTTP clients of one run, their trading, and the audits of what they hear. */
+public final class TextClients {
+    private final TextVenue venue;
+    private final List<TextClient> clients = new ArrayList<>();
+    private final RandomRequests requests;
+
+    public TextClients(TextVenue venue) {
+        this.venue = venue;
+        List<TextClient> traders = List.of(
+                new FixClient(venue, "1", false),
+                new FixClient(venue, venue.oneIn(2) ? "2" : "DESK", false),
+                new WebSocketClient(venue, 11),
+                new WebSocketClient(venue, 12),
+                new HttpClient(venue, "http-12", 12),
+                new HttpClient(venue, "http-13a", 13),
+                new HttpClient(venue, "http-13b", 13));
+        clients.addAll(traders);
+        clients.addAll(
+                List.of(new WebSocketClient(venue, 13), new FixClient(venue, "COPY", true), new FillPager(venue)));
+        requests = new RandomRequests(venue, traders);
+    }
+
+    public void start() {
+        clients.forEach(TextClient::start);
+        requests.start();
+    }
+
+    /** They send no more requests, and keep their connections. */
+    public void stop() {
+        requests.stop();
+        clients.forEach(TextClient::calmDown);
+    }
+
+    /** Whether each is connected, and has all its answers. */
+    public boolean areSettled() {
+        return clients.stream().allMatch(TextClient::isSettled);
+    }
+
+    public boolean haveCaughtUp(TrueHistory history) {
+        return clients.stream().allMatch(client -> client.hasCaughtUp(history));
+    }
+
+    /** Throws if any promise was broken. */
+    public void audit(TrueHistory history) {
+        clients.forEach(client -> client.audit(history));
+        AnswerAudit.check(venue, history);
+        new ChainAudit(venue, history).check();
+        venue.findings.throwIfAny();
+    }
+}

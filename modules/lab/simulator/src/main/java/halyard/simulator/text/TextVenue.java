@@ -1,0 +1,82 @@
+package halyard.simulator.text;
+
+import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.LogLine;
+import halyard.orders.Sharding;
+import halyard.simulator.Tally;
+import halyard.venue.Service;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** What the text clients of one run share: the way to the venue, and how far any of them has heard it get. */
+public final class TextVenue {
+    static final long MS = 1_000_000;
+
+    final FakeWorld world;
+    final RandomGenerator random;
+    final int shardCount;
+    final String key;
+    final Tally tally;
+    final Findings findings = new Findings();
+    final SentRequests sent = new SentRequests();
+
+    private final Function<Service, List<Port>> ports;
+    private final Consumer<LogLine> log;
+    private final long[] heardThrough;
+
+    public TextVenue(
+            FakeWorld world,
+            int shardCount,
+            String key,
+            Function<Service, List<Port>> ports,
+            Tally tally,
+            Consumer<LogLine> log) {
+        this.world = world;
+        this.shardCount = shardCount;
+        this.key = key;
+        this.ports = ports;
+        this.tally = tally;
+        this.log = log;
+        random = world.random();
+        heardThrough = new long[shardCount];
+    }
+
+    static String symbolOf(int instrument) {
+        return "I" + instrument;
+    }
+
+    static int instrumentOf(String symbol) {
+        return Integer.parseInt(symbol.substring(1));
+    }
+
+    int shardOf(int instrument) {
+        return Sharding.shardOf(instrument, shardCount);
+    }
+
+    Port anyPort(Service service) {
+        return pick(ports.apply(service));
+    }
+
+    <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    boolean oneIn(int chances) {
+        return random.nextInt(chances) == 0;
+    }
+
+    void onHeard(int shard, long position) {
+        heardThrough[shard] = Math.max(heardThrough[shard], position);
+    }
+
+    /** The furthest position of which any client has had an ack or a fill. */
+    long heardThrough(int shard) {
+        return heardThrough[shard];
+    }
+
+    void log(String source, String text) {
+        log.accept(new LogLine(world.nowNs(), source, text));
+    }
+}

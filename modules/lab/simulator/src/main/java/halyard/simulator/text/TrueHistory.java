@@ -1,0 +1,183 @@
+package halyard.simulator.text;
+
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Outcome;
+import halyard.simulator.SimulationFailure;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What was sequenced, and the reports that the manual promises each session for it. It takes only actions, outcomes and
+ * trades from the events, and works out for itself whose reports they are and what they must say of their orders.
+ */
+public final class TrueHistory {
+    /** Stands for a drop copy, which hears every session. */
+    static final int ALL_SESSIONS = -1;
+
+    private record Stream(int session, int shard) {}
+
+    private final Map<String, Sequenced> entriesById = new LinkedHashMap<>();
+    private final Map<String, List<TrueOrder>> stepsByFirstId = new HashMap<>();
+    private final Map<String, TrueReport> reportsByName = new HashMap<>();
+    private final Map<Stream, List<TrueReport>> streams = new HashMap<>();
+    private final Map<Stream, List<TrueReport>> numberedStreams = new HashMap<>();
+    private @Nullable Sequenced latest;
+    private int fillIndex;
+
+    /** Give it each shard's events in their order. */
+    public void add(int shard, EventReader event) {
+        if (event.kind == EventKind.ACTION && event.action.account != Integer.MAX_VALUE) {
+            onAction(shard, event);
+        } else if (event.kind == EventKind.FILL) {
+            onFill(event.fill.makerId.toString(), event.fill.price, event.fill.quantity);
+        }
+    }
+
+    /** All that clients asked for. */
+    Collection<Sequenced> entries() {
+        return entriesById.values();
+    }
+
+    @Nullable
+    Sequenced entry(String id) {
+        return entriesById.get(id);
+    }
+
+    @Nullable
+    TrueReport report(String name) {
+        return reportsByName.get(name);
+    }
+
+    List<TrueReport> reportsOf(int session, int shard) {
+        return streams.computeIfAbsent(new Stream(session, shard), first -> new ArrayList<>());
+    }
+
+    /** Without those that only FIX has. */
+    List<TrueReport> numberedReportsOf(int session, int shard) {
+        return numberedStreams.computeIfAbsent(
+                new Stream(session, shard),
+                first -> reportsOf(session, shard).stream()
+                        .filter(report -> !(report instanceof TrueReport.CancelledRest))
+                        .toList());
+    }
+
+    boolean hasNumber(String name, int session, int shard, long number) {
+        List<TrueReport> numbered = numberedReportsOf(session, shard);
+        return number >= 1
+                && number <= numbered.size()
+                && numbered.get((int) number - 1).name().equals(name);
+    }
+
+    /** The ID to which the sequenced amendments lead from this one, at the end of the run. */
+    String endOfChain(String id) {
+        Set<String> passed = new HashSet<>();
+        String last = id;
+        for (Sequenced link; passed.add(last) && (link = entriesById.get(last)) != null; ) {
+            last = link.firstId();
+        }
+        return last;
+    }
+
+    /** Every state that an order has been in. */
+    List<TrueOrder> stepsOf(String firstId) {
+        return stepsByFirstId.computeIfAbsent(firstId, first -> new ArrayList<>());
+    }
+
+    private TrueOrder order(String firstId) {
+        List<TrueOrder> steps = stepsOf(firstId);
+        return steps.get(steps.size() - 1);
+    }
+
+    private void onAction(int shard, EventReader event) {
+        var action = new Action();
+        action.set(event.action);
+        var entry = new Sequenced(
+                action,
+                shard,
+                event.position,
+                event.epoch,
+                event.result.sequence,
+                event.result.outcome,
+                event.cancelCause,
+                event.result.orderId,
+                event.result.openQuantity,
+                event.result.filledQuantity,
+                event.result.fillCount);
+        if (!action.isByVenue() && entriesById.put(entry.id(), entry) != null) {
+            throw new SimulationFailure("an ID was sequenced twice: " + entry);
+        }
+        latest = entry;
+        fillIndex = 0;
+        TrueOrder before = stepsOf(entry.firstId()).isEmpty() ? null : order(entry.firstId());
+        TrueOrder after = !action.hasRef() ? TrueOrder.of(entry) : before == null ? null : amend(before, entry);
+        String previousId = before == null ? entry.firstId() : before.latestId();
+        owe(new TrueReport.Ack(entry, after, previousId), entry.session(), entry.session());
+        if (after != null) {
+            cancelAnyRest(entry, keep(after));
+        }
+    }
+
+    private static TrueOrder amend(TrueOrder order, Sequenced entry) {
+        Action action = entry.action();
+        if (entry.isRefusedAmendment()) {
+            return order;
+        }
+        if (entry.outcome() == Outcome.CANCELLED) {
+            return order.cancelled(action.isByVenue() ? order.latestId() : entry.id());
+        }
+        return action.kind == ActionKind.REPLACE
+                ? order.amended(entry.id(), action.price, action.quantity)
+                : order.amended(entry.id(), order.price(), order.quantity() - action.quantity);
+    }
+
+    private void onFill(String makerId, long price, long quantity) {
+        Sequenced entry = Objects.requireNonNull(latest);
+        TrueOrder taker = keep(order(entry.firstId()).traded(price, quantity));
+        TrueOrder maker = keep(order(makerId).traded(price, quantity));
+        int makerSession = maker.origin().session();
+        owe(
+                new TrueReport.Fill(entry, taker, false, fillIndex, price, quantity),
+                entry.session(),
+                taker.origin().session());
+        owe(new TrueReport.Fill(entry, maker, true, fillIndex, price, quantity), makerSession, makerSession);
+        fillIndex++;
+        cancelAnyRest(entry, taker);
+    }
+
+    private void cancelAnyRest(Sequenced entry, TrueOrder order) {
+        boolean isOver = fillIndex == entry.fillCount();
+        if (isOver && order.open() > 0 && entry.outcome() != Outcome.RESTED && !entry.isRefusedAmendment()) {
+            TrueOrder ended = keep(order.cancelled(order.latestId()));
+            int owner = entry.fillCount() > 0 ? order.origin().session() : entry.session();
+            owe(new TrueReport.CancelledRest(entry, ended), entry.session(), owner);
+        }
+    }
+
+    private TrueOrder keep(TrueOrder order) {
+        stepsOf(order.origin().id()).add(order);
+        return order;
+    }
+
+    private void owe(TrueReport report, int sender, int owner) {
+        reportsByName.put(report.name(), report);
+        int shard = report.cause().shard();
+        reportsOf(sender, shard).add(report);
+        if (owner != sender) {
+            reportsOf(owner, shard).add(report);
+        }
+        if (!report.cause().isRefusedAmendment()) {
+            reportsOf(ALL_SESSIONS, shard).add(report);
+        }
+    }
+}

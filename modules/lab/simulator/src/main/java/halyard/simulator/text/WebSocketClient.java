@@ -1,0 +1,128 @@
+package halyard.simulator.text;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import halyard.simulator.text.Findings.Promise;
+import halyard.simulator.text.HeardStream.Start;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A program that keeps cursors by the manual's rules. Now and then it starts again, from now or from the beginning. */
+final class WebSocketClient extends TextClient {
+    private static final long NO_POSITION = -1;
+
+    /** One shard's stream, and the way to resume it. */
+    private static final class Cursor {
+        final int shard;
+        final HeardStream heard;
+        long position;
+        long reportNumber;
+        long seen;
+
+        Cursor(int shard, HeardStream heard, long position) {
+            this.shard = shard;
+            this.heard = heard;
+            this.position = position;
+        }
+    }
+
+    private final int session;
+    private final List<Cursor> cursors = new ArrayList<>();
+    private final List<Cursor> abandoned = new ArrayList<>();
+    private final List<JsonNode> reports = new ArrayList<>();
+
+    WebSocketClient(TextVenue venue, int session) {
+        super(venue, "websocket-" + session);
+        this.session = session;
+        for (int shard = 0; shard < venue.shardCount; shard++) {
+            cursors.add(newCursor(shard, Start.NOW));
+        }
+    }
+
+    @Override
+    Connection dial(boolean mayStartAfresh) {
+        boolean forgets = mayStartAfresh && venue.oneIn(3);
+        Start start = forgets && venue.oneIn(3) ? Start.FIRST_REPORT : Start.NOW;
+        ObjectNode logon =
+                Json.object().put("type", "logon").put("key", venue.key).put("session", session);
+        ArrayNode given = logon.putArray("cursors");
+        for (int shard = 0; shard < venue.shardCount; shard++) {
+            if (forgets || cursors.get(shard).position == NO_POSITION) {
+                abandoned.add(cursors.set(shard, newCursor(shard, start)));
+            }
+            Cursor cursor = cursors.get(shard);
+            if (cursor.position != NO_POSITION) {
+                given.addObject()
+                        .put("shard", shard)
+                        .put("position", cursor.position)
+                        .put("report_number", cursor.reportNumber)
+                        .put("seen", cursor.seen);
+            }
+        }
+        return new WebSocketConnection(this, session, logon);
+    }
+
+    @Override
+    void poll(Connection open) {
+        ((WebSocketConnection) open).ping();
+    }
+
+    void onLogonAccepted() {
+        cursors.forEach(cursor -> cursor.heard.onLogonAccepted());
+    }
+
+    void onHeartbeat(JsonNode ofShard) {
+        Cursor cursor = cursors.get(ofShard.path("shard").asInt());
+        cursor.position =
+                Math.max(cursor.position, ofShard.path("report_position").asLong(NO_POSITION));
+        cursor.reportNumber =
+                Math.max(cursor.reportNumber, ofShard.path("report_number").asLong());
+    }
+
+    void onReport(JsonNode report) {
+        Cursor cursor = cursors.get(report.path("shard").asInt());
+        long position = report.path("position").asLong();
+        venue.onHeard(cursor.shard, position);
+        reports.add(report);
+        cursor.seen = Math.max(cursor.seen, position);
+        if (!report.path("repeat").asBoolean()) {
+            cursor.position = position - 1;
+            cursor.reportNumber = report.path("report_number").asLong();
+            venue.findings.require(
+                    cursor.heard.add(JsonReportAudit.nameOf(report)),
+                    Promise.REPORTS_IN_ORDER,
+                    () -> cursor.heard + " had this twice: " + report);
+        }
+    }
+
+    @Override
+    boolean hasCaughtUp(TrueHistory history) {
+        return cursors.stream()
+                .allMatch(cursor -> cursor.heard.hasTheLastOf(history.numberedReportsOf(session, cursor.shard)));
+    }
+
+    @Override
+    void audit(TrueHistory history) {
+        reports.forEach(new JsonReportAudit(venue, history, name)::check);
+        abandoned.forEach(cursor -> cursor.heard.audit(history.numberedReportsOf(session, cursor.shard), false));
+        cursors.forEach(cursor -> cursor.heard.audit(history.numberedReportsOf(session, cursor.shard), true));
+        reports.forEach(report -> requireItsNumber(report, history));
+    }
+
+    private Cursor newCursor(int shard, Start start) {
+        return new Cursor(shard, new HeardStream(venue, name, shard, start), start == Start.NOW ? NO_POSITION : 0);
+    }
+
+    private void requireItsNumber(JsonNode report, TrueHistory history) {
+        int number = report.path("report_number").asInt();
+        boolean isRight = report.path("repeat").asBoolean()
+                ? number == 0
+                : history.hasNumber(
+                        JsonReportAudit.nameOf(report),
+                        session,
+                        report.path("shard").asInt(),
+                        number);
+        venue.findings.require(isRight, Promise.TRUE_REPORTS, () -> name + " had a wrong number in " + report);
+    }
+}
