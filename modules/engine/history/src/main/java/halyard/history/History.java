@@ -32,7 +32,7 @@ public final class History implements AutoCloseable {
      * Opens or creates the files. Index files that are missing, damaged or ahead of the log are rebuilt from it.
      *
      * @param owner marks the files as those of one venue and shard
-     * @param publicSeed what the counter marks are hashed with, as were the runs of releases before 0.2.0
+     * @param publicSeed what counters' stems are hashed with, as were the runs of releases before 0.2.0
      * @param syncedOffset what an earlier {@link #sync} confirmed. Beyond it, only the intact prefix is kept. If the
      *     files end sooner, {@link #end} is lower. What is missing further back counts as damage.
      * @throws IllegalStateException if a file has another format version
@@ -280,6 +280,14 @@ public final class History implements AutoCloseable {
     /** How often a question about an ID has gone to disk since opening. */
     public long diskLookups() {
         return index.diskLookups();
+    }
+
+    /**
+     * How many IDs it has indexed since opening that lay among their accounts' old ones. Once a history has outgrown
+     * its filter, each such ID takes the disk to prove new.
+     */
+    public long unorderedIds() {
+        return index.unorderedIds();
     }
 
     /** Waits for disk work that is under way, and closes the files. It doesn't sync, and no callback runs after it. */

@@ -207,6 +207,10 @@ final class IdIndex {
         return probes.progress() + indexer.jobsEnded() + groupsAwaited;
     }
 
+    long unorderedIds() {
+        return indexer.unorderedIds();
+    }
+
     long diskLookups() {
         return probes.started();
     }

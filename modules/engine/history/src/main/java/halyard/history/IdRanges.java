@@ -57,6 +57,7 @@ final class IdRanges {
     private boolean takesBlock;
     private long added;
     private long end;
+    private volatile long unordered;
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
@@ -77,6 +78,11 @@ final class IdRanges {
     /** They cover the log up to here. */
     long end() {
         return end;
+    }
+
+    /** See {@link History#unorderedIds}. */
+    long unordered() {
+        return unordered;
     }
 
     /** On the loop's thread, after a job that has added blocks and flushed. */
@@ -110,11 +116,13 @@ final class IdRanges {
 
     void flush() {
         loaded = warmer.warm(accounts, waiting);
+        long count = unordered;
         for (int i = 0; i < waiting; i++) {
             usedBytes -= make(poolOf(accounts[i]), pool).usedBytes();
-            pool.add(slotOf(accounts[i]), keys[i], tick);
+            count += pool.add(slotOf(accounts[i]), keys[i], tick) ? 1 : 0;
             usedBytes += pool.usedBytes();
         }
+        unordered = count;
         waiting = 0;
     }
 

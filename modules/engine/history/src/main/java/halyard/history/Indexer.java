@@ -53,6 +53,10 @@ final class Indexer {
         return jobsEnded;
     }
 
+    long unorderedIds() {
+        return ranges.unordered();
+    }
+
     boolean isIdle() {
         return lane.isIdle();
     }

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A helper thread that carries searches on, several at a time, each to its end or to a block that it can't read. */
 final class ProbeReader {
-    private static final int MAX_BATCH = 4;
-    private static final int MAX_ARCHIVE_BATCH = 8;
-
     private final Storage storage;
     private final Runs runs;
     private final IdHasher hasher;
@@ -47,12 +44,12 @@ final class ProbeReader {
         reader = new PlaceReader(files);
     }
 
-    /** Takes some of the queue, unless it is busy. The runs must be whole. */
-    void offer(ArrayDeque<Search> queue, long durableEnd) {
+    /** Takes up to so many of the queue, unless it is busy. The runs must be whole. */
+    void offer(ArrayDeque<Search> queue, int count, long durableEnd) {
         if (lane.isBusy() || queue.isEmpty()) {
             return;
         }
-        while (batch.size() < (readsArchive ? MAX_ARCHIVE_BATCH : MAX_BATCH) && !queue.isEmpty()) {
+        while (batch.size() < count && !queue.isEmpty()) {
             batch.add(queue.remove());
         }
         held = runs.hold(runs.serving());
@@ -63,6 +60,10 @@ final class ProbeReader {
         }
         this.durableEnd = durableEnd;
         lane.start();
+    }
+
+    boolean isIdle() {
+        return !lane.isBusy();
     }
 
     boolean isOverdue() {

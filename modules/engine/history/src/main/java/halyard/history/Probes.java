@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Probes {
     /** A disk gives its rate only to many reads at once. Each thread is made when it is first needed. */
     private static final int READERS = 32;
+
+    private static final int MAX_BATCH = 8;
     /** Short, so that the caller decides whose turn it is. */
     private static final int MAX_ARCHIVE_QUEUE = 16;
 
@@ -191,10 +193,22 @@ final class Probes {
         if (!runs.isWhole()) {
             return;
         }
-        for (int i = 0; i < READERS && !queue.isEmpty(); i++) {
-            readers[i].offer(queue, log.writer.durableEnd());
+        if (!queue.isEmpty()) {
+            shareOutQueue();
         }
-        archiveReader.offer(archiveQueue, log.writer.durableEnd());
+        archiveReader.offer(archiveQueue, MAX_BATCH, log.writer.durableEnd());
+    }
+
+    /** A thread reads one page at a time, so none gets more searches than it must. */
+    private void shareOutQueue() {
+        int idle = 0;
+        for (ProbeReader reader : readers) {
+            idle += reader.isIdle() ? 1 : 0;
+        }
+        int each = Math.min(MAX_BATCH, (queue.size() - 1) / Math.max(1, idle) + 1);
+        for (ProbeReader reader : readers) {
+            reader.offer(queue, each, log.writer.durableEnd());
+        }
     }
 
     private void turnToPeers() {

@@ -79,22 +79,18 @@ final class RangePool {
         long version = memory.getLongVolatile(base);
         int end = first(slot + 1);
         int range = firstNotBelow(key, first(slot), end);
-        boolean covered = range < end && reachesDownTo(range, key);
-        if (covered) {
-            long bound = topAfter(range, tick / TICKS_A_PERIOD);
-            covered = bound != EMPTY && key.compareToBound(bound, top) <= 0;
-        }
+        boolean covered = range < end && reachesDownTo(range, key) && reachedUpTo(range, key, tick / TICKS_A_PERIOD);
         VarHandle.acquireFence();
         return covered || (version & 1) != 0 || memory.getLongVolatile(base) != version;
     }
 
-    /** Ticks must not go back, except for an ID that was added before. */
-    void add(int slot, SortKey key, int tick) {
+    /** Ticks must not go back. Returns whether the ID lay among those of two periods ago. */
+    boolean add(int slot, SortKey key, int tick) {
         int start = first(slot);
         int end = first(slot + 1);
         int range = firstNotBelow(key, start, end);
         if (range < end && reachesDownTo(range, key)) {
-            return;
+            return reachedUpTo(range, key, tick / TICKS_A_PERIOD - 2);
         }
         long version = memory.getLong(base);
         memory.putLong(base, version + 1);
@@ -111,6 +107,7 @@ final class RangePool {
             makeRoom(slot);
         }
         memory.putLongRelease(base, version + 2);
+        return false;
     }
 
     /** Most IDs are above all, so the search begins at the top. */
@@ -128,6 +125,11 @@ final class RangePool {
 
     private boolean reachesDownTo(int range, SortKey key) {
         return key.compareToBound(memory.getLong(at(range) + LOW_OFFSET), topOf(range)) >= 0;
+    }
+
+    private boolean reachedUpTo(int range, SortKey key, int period) {
+        long bound = topAfter(range, period);
+        return bound != EMPTY && key.compareToBound(bound, topOf(range)) <= 0;
     }
 
     /** A bound on the IDs that a range had when a period ended. */

@@ -137,7 +137,7 @@ public final class HistoryBenchmark {
         return isAnswered(history.lookUp(id.account(), id.instrument(), id.id()), IdState.SEQUENCED);
     }
 
-    private static boolean isAnswered(IdState state, IdState expected) {
+    static boolean isAnswered(IdState state, IdState expected) {
         if (state != expected && state != IdState.PENDING) {
             throw new IllegalStateException("an ID is " + state + ", not " + expected);
         }

@@ -14,7 +14,7 @@ final class IdStream {
     private final int[] counters = new int[ACCOUNTS + 1];
     private final UnsafeBuffer text = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH]);
     private final int stemLength = text.putStringWithoutLengthAscii(0, "day7-");
-    private final ClientId uuid = ClientId.of(new UUID(0, 0).toString());
+    private final ClientId uuid = ClientId.of(new UUID(0x4000, 0).toString());
     private final int uuidPercent;
 
     IdStream(int uuidPercent) {
@@ -29,7 +29,7 @@ final class IdStream {
         action.quantity = 1L + random.nextInt(500);
         if (action.account * 37 % 100 < uuidPercent) {
             action.clientId.set(uuid);
-            action.clientId.setWord(0, uuid.word(0) | random.nextLong() << Byte.SIZE);
+            action.clientId.setWord(0, uuid.word(0) | random.nextLong() >>> 12 << Byte.SIZE);
             action.clientId.setWord(1, random.nextLong());
         } else {
             int digits = text.putNaturalIntAscii(stemLength, ++counters[action.account]);
