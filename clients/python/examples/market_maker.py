@@ -11,11 +11,10 @@ import logging
 import os
 import signal
 import sys
-import uuid
 from dataclasses import dataclass
 from decimal import Decimal, InvalidOperation
 
-from halyard import Ack, Client, Fill, HalyardError, Instrument, Rejected, Side, Unanswered
+from halyard import Ack, Client, Fill, HalyardError, Instrument, Rejected, Side, Unanswered, new_id
 
 SIDES: tuple[Side, Side] = ("buy", "sell")
 # The venue pulls the quotes if this program stays away for longer. A failover takes far less.
@@ -87,7 +86,7 @@ class MarketMaker:
         if side in self.quotes or price is None:
             return True
         # It is noted first, because a fill may be heard before this call returns.
-        quote = self.quotes[side] = Quote(str(uuid.uuid4()), price)
+        quote = self.quotes[side] = Quote(new_id(), price)
         ack = await client.new(self.account, book.instrument, side, self.size, price, "post", client_id=quote.client_id)
         log.info("quote %s %s at %s: %s in epoch %d", side, self.size, price, ack.outcome, ack.epoch)
         if ack.outcome != "rested":

@@ -2,6 +2,7 @@
 
 from .client import Client
 from .errors import HalyardError, Invalid, Refused, Rejected, Unanswered
+from .ids import new_id
 from .messages import (
     Ack,
     BookOrder,
@@ -46,4 +47,5 @@ __all__ = [
     "TradingStatus",
     "Unanswered",
     "Update",
+    "new_id",
 ]

@@ -6,13 +6,13 @@ import json
 import os
 import ssl
 import time
-import uuid
 from collections.abc import Callable, Sequence
 from decimal import Decimal
 from pathlib import Path
 from typing import Literal, TypeVar
 
 from .errors import Invalid, Refused, Rejected, Unanswered
+from .ids import new_id
 from .messages import (
     Ack,
     Depth,
@@ -243,7 +243,7 @@ class Client:
 
 
 def _id_or_fresh(client_id: str | None) -> str:
-    return str(uuid.uuid4() if client_id is None else client_id)
+    return new_id() if client_id is None else str(client_id)
 
 
 def _text(amount: Amount) -> str:

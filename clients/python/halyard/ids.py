@@ -1,0 +1,12 @@
+"""Client IDs."""
+
+import secrets
+import time
+import uuid
+
+
+def new_id() -> str:
+    """A version 7 UUID. It starts with the time, so a venue of any age knows it to be new without reading its disk."""
+    millis, nanos = divmod(time.time_ns(), 1_000_000)
+    high = millis << 16 | 7 << 12 | (nanos << 12) // 1_000_000
+    return str(uuid.UUID(int=high << 64 | 2 << 62 | secrets.randbits(62)))
