@@ -1,6 +1,7 @@
 package halyard.client;
 
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.UUID;
 
 /** Makes client IDs, for orders and cancels alike. Any thread may call it. */
@@ -16,7 +17,7 @@ public final class ClientIds {
     }
 
     static String at(Instant time) {
-        long fraction = ((time.getNano() % NANOS_A_MILLI) << 12) / NANOS_A_MILLI;
+        long fraction = ((time.getLong(ChronoField.NANO_OF_SECOND) % NANOS_A_MILLI) << 12) / NANOS_A_MILLI;
         long variantAndRandomBits = UUID.randomUUID().getLeastSignificantBits();
         return new UUID(time.toEpochMilli() << 16 | VERSION_7 | fraction, variantAndRandomBits).toString();
     }
