@@ -6,6 +6,7 @@ import halyard.history.IdState;
 import halyard.history.OrderEnding;
 import halyard.history.StoredAction;
 import halyard.orders.ClientId;
+import halyard.orders.SessionKey;
 import halyard.shardprotocol.IdUses;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.NameResolver;
@@ -53,7 +54,8 @@ final class MatchedNames implements IdUses {
             return Use.PENDING;
         }
         event.wrapEvents(stored.events, 0, stored.length, stored.position).next();
-        named.set(event.action.refId);
+        // What gateways have journaled for themselves, as cancels of no session, leads nowhere.
+        named.set(SessionKey.number(event.action.session) == 0 ? id : event.action.refId);
         return event.result.orderId == 0 ? Use.STRAY_AMENDMENT : Use.AMENDMENT;
     }
 

@@ -47,6 +47,13 @@ public final class Notebook {
         return note;
     }
 
+    /** For a request that only needs its order's state. No later one can be bound to it. */
+    public RequestNote question(GatewayCore core, SpelledId own, @Nullable ClientId named, @Nullable ClientId firstId) {
+        RequestNote note = bound(core, own, named, firstId);
+        note.fail();
+        return note;
+    }
+
     /** For a request that was noted for the firm, and has turned out to be invalid. */
     public void keepToItself(GatewayCore core, RequestNote note) {
         if (note.equals(ofFirm.get(note.own))) {
@@ -102,6 +109,16 @@ public final class Notebook {
             SpelledId own,
             @Nullable ClientId named,
             @Nullable ClientId firstId) {
+        RequestNote note = bound(core, own, named, firstId);
+        note.begin(noteOf(core, own));
+        if (!ofClient.isEmpty()) {
+            own.withVaguerScopes().forEach(ofClient::retire);
+        }
+        table.put(note);
+        return note;
+    }
+
+    private RequestNote bound(GatewayCore core, SpelledId own, @Nullable ClientId named, @Nullable ClientId firstId) {
         Instrument instrument = core.instruments().bySymbol(own.symbol());
         var note = new RequestNote(
                 own, instrument == null ? 0 : instrument.id(), port.nextSerial(), core.wallMicros(), nowNs(core));
@@ -112,11 +129,6 @@ public final class Notebook {
         } else if (named != null) {
             bind(core, note, named, MAX_VAGUE_LINKS);
         }
-        note.begin(noteOf(core, own));
-        if (!ofClient.isEmpty()) {
-            own.withVaguerScopes().forEach(ofClient::retire);
-        }
-        table.put(note);
         return note;
     }
 

@@ -86,11 +86,6 @@ public final class RequestNote {
         return namesFirstId;
     }
 
-    /** Whether this port has heard nothing of the ID that it names. */
-    public boolean namesUnheardId() {
-        return named != null && !namesFirstId && via == null;
-    }
-
     /** The first of the requests that were unanswered in a row when this one came. They all likely mean one order. */
     public RequestNote basis() {
         return basis;
@@ -119,7 +114,7 @@ public final class RequestNote {
         if (expectedFirstId != null) {
             names.expected.set(expectedFirstId);
         }
-        names.add(named());
+        names.add(isAcked(nowNs) ? own.id() : named());
         if (via != null && via.hasFailed(nowNs)) {
             names.firstByMicros = cameMicros;
             names.lastByMicros = cameMicros;
