@@ -137,21 +137,6 @@ class AdmissionTest {
     }
 
     @Test
-    void aGuessAtAnOrdersFirstIdIsRejectedOnlyIfItMayBeAnAmendments() {
-        String order = send(1);
-        link.submit(change(ActionKind.REDUCE, 1, "amendment"));
-        long wrong = link.submit(guess(ActionKind.CANCEL, "wrong", "amendment"));
-        long wrongToo = link.submit(guess(ActionKind.REDUCE, "wrong-too", "amendment"));
-        link.submit(guess(ActionKind.REDUCE, "unknown", "never-used"));
-        link.submit(guess(ActionKind.CANCEL, "right", order));
-
-        shard.await(() -> link.matched.size() + link.rejected.size() == 6);
-
-        assertThat(link.rejected).containsExactly(wrong, wrongToo);
-        assertThat(link.matched).containsExactly(order, "amendment", "unknown", "right");
-    }
-
-    @Test
     void aCancelIsTakenHoweverLongItWasHeldUp() {
         String order = send(1);
         shard.await(() -> link.matched.size() == 1);
@@ -283,12 +268,5 @@ class AdmissionTest {
                 usual.markEvery(),
                 usual.reservedDiskBytes(),
                 usual.maxOpenOrders());
-    }
-
-    private Action guess(ActionKind kind, String id, String refId) {
-        Action action = change(kind, 1, id);
-        action.refId.setText(refId);
-        action.guessesRef = true;
-        return action;
     }
 }

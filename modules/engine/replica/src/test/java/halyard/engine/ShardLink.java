@@ -21,7 +21,9 @@ import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.SubmitEntry;
+import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfEncoder;
@@ -76,6 +78,7 @@ public final class ShardLink implements LinkHandler {
     boolean closed;
     public int orderStates;
     public int failedQueries;
+    int ambiguous;
     int lastUsedInstrument;
     /** How long each attempt and ping from now on seems to have been held up on its way. */
     long delayNs;
@@ -194,6 +197,10 @@ public final class ShardLink implements LinkHandler {
 
     /** Returns the attempt's number. */
     public long submit(Action action) {
+        return submit(action, null);
+    }
+
+    long submit(Action action, @Nullable NameList names) {
         var bytes = new ExpandableArrayBuffer();
         var writer = new ByteWriter().wrap(bytes, 0);
         var entry = new SubmitEntry();
@@ -201,6 +208,7 @@ public final class ShardLink implements LinkHandler {
         entry.resubmission = true;
         entry.lifeNs = lifeNs;
         entry.followsMassCancel = followsMassCancel;
+        entry.names = names;
         entry.write(writer);
         action.write(writer);
         send(frame -> new SubmitsEncoder()
@@ -380,6 +388,7 @@ public final class ShardLink implements LinkHandler {
                 new HistoryPageDecoder().wrapAndApplyHeader(frame, 0, in).wrapBlocks(bytes);
                 read(bytes);
             }
+            case AmbiguousDecoder.TEMPLATE_ID -> ambiguous++;
             case OrderStateDecoder.TEMPLATE_ID -> orderStates++;
             case QueryFailedDecoder.TEMPLATE_ID -> failedQueries++;
             case ViewPageDecoder.TEMPLATE_ID -> {

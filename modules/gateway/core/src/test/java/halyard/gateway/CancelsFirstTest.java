@@ -58,24 +58,16 @@ class CancelsFirstTest {
     }
 
     @Test
-    void aReduceThatAnAdapterGaveUpOnKeepsItsCause() {
+    void aTextClientsReduceThatAColdPrimaryLeavesUnansweredIsNotCalledOverload() {
         var venue = new TestVenue(SOUTH);
-        GatewayCore core = venue.startCore();
-        List<RejectCause> causes = new ArrayList<>();
-        var client = (Client) Proxy.newProxyInstance(
-                Client.class.getClassLoader(), new Class<?>[] {Client.class}, (proxy, method, arguments) -> {
-                    if (method.getName().equals("onReject")) {
-                        causes.add((RejectCause) arguments[1]);
-                    }
-                    return method.invoke(LookupsTest.deafClient(), arguments);
-                });
-        Session session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.KEY)), 1, List.of(), client);
+        var client = new TextClient(venue.startCore());
         venue.run(50);
+        venue.shard.replicas.forEach(replica -> replica.swallowing = true);
 
-        session.recall(1, reduce, RejectCause.NO_PRIMARY);
-        venue.run(50);
+        client.send(reduce);
+        venue.run(1600);
 
-        assertThat(causes).containsExactly(RejectCause.NO_PRIMARY);
+        assertThat(client.answers).containsExactly("r unknown");
     }
 
     @Test

@@ -1,276 +1,344 @@
 package halyard.gateway;
 
 import static halyard.gateway.TestVenue.amend;
-import static halyard.gateway.TestVenue.cancel;
 import static halyard.gateway.TestVenue.sell;
+import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.orders.ChainResolver;
-import halyard.gateway.core.orders.OrderSearch;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.core.names.RequestNote;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** West's text port has shed 200 replaces, each of which named the one before. A cancel names the last. */
+/** West's text port has just shed 200 replaces of the order r0, each of which named the one before. */
 class LongChainTest {
     private final TestVenue venue = new TestVenue(WEST, GatewaySettings.DEFAULT, 1);
     private final GatewayCore core = venue.startCore();
-    private final Session session =
-            core.open(Objects.requireNonNull(core.authenticate(TestVenue.KEY)), 1, List.of(), LookupsTest.deafClient());
-    private final ChainResolver resolver = new ChainResolver(1);
-    private final Action cancel = cancel("cancel", sell("r200", 1, 100));
+    private final TextClient client = new TextClient(core);
+    private final List<Action> orders = new ArrayList<>();
 
     @BeforeEach
     void shedTheReplaces() {
-        sequence(sell("r0", 1, 100));
-        for (int i = 1; i <= 200; i++) {
-            resolver.note(core, session, amend(ActionKind.REPLACE, "r" + i, sell("r" + (i - 1), 1, 100), 1, 100));
-        }
+        sequence(order("r0"));
+        sequence(order("other"));
+        IntStream.rangeClosed(1, 200).forEach(i -> shed("r" + i, "r" + (i - 1)));
     }
 
     @Test
-    void theOrderIsFoundInAFewRoundTrips() {
-        assertThat(search(400).isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("r0");
+    void theOrderIsFoundInOneRoundTrip() {
+        client.send(cancel("r200"));
+        venue.run(100);
+
+        assertThat(client.answers).containsExactly("cancel acked");
+        assertThat(endedOrders()).containsExactly("r0");
     }
 
     @Test
-    void anIdOnTheWayThatHasSinceBeenUsedForAnOrderNamesThat() {
-        sequence(sell("r150", 1, 100));
+    void soItIsIfTheyWereShedWhileNothingCouldBeChecked() {
+        venue.shard.in(WEST).isAlone = true;
+        venue.run(100);
+        venue.shard.in(WEST).isAlone = false;
 
-        assertThat(search(400).isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("r150");
+        assertThat(endedByCancelOf("r200")).containsExactly("r0");
+    }
+
+    @Test
+    void aPipelineOfReplacesTakesOneRoundTrip() {
+        client.send(replace("p0", "r0"));
+        IntStream.range(1, 100).forEach(i -> client.send(replace("p" + i, "p" + (i - 1))));
+        client.send(cancel("p99"));
+        venue.run(100);
+
+        assertThat(client.answers).hasSize(101).allMatch(answer -> answer.endsWith("acked"));
+        assertThat(endedOrders()).containsExactly("r0");
+    }
+
+    @Test
+    void anIdOnTheWayThatHasSinceBeenUsedForAnOrderKeepsItsMeaning() {
+        venue.run(100);
+        sequence(order("r150"));
+
+        assertThat(endedByCancelOf("r200")).containsExactly("r0");
+    }
+
+    @Test
+    void anIdThatIsUsedAgainAtAnotherPortKeepsItsMeaningHere() {
+        venue.run(100);
+        sequence(replace("r199", "other"));
+
+        assertThat(endedByCancelOf("r200")).containsExactly("r0");
+    }
+
+    @Test
+    void ifThatUseMayHaveComeFirstNeitherOrderIsTouched() {
+        sequence(order("r150"));
+
+        assertThat(endedByCancelOf("r200")).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    void norIfManyIdsWereUsedSo() {
+        IntStream.range(100, 150).forEach(i -> sequenceUnheard(order("r" + i)));
+
+        assertThat(endedByCancelOf("r200")).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    void norIfTheIdThatAHeldCancelNamesIsUsedElsewhereMeanwhile() {
+        loseThePrimary();
+        client.send(cancel("r200"));
+        venue.run(100);
+        sequence(replace("r200", "other"));
+        venue.shard.lead(NORTH);
+
+        assertThat(endedOrders()).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    void replacesThatWereSentAgainElsewhereLeadToTheSameOrder() {
+        IntStream.range(1, 200).forEach(i -> sequenceUnheard(replace("r" + i, "r0")));
+
+        assertThat(endedByCancelOf("r200")).containsExactly("r0");
     }
 
     @Test
     void anIdThatALaterRequestUsesAgainKeepsItsMeaning() {
-        sequence(sell("other", 1, 100));
-        OrderSearch search = resolver.follow(core, session, cancel, () -> {});
-        for (int resent = 0; resent < 3; resent++) {
-            resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("other", 1, 100), 1, 100));
-        }
-        venue.run(400);
+        client.send(cancel("r200"));
+        IntStream.range(0, 3).forEach(resent -> shed("r200", "other"));
 
-        assertThat(search.isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("r0");
+        assertThat(endedOrders()).containsExactly("r0");
     }
 
     @Test
     void aCancelMayUseAnIdOfTheChainThatItNames() {
+        Action cancel = cancel("r200");
         cancel.clientId.setText("r199");
+        client.send(cancel);
 
-        assertThat(search(400).isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("r0");
+        assertThat(endedOrders()).containsExactly("r0");
     }
 
     @Test
     void anIdWithTwoRequestsUnderWayNamesTheOneThatIsSequenced() {
-        sequence(sell("other", 1, 100));
-        resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("other", 1, 100), 1, 100));
-        OrderSearch search = search(200);
-        assertThat(search.isOver()).isFalse();
-
-        sequence(amend(ActionKind.REPLACE, "r200", sell("r0", 1, 100), 1, 100));
-        search.tryAgain();
+        Action first = replace("twice", "r0");
+        RequestNote waiting = client.read(first);
+        client.send(replace("twice", "other"));
+        client.send(cancel("twice"));
         venue.run(200);
+        client.send(first, waiting);
 
-        assertThat(search.isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("r0");
+        assertThat(endedOrders()).containsExactly("r0");
     }
 
     @Test
     void ifNeitherIsSequencedItNamesTheLaterInTheEnd() {
-        sequence(sell("other", 1, 100));
-        resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("other", 1, 100), 1, 100));
-        venue.run(2000);
+        RequestNote waiting = client.read(replace("twice", "r0"));
+        shed("twice", "other");
+        client.send(cancel("twice"));
+        venue.run(200);
+        waiting.onUnsent(core);
 
-        assertThat(search(400).isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("other");
+        assertThat(endedOrders()).containsExactly("other");
     }
 
     @Test
     void anIdThatIsUsedTwiceMoreKeepsItsMeaningToo() {
-        sequence(sell("other", 1, 100));
-        resolver.follow(core, session, cancel, () -> {});
-        resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("other", 1, 100), 1, 100));
-        resolver.note(core, session, amend(ActionKind.REPLACE, "r200", sell("third", 1, 100), 1, 100));
-        venue.run(400);
+        client.send(cancel("r200"));
+        shed("r200", "other");
+        shed("r200", "third");
 
-        assertThat(cancel.refId).hasToString("r0");
+        assertThat(endedOrders()).containsExactly("r0");
     }
 
     @Test
     void soDoesOneThatIsSequencedForAnotherOrderMeanwhile() {
-        sequence(sell("other", 1, 100));
-        resolver.follow(core, session, cancel, () -> {});
-        useForOther("r200");
-        venue.run(400);
+        client.send(cancel("r200"));
+        client.send(replace("r200", "other"));
 
-        assertThat(cancel.refId).hasToString("r0");
+        assertThat(endedOrders()).containsExactly("r0");
+        assertThat(client.answers).containsExactly("cancel acked", "r200 acked");
+    }
+
+    @Test
+    void andOneThatTheNextCancelTakes() {
+        client.send(cancel("r200"));
+        client.send(TestVenue.cancel("r200", order("other")));
+
+        assertThat(endedOrders()).containsExactly("r0", "other");
     }
 
     @Test
     void andOneFurtherBackThatWasUsedAgainBeforeTheCancelCame() {
-        sequence(sell("other", 1, 100));
-        useForOther("r199");
+        client.send(replace("r199", "other"));
+        venue.run(100);
 
-        assertThat(search(400).isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("r0");
+        assertThat(endedByCancelOf("r200")).containsExactly("r0");
+        assertThat(client.answers).containsExactly("r199 acked", "cancel acked");
     }
 
     @Test
     void aRowOfIdsThatWereAllUsedAgainStillLeadsToItsOrder() {
-        for (int i = 1; i < 200; i++) {
-            note("r" + i, "other");
-        }
+        IntStream.range(1, 200).forEach(i -> shed("r" + i, "other"));
 
-        assertThat(search(400).isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("r0");
+        assertThat(endedByCancelOf("r200")).containsExactly("r0");
     }
 
     @Test
     void aFailedOrdersIdThatIsUsedAgainLeadsToNoOrder() {
-        sequence(sell("other", 1, 100));
-        resolver.note(core, session, sell("failed", 1, 100));
-        note("head", "failed");
-        useForOther("failed");
-        cancel.refId.setText("head");
+        client.shed(order("failed"));
+        shed("head", "failed");
+        client.send(replace("failed", "other"));
 
-        assertThat(search(400).isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("failed");
-        assertThat(cancel.guessesRef).isFalse();
+        assertThat(endedByCancelOf("head")).isEmpty();
+        assertThat(client.answers).containsExactlyInAnyOrder("failed acked", "cancel invalid");
+    }
+
+    @Test
+    void norDoesOneThatFailedAtAnotherPort() {
+        shed("head", "failed");
+        venue.run(5);
+        sequence(replace("failed", "other"));
+
+        assertThat(endedByCancelOf("head")).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
     }
 
     @Test
     void anIdThatWasInUseAllAlongNamesItsOrderWhateverElseHadIt() {
-        sequence(sell("live", 1, 100));
-        note("live", "r0");
+        sequence(order("live"));
+        shed("live", "r0");
         venue.run(2500);
-        cancel.refId.setText("live");
-        resolver.follow(core, session, cancel, () -> {});
-        resolver.note(core, session, sell("live", 1, 100));
-        venue.run(400);
+        client.send(cancel("live"));
+        client.send(order("live"));
 
-        assertThat(cancel.refId).hasToString("live");
+        assertThat(endedOrders()).containsExactly("live");
     }
 
     @Test
     void soDoesOneWhoseUseTheGatewayHasYetToHearOf() {
         venue.shard.in(WEST).holdingEvents = true;
-        sequenceUnheard(sell("live", 1, 100));
+        sequenceUnheard(order("live"));
         venue.run(5);
-        note("live", "r0");
-        cancel.refId.setText("live");
-        resolver.follow(core, session, cancel, () -> {});
-        resolver.note(core, session, sell("live", 1, 100));
+        shed("live", "r0");
+        client.send(cancel("live"));
+        client.send(order("live"));
         venue.shard.in(WEST).holdingEvents = false;
-        venue.run(400);
 
-        assertThat(cancel.refId).hasToString("live");
+        assertThat(endedOrders()).containsExactly("live");
     }
 
     @Test
     void soDoesOneWhoseFirstUseIsStillUnderWay() {
-        sequence(sell("other", 1, 100));
-        note("twice", "r0");
-        note("twice", "other");
-        cancel.refId.setText("twice");
-        OrderSearch search = resolver.follow(core, session, cancel, () -> {});
-        note("twice", "r0");
-        sequence(amend(ActionKind.REPLACE, "twice", sell("r0", 1, 100), 1, 100));
-        venue.run(300);
+        client.send(replace("twice", "r0"));
+        shed("twice", "other");
+        client.send(cancel("twice"));
+        client.send(replace("twice", "r0"));
 
-        assertThat(search.isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("r0");
+        assertThat(endedOrders()).containsExactly("r0");
     }
 
     @Test
-    void aReplaceThatIsResentBehindItsShedOrderIsNotItsOwnRival() {
-        Action order = sell("shed", 1, 100);
-        resolver.note(core, session, order);
-        note("head", "shed");
-        resolver.onIdTaken(core, session, order);
-        note("head", "shed");
-        sequence(order);
-        cancel.refId.setText("head");
+    void aReplaceThatIsResentBehindItsShedOrderHoldsNoCancelUp() {
+        for (int sending = 0; sending < 2; sending++) {
+            client.shed(order("shed"));
+            shed("head", "shed");
+        }
+        sequenceUnheard(order("shed"));
+        client.send(cancel("head"));
+        venue.run(100);
 
-        assertThat(search(400).isOver()).isTrue();
-        assertThat(cancel.refId).hasToString("shed");
+        assertThat(client.answers).containsExactly("cancel acked");
+        assertThat(endedOrders()).containsExactly("shed");
     }
 
     @Test
-    @KnownBug("id-reused-elsewhere-redirects-request")
-    void anIdThatIsUsedAgainAtAnotherPortKeepsItsMeaningHere() {
-        sequence(sell("other", 1, 100));
-        sequence(amend(ActionKind.REPLACE, "r199", sell("other", 1, 100), 1, 100));
+    void aRingOfIdsThatWereAllUsedAgainLeadsToNoOrder() {
+        shed("a", "c");
+        shed("b", "a");
+        shed("c", "b");
+        shed("a", "c");
+        shed("head", "a");
+        List.of("a", "b", "c").forEach(id -> shed(id, "r0"));
 
-        search(400);
-
-        assertThat(cancel.refId).hasToString("r0");
+        assertThat(endedByCancelOf("head")).isEmpty();
+        assertThat(client.answers).containsExactly("cancel acked");
     }
 
     @Test
-    void aRingOfIdsThatWereAllUsedAgainEndsTheSearch() {
-        note("a", "c");
-        note("b", "a");
-        note("c", "b");
-        note("a", "c");
-        note("head", "a");
-        List.of("a", "b", "c").forEach(id -> note(id, "r0"));
-        cancel.refId.setText("head");
+    void aCancelThatLacksAPrimaryDoesNotBlameTheLoad() {
+        loseThePrimary();
+        client.send(cancel("r200"));
+        venue.run(1600);
 
-        assertThat(search(400).isOver()).isTrue();
+        assertThat(client.answers).containsExactly("cancel NO_PRIMARY");
     }
 
     @Test
-    void aSearchThatIsJustSlowDoesNotBlameThePrimary() {
-        assertThat(search(100).causeOfDelay()).isEqualTo(RejectCause.OVERLOAD);
+    void oneWhoseChainCanNotBeCheckedDoesNotBlameThePrimary() {
+        venue.shard.in(WEST).isAlone = true;
+        client.send(cancel("r200"));
+        venue.run(1600);
+
+        assertThat(client.answers).containsExactly("cancel OVERLOAD");
     }
 
-    @Test
-    void oneThatLackedAPrimaryDoesNotBlameTheLoad() {
+    private void loseThePrimary() {
         venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
         venue.run(100);
-        OrderSearch search = search(100);
-        venue.shard.lead(WEST);
-        venue.run(100);
-
-        assertThat(search.causeOfDelay()).isEqualTo(RejectCause.NO_PRIMARY);
     }
 
-    private OrderSearch search(int forMs) {
-        OrderSearch search = resolver.follow(core, session, cancel, () -> {});
-        venue.run(forMs);
-        return search;
+    private List<String> endedByCancelOf(String named) {
+        client.send(cancel(named));
+        return endedOrders();
     }
 
-    private void note(String id, String named) {
-        resolver.note(core, session, amend(ActionKind.REPLACE, id, sell(named, 1, 100), 1, 100));
+    private List<String> endedOrders() {
+        venue.run(400);
+        return orders.stream()
+                .filter(order -> !venue.shard.books.isOpen(order.account, order.instrument, order.clientId))
+                .map(order -> order.clientId.toString())
+                .toList();
     }
 
-    private void useForOther(String id) {
-        note(id, "other");
-        sequence(amend(ActionKind.REPLACE, id, sell("other", 1, 100), 1, 100));
+    private void shed(String id, String named) {
+        client.shed(replace(id, named));
     }
 
-    private void sequence(Action order) {
-        sequenceUnheard(order);
+    private void sequence(Action action) {
+        sequenceUnheard(action);
         venue.run(100);
     }
 
-    private void sequenceUnheard(Action order) {
-        order.session = SessionKey.of(1, 2);
+    /** As if it had come through another port. */
+    private void sequenceUnheard(Action action) {
+        action.session = SessionKey.of(1, 2);
         venue.shard.timeMicros = core.wallMicros() - venue.shard.position;
-        venue.shard.sequence(order);
+        venue.shard.sequence(action);
+        if (!action.hasRef()) {
+            orders.add(action);
+        }
+    }
+
+    private static Action order(String id) {
+        return sell(id, 1, 100);
+    }
+
+    private static Action replace(String id, String named) {
+        return amend(ActionKind.REPLACE, id, order(named), 1, 100);
+    }
+
+    private static Action cancel(String named) {
+        return TestVenue.cancel("cancel", order(named));
     }
 }

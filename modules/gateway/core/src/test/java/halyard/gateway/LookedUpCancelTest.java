@@ -36,18 +36,14 @@ class LookedUpCancelTest {
     void aCancelThatNeedsNoLookupReachesTheNewPrimaryFirst() {
         submit(canceller, cancel);
 
-        assertThat(takeOver(() -> {})).first().asString().startsWith("cancel@");
+        assertThat(takeOver()).first().asString().startsWith("cancel@");
     }
 
     @Test
     void aCancelThatNeedsALookupReachesTheNewPrimaryFirst() {
-        OrderSearch search = new ChainResolver(1).follow(core, canceller, cancel, () -> submit(canceller, cancel));
+        new TextClient(core).send(cancel);
 
-        List<String> arrivals = takeOver(() -> {
-            if (search.failure() != null) {
-                search.tryAgain();
-            }
-        });
+        List<String> arrivals = takeOver();
 
         assertThat(arrivals)
                 .anyMatch(attempt -> attempt.startsWith("cancel@"))
@@ -57,20 +53,12 @@ class LookedUpCancelTest {
                 .startsWith("cancel@");
     }
 
-    @Test
-    void aSearchThatIsNeverTriedAgainHoldsOrdersUpOnlyForAMoment() {
-        new ChainResolver(1).follow(core, canceller, cancel, () -> {});
-
-        assertThat(takeOver(() -> {})).contains("order400@" + venue.shard.epoch);
-    }
-
     /** Returns what the new primary is sent for its epoch. */
-    private List<String> takeOver(Runnable eachMs) {
+    private List<String> takeOver() {
         for (int ms = 0; ms < 500; ms++) {
             if (ms == 200) {
                 venue.shard.lead(NORTH);
             }
-            eachMs.run();
             Action order = sell("order" + ms, 1, 100);
             order.account = TestVenue.OTHER_ACCOUNT;
             submit(other, order);

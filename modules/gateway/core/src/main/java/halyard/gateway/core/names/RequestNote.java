@@ -119,12 +119,19 @@ public final class RequestNote {
             names.firstByMicros = cameMicros;
             names.lastByMicros = cameMicros;
         }
+        ClientId checkedOrder = null;
         for (RequestNote note = next(nowNs); note != null && !names.isCut; note = note.next(nowNs)) {
             names.isCut = note.awaitsEarlier(nowNs);
             boolean isLast = note.next(nowNs) == null;
             if (!names.isCut && (isLast || !note.meantTheNote)) {
                 names.add(note.named());
                 names.lastByMicros = note.latestTimeOfNamed();
+            }
+            if (note.isChecked && !note.meantTheNote) {
+                if (checkedOrder != null && !checkedOrder.equals(note.named())) {
+                    return; // It has two orders, and more names would leave it as ambiguous.
+                }
+                checkedOrder = note.named();
             }
         }
     }

@@ -1,0 +1,225 @@
+package halyard.engine;
+
+import static halyard.engine.TestShard.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.Side;
+import halyard.orders.TimeInForce;
+import halyard.shardprotocol.NameList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A primary resolves the names of amendments. The orders a and z rest. */
+class OrderNamesTest {
+    /** Where the IDs that were sent so far have got to. */
+    enum Age {
+        UNMATCHED,
+        MATCHED,
+        ON_DISK
+    }
+
+    private final FakeWorld world = new FakeWorld(1);
+    private final TestShard shard = new TestShard(world, TestShard.emptyDisks(world), ReplicaSettings.tiny());
+    private ShardLink link = shard.connect(shard.primary());
+
+    OrderNamesTest() {
+        link.follow();
+        link.submit(order("a"));
+        link.submit(order("z"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aNameThatIsSequencedDecides(Age age) {
+        link.submit(replace("b", "a"), names("a"));
+        reach(age);
+
+        assertThat(openAfterCancel(names("b", "z"))).containsExactly("z");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void otherwiseTheLastDoes(Age age) {
+        link.submit(replace("b", "a"));
+        link.submit(replace("c", "b"), names("b"));
+        reach(age);
+
+        assertThat(openAfterCancel(names("unused", "c", "unused-too", "b"))).containsExactly("z");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aNameBetweenThatLeadsElsewhereLeavesBothOrders(Age age) {
+        link.submit(replace("b", "z"), names("z"));
+        reach(age);
+
+        assertThat(openAfterCancel(names("unused", "b", "a"))).containsExactly("a", "z");
+        assertThat(link.ambiguous).isOne();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void soDoesAFirstNameThatWasSequencedAfterTheRequestCame(Age age) {
+        link.submit(replace("b", "z"), names("z"));
+        reach(age);
+        NameList names = names("b", "a");
+        names.firstByMicros = 0;
+
+        assertThat(openAfterCancel(names)).containsExactly("a", "z");
+        assertThat(link.ambiguous).isOne();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void amendmentsThatWereJournaledAsTheyCameAreFollowedLinkByLink(Age age) {
+        link.submit(replace("replaced", "a"));
+        link.submit(replace("refused", "replaced"));
+        link.submit(replace("refused-too", "refused"));
+        reach(age);
+
+        assertThat(openAfterCancel(names("refused-too"))).containsExactly("z");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void butNotToAnAmendmentThatTookTheIdLater(Age age) {
+        link.submit(replace("b", "failed"), names("failed"));
+        link.submit(replace("failed", "z"), names("z"));
+        reach(age);
+
+        assertThat(openAfterCancel(names("b"))).containsExactly("a", "z");
+        assertThat(link.ambiguous).isOne();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anAmendmentThatCameBeforeItsOrderNamesIt(Age age) {
+        link.submit(replace("b", "late"), names("late"));
+        reach(age);
+        link.submit(order("late"));
+
+        assertThat(openAfterCancel(names("b"))).containsExactly("a", "z");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCancelReservesTheFirstIdOfAnOrderThatHasYetToCome(Age age) {
+        link.submit(replace("b", "late"), names("late"));
+        reach(age);
+        openAfterCancel(names("b"));
+
+        link.submit(order("late"));
+
+        assertThat(openOrders()).containsExactly("a", "z");
+        assertThat(link.matched).endsWith("cancel", "late");
+    }
+
+    @Test
+    void ringsAreAnswered() {
+        link.submit(replace("x", "y"));
+        link.submit(replace("y", "x"));
+        link.submit(replace("self", "self"));
+        link.submit(replace("of-self", "self"), names("self"));
+
+        assertThat(openAfterCancel(names("y"))).containsExactly("a", "z");
+        assertThat(link.ambiguous).isOne();
+        assertThat(link.matched).endsWith("of-self");
+    }
+
+    @Test
+    void aListThatIsCutOrLeadsToAnUnexpectedOrderIsRejected() {
+        NameList cut = names("unused", "a");
+        cut.isCut = true;
+        NameList unexpected = names("a");
+        unexpected.expected.setText("z");
+
+        openAfterCancel(cut);
+
+        assertThat(openAfterCancel(unexpected)).containsExactly("a", "z");
+        assertThat(link.rejected).hasSize(2);
+    }
+
+    @Test
+    void aPipelineOfLongIdsNeedsNoMatcher() {
+        shard.loops.get(shard.primary().ordinal()).stallSpawned(50 * MS);
+        List<String> ids = IntStream.range(0, 5).mapToObj(i -> i + " is an ID that is very long indeed!").toList();
+        link.submit(order(ids.get(0)));
+        for (int i = 1; i < ids.size(); i++) {
+            link.submit(replace(ids.get(i), ids.get(i - 1)), names(ids.get(i - 1)));
+        }
+        link.submit(TestShard.order(2, "of-another-session", Side.BUY, 1, 100));
+
+        assertThat(openAfterCancel(names(ids.get(4)))).containsExactly("a", "z", "of-another-session");
+        assertThat(link.matched).endsWith(ids.get(4), "of-another-session", "cancel");
+    }
+
+    @Test
+    void whatIsSequencedWhileTheMatcherIsAskedCounts() {
+        link.submit(replace("b", "late"));
+        reach(Age.MATCHED);
+        shard.loops.get(shard.primary().ordinal()).stallSpawned(MS);
+        link.submit(amendment(ActionKind.CANCEL, "cancel", "b"), names("b"));
+        Action reuse = replace("late", "z");
+        reuse.session++;
+        link.submit(reuse);
+
+        assertThat(openOrders()).containsExactly("a", "z");
+        assertThat(link.ambiguous).isOne();
+    }
+
+    private void reach(Age age) {
+        if (age != Age.UNMATCHED) {
+            world.runFor(100 * MS);
+        }
+        if (age == Age.ON_DISK) {
+            shard.trade(IntStream.range(0, 10_000).mapToObj(OrderNamesTest::filler).toList());
+            world.runFor(5000 * MS);
+            link = shard.connect(shard.primary());
+            link.follow();
+        }
+    }
+
+    private List<String> openAfterCancel(NameList names) {
+        link.submit(amendment(ActionKind.CANCEL, "cancel", names.get(0).toString()), names);
+        return openOrders();
+    }
+
+    private List<String> openOrders() {
+        world.runFor(200 * MS);
+        return link.openOrders().stream().map(order -> order.split(", ", -1)[3]).toList();
+    }
+
+    private static NameList names(String... ids) {
+        var names = new NameList();
+        List.of(ids).forEach(id -> names.add(ClientId.of(id)));
+        return names;
+    }
+
+    private static Action order(String id) {
+        return TestShard.order(1, id, Side.BUY, 1, 100);
+    }
+
+    private static Action filler(int number) {
+        Action order = order("filler-" + number);
+        order.timeInForce = TimeInForce.IOC;
+        return order;
+    }
+
+    private static Action replace(String id, String named) {
+        return amendment(ActionKind.REPLACE, id, named);
+    }
+
+    private static Action amendment(ActionKind kind, String id, String named) {
+        Action action = order(id);
+        action.kind = kind;
+        action.refId.setText(named);
+        return action;
+    }
+}
