@@ -149,7 +149,9 @@ class OrderNamesTest {
     @Test
     void aPipelineOfLongIdsNeedsNoMatcher() {
         shard.loops.get(shard.primary().ordinal()).stallSpawned(50 * MS);
-        List<String> ids = IntStream.range(0, 5).mapToObj(i -> i + " is an ID that is very long indeed!").toList();
+        List<String> ids = IntStream.range(0, 5)
+                .mapToObj(i -> i + " is an ID that is very long indeed!")
+                .toList();
         link.submit(order(ids.get(0)));
         for (int i = 1; i < ids.size(); i++) {
             link.submit(replace(ids.get(i), ids.get(i - 1)), names(ids.get(i - 1)));
@@ -179,7 +181,8 @@ class OrderNamesTest {
             world.runFor(100 * MS);
         }
         if (age == Age.ON_DISK) {
-            shard.trade(IntStream.range(0, 10_000).mapToObj(OrderNamesTest::filler).toList());
+            shard.trade(
+                    IntStream.range(0, 10_000).mapToObj(OrderNamesTest::filler).toList());
             world.runFor(5000 * MS);
             link = shard.connect(shard.primary());
             link.follow();

@@ -7,17 +7,9 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.Client;
-import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.RejectCause;
 import halyard.shardprotocol.sbe.Phase;
-import java.lang.reflect.Proxy;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

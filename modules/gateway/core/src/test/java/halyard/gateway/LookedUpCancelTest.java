@@ -7,8 +7,6 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.orders.ChainResolver;
-import halyard.gateway.core.orders.OrderSearch;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.shardprotocol.sbe.Phase;

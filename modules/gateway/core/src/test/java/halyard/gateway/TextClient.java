@@ -38,7 +38,8 @@ final class TextClient {
     }
 
     RequestNote read(Action action) {
-        String symbol = Objects.requireNonNull(core.instruments().byId(action.instrument)).symbol();
+        String symbol = Objects.requireNonNull(core.instruments().byId(action.instrument))
+                .symbol();
         var own = new SpelledId(action.account, symbol, action.clientId);
         return notebook.note(core, own, action.hasRef() ? action.refId : null, null);
     }

@@ -30,8 +30,7 @@ public final class WebServer implements Duty {
         peers = new Peers(loop, limits, this::recoverFrom);
         host.venue().listen(changed -> loop.execute(() -> peers.review(login -> requestCore.renew(login) != null)));
         var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
-        chains = new Chains(
-                task -> loop.execute(() -> guard(task)), loop.random().nextLong());
+        chains = new Chains(loop);
         var sockets = new SocketServer(host, socketCore, market, chains);
         var api = new Api(host, loop, requestCore, market, sockets, chains);
         loop.listenForText(address, channel -> HttpConnection.serve(peers.accept(channel), api));
@@ -47,14 +46,6 @@ public final class WebServer implements Duty {
         }
     }
 
-    private void guard(Runnable task) {
-        try {
-            task.run();
-        } catch (RuntimeException failure) {
-            closeAllAfter(failure);
-        }
-    }
-
     /** There is no telling whose work was cut short. */
     private void closeAllAfter(RuntimeException failure) {
         recoverFrom(failure);
@@ -67,8 +58,7 @@ public final class WebServer implements Duty {
     }
 
     private long takeTurn(long nowNs) {
-        chains.work(nowNs); // First, so that the cores send what it lets go.
         long dueNs = Math.min(requestCore.work(nowNs), socketCore.work(nowNs));
-        return Math.min(Math.min(dueNs, peers.work(nowNs)), chains.dueNs());
+        return Math.min(Math.min(dueNs, chains.work(nowNs)), peers.work(nowNs));
     }
 }

@@ -132,7 +132,10 @@ public final class Api {
         if (kind != null && login != null) {
             cores.use(core -> exchange.peer().guard(() -> {
                 try {
-                    sessions.chains.note(kind, Fields.ofJson(body), core, login);
+                    exchange.note = sessions.chains.note(kind, Fields.ofJson(body), core, login);
+                    if (exchange.note != null && exchange.answer != null) {
+                        exchange.note.onUnsent(core);
+                    }
                 } catch (BadRequest e) {
                     // It has no IDs to name, and gets its own answer elsewhere.
                 }
@@ -178,14 +181,14 @@ public final class Api {
     }
 
     private void act(Exchange exchange, ActionKind kind, Fields fields, GatewayCore core, Login login) {
-        sessions.chains.take(kind, fields, core, login, attempt -> {
+        sessions.chains.take(kind, fields, core, login, exchange.note, exchange, (attempt, note) -> {
             int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
             fields.requireAllRead();
             SharedSession session = sessions.find(core, login, number, exchange);
             if (session != null) {
-                session.submit(exchange, attempt);
+                session.submit(exchange, attempt, note);
             } else {
-                sessions.chains.note(kind, fields, core, login);
+                note.onUnsent(core);
             }
         });
     }

@@ -2,6 +2,7 @@ package halyard.web.http;
 
 import halyard.adapter.HttpRules;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.names.RequestNote;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.json.JsonOut;
@@ -45,6 +46,10 @@ final class Exchange implements Reply {
     /** Of a query that waits to be started. */
     @Nullable
     Route route;
+
+    /** Of an action that waits to be started. */
+    @Nullable
+    RequestNote note;
 
     @Nullable
     Runnable onAnswered;

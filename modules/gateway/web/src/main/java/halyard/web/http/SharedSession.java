@@ -5,6 +5,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
@@ -20,7 +21,6 @@ import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
-import halyard.web.orders.ChainFollower;
 import halyard.web.orders.ScopedId;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** One session of the core, for all the HTTP requests that name it. It hands each answer to the request that waits. */
 final class SharedSession extends QuietClient {
     private static final long IDLE_LIMIT_NS = 10_000_000_000L;
-    /** The core's 1.5 s leave out the waits for a new core and for a lookup, and end before an ack's last fill. */
+    /** The core's 1.5 s leave out the wait for a new core, and end before an ack's last fill. */
     private static final long ANSWER_LIMIT_NS = 1_650_000_000;
 
     private static final int MAX_FILLS = 100_000;
@@ -59,7 +59,6 @@ final class SharedSession extends QuietClient {
     private final GatewayCore core;
     private final int key;
     private final Session session;
-    private final ChainFollower actions;
     /** Oldest first. */
     private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
     /** Those of them that have had no ack. */
@@ -78,23 +77,14 @@ final class SharedSession extends QuietClient {
         this.key = key;
         receipts = new ArrayList<>(Collections.nCopies(sessions.shardCount + 1, List.of()));
         session = core.open(login, SessionKey.number(key), List.of(), this);
-        // Every waiter has a limit of its own, so a late action needs no other.
-        actions = new ChainFollower(
-                sessions.chains,
-                core,
-                login,
-                session,
-                this,
-                sessions.shardCount,
-                (request, action, sinceNs) -> request);
     }
 
-    void submit(Exchange exchange, Requests.Attempt attempt) {
+    void submit(Exchange exchange, Requests.Attempt attempt, RequestNote note) {
         long sinceNs = core.awakeNs() - exchange.waitedNs();
         var waiter = new Waiter(nextRequest(), exchange, ScopedId.of(attempt.action()), attempt.instrument(), sinceNs);
         waiters.put(waiter.request, waiter);
         byId.computeIfAbsent(waiter.id, id -> new ArrayList<>(1)).add(waiter);
-        actions.submit(waiter.request, attempt, exchange.expiresNs, 0);
+        session.submit(waiter.request, attempt.action(), attempt.resubmission(), exchange.expiresNs, note);
     }
 
     void massCancel(Exchange exchange, MassCancel cancel) {
@@ -145,7 +135,7 @@ final class SharedSession extends QuietClient {
         if (all == null) {
             return; // The same session is in use elsewhere too.
         }
-        actions.onAck(event);
+        sessions.chains.onAck(core, event);
         List<Receipt> begun = all.size() == 1
                 ? List.of(begin(all, event, wasUsed))
                 : List.of(begin(all.subList(0, 1), event, wasUsed), begin(all.subList(1, all.size()), event, true));
@@ -232,7 +222,6 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        actions.abandon();
         sessions.forget(key);
         List.copyOf(waiters.keySet()).forEach(this::onUnknown);
         Map.copyOf(queries).forEach((request, query) -> {

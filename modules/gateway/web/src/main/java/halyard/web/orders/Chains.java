@@ -1,98 +1,122 @@
 package halyard.web.orders;
 
+import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.orders.ChainResolver;
+import halyard.gateway.core.names.Notebook;
+import halyard.gateway.core.names.PortNotes;
+import halyard.gateway.core.names.RequestNote;
+import halyard.gateway.core.names.SpelledId;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.SessionKey;
+import halyard.runtime.Loop;
 import halyard.venue.Instrument;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
 import halyard.web.json.Fields;
+import halyard.web.json.Reply;
 import halyard.web.json.Requests;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** What the {@link ChainFollower}s of a port share. It gives turns to those that have something waiting. */
+/** Notes a port's actions as they are read: whatever becomes of one, a later one may name its order by its ID. */
 public final class Chains {
-    private static final long LOOK_NS = 10_000_000;
+    private static final long LOOK_NS = 1_000_000;
+    private static final long CHECK_LIMIT_NS = 350_000_000;
     /** No symbol is longer, so a longer text need not be kept. */
     private static final int MAX_SYMBOL_LENGTH = 64;
-    /** Stands in for an instrument until its ID is known. */
+    /** Stands in for an instrument that may not be known. */
     private static final Instrument UNHEARD = new Instrument(1, "unheard");
 
-    final ChainResolver resolver;
-    /** Runs its tasks on the port's thread, outside any core. */
-    final Executor later;
+    /** It waits until the ID that its request named has been checked, since the client may then use that ID again. */
+    private record Refusal(RequestNote note, long limitNs, BadRequest problem, Reply reply) {}
 
-    private final Set<ChainFollower> busy = new LinkedHashSet<>();
-    private final UnplacedActions unplaced = new UnplacedActions();
-    private long nextLookNs = Long.MIN_VALUE;
+    private final Loop loop;
+    private final PortNotes notes = new PortNotes();
+    /** HTTP has no lasting connection, so all of a firm's notes are shared. */
+    private final Int2ObjectHashMap<Notebook> byFirm = new Int2ObjectHashMap<>();
 
-    public Chains(Executor later, long seed) {
-        resolver = new ChainResolver(seed);
-        this.later = later;
+    private final List<Refusal> refusals = new ArrayList<>();
+
+    public Chains(Loop loop) {
+        this.loop = loop;
     }
 
     /**
-     * Reads an action's request and passes it on. If either finds it invalid, its IDs are still noted where they can be read, since the client may
-     * already have sent a cancel that names it. An order's are too, or its ID could still name an earlier replace's order.
+     * Reads an action's request and passes it on. If either finds it invalid, it is refused here.
+     *
+     * @param noted its note, if it has had to wait
      */
-    public void take(ActionKind kind, Fields fields, GatewayCore core, Login login, Consumer<Requests.Attempt> then) {
-        placeEarlierActions(fields, core, login.firm().id());
+    public void take(
+            ActionKind kind,
+            Fields fields,
+            GatewayCore core,
+            Login login,
+            @Nullable RequestNote noted,
+            Reply reply,
+            BiConsumer<Requests.Attempt, RequestNote> then) {
+        RequestNote note = noted;
         try {
-            then.accept(Requests.attempt(kind, fields, core));
-        } catch (BadRequest e) {
-            note(kind, fields, core, login);
-            throw e;
-        }
-    }
-
-    /** For an action that reaches no session, or not yet. Throws {@link BadRequest} if its IDs can't be read. */
-    public void note(ActionKind kind, Fields fields, GatewayCore core, Login login) {
-        int firm = login.firm().id();
-        placeEarlierActions(fields, core, firm);
-        String symbol = fields.text(Field.INSTRUMENT);
-        boolean mayBeListed = symbol.length() <= MAX_SYMBOL_LENGTH
-                && core.instruments().bySymbol(symbol) == null
-                && !core.knowsAllListings();
-        Requests.OrderName name = mayBeListed ? Requests.orderName(fields, UNHEARD) : Requests.orderName(fields, core);
-        Action named = Requests.withoutTerms(kind, name, fields);
-        boolean owned = core.belongsTo(login.firm(), named.account);
-        if (owned && mayBeListed) {
-            unplaced.add(firm, symbol, named);
-        } else if (owned) {
-            resolver.note(core, firm, named);
-        }
-    }
-
-    private void placeEarlierActions(Fields fields, GatewayCore core, int firm) {
-        String symbol = unplaced.hasAny(firm) ? fields.optional(Field.INSTRUMENT) : null;
-        Instrument instrument = symbol == null ? null : core.instruments().bySymbol(symbol);
-        if (instrument != null) {
-            for (Action earlier : unplaced.take(firm, instrument.symbol())) {
-                earlier.instrument = instrument.id();
-                resolver.note(core, firm, earlier);
+            Requests.Attempt attempt = Requests.attempt(kind, fields, core);
+            note = note != null
+                    ? note
+                    : note(core, login, attempt.action(), attempt.instrument().symbol());
+            then.accept(attempt, note);
+        } catch (BadRequest problem) {
+            note = note != null ? note : note(kind, fields, core, login);
+            if (note != null) {
+                note.onUnsent(core);
+            }
+            if (note != null && note.isBeingChecked(loop.nanoTime())) {
+                refusals.add(new Refusal(note, loop.nanoTime() + CHECK_LIMIT_NS, problem, reply));
+            } else {
+                problem.tell(reply);
             }
         }
     }
 
-    void watch(ChainFollower follower) {
-        busy.add(follower);
-    }
-
-    public void work(long nowNs) {
-        if (!busy.isEmpty() && nowNs >= nextLookNs) {
-            nextLookNs = nowNs + LOOK_NS;
-            List.copyOf(busy).forEach(ChainFollower::look);
-            busy.removeIf(ChainFollower::isIdle);
+    /** For an action that reaches no session, or not yet. Null if its IDs can't be read. */
+    public @Nullable RequestNote note(ActionKind kind, Fields fields, GatewayCore core, Login login) {
+        try {
+            String symbol = fields.text(Field.INSTRUMENT);
+            Action action = Requests.withoutTerms(kind, Requests.orderName(fields, UNHEARD), fields);
+            return symbol.length() <= MAX_SYMBOL_LENGTH ? note(core, login, action, symbol) : null;
+        } catch (BadRequest e) {
+            return null;
         }
     }
 
-    public long dueNs() {
-        return busy.isEmpty() ? Long.MAX_VALUE : nextLookNs;
+    /** Call it with each ack that answers a request. */
+    public void onAck(GatewayCore core, EventReader event) {
+        notebookOf(SessionKey.firm(event.action.session)).onAck(core, event);
+    }
+
+    /** Returns when it wants its next turn. */
+    public long work(long nowNs) {
+        if (!refusals.isEmpty()) {
+            List<Refusal> waiting = List.copyOf(refusals);
+            refusals.clear();
+            for (Refusal refusal : waiting) {
+                if (refusal.note.isBeingChecked(nowNs) && nowNs < refusal.limitNs) {
+                    refusals.add(refusal);
+                } else {
+                    refusal.problem.tell(refusal.reply);
+                }
+            }
+        }
+        return refusals.isEmpty() ? Long.MAX_VALUE : nowNs + LOOK_NS;
+    }
+
+    private RequestNote note(GatewayCore core, Login login, Action action, String symbol) {
+        var own = new SpelledId(action.account, symbol, action.clientId);
+        return notebookOf(login.firm().id()).note(core, own, action.hasRef() ? action.refId : null, null);
+    }
+
+    private Notebook notebookOf(int firm) {
+        return byFirm.computeIfAbsent(firm, (int absent) -> notes.notebookOf(absent));
     }
 }

@@ -21,8 +21,4 @@ public record ScopedId(int account, int instrument, ClientId id) implements Comp
     public static ScopedId of(Action action) {
         return new ScopedId(action.account, action.instrument, action.clientId);
     }
-
-    static ScopedId namedBy(Action action) {
-        return new ScopedId(action.account, action.instrument, action.refId);
-    }
 }

@@ -10,10 +10,13 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Actions that spent much of their 2 seconds waiting for a logon or a lookup, so that the core's own limit comes too late. They go
+ * Actions that spent much of their 2 seconds waiting for a logon or in the socket, so that the core's own limit comes too late. They go
  * by numbers of our own, since a client's need not be unique and each must get only one answer.
  */
 final class LateActions {
+    /** A shorter wait and the core's own 1.5 s stay under the promised 2. */
+    static final long WAIT_NS = 350_000_000;
+
     /** It is checked every 100 ms. */
     private static final long ANSWER_LIMIT_NS = 1_650_000_000;
 

@@ -36,7 +36,6 @@ import halyard.web.json.Reports;
 import halyard.web.json.Requests;
 import halyard.web.json.Statuses;
 import halyard.web.net.Peer;
-import halyard.web.orders.ChainFollower;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 /** A WebSocket that has logged on. It turns messages into calls on its session, and the core's answers into messages. */
 final class SocketSession implements Client {
     private static final long NO_REQUEST = -1;
+    /** Of a request's wait before it was read, so much counts. After a pause of the gateway it must still get its chance. */
+    private static final long MAX_COUNTED_WAIT_NS = 450_000_000;
 
     private record StatusQuery(long request, Requests.OrderName name) {}
 
@@ -55,7 +56,6 @@ final class SocketSession implements Client {
     private final Session session;
     private final Login login;
     private final boolean saysItsStart;
-    private final ChainFollower actions;
     private final LateActions lateActions = new LateActions();
     /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
     private final Map<Long, StatusQuery> statusQueries = new HashMap<>();
@@ -73,7 +73,6 @@ final class SocketSession implements Client {
         this.login = login;
         saysItsStart = logon.startedMicros() != 0;
         session = core.open(login, logon.session(), logon.cursors(), this);
-        actions = new ChainFollower(server.chains, core, login, session, this, server.shardCount, lateActions::add);
         if (logon.graceMs() != 0) {
             session.cancelOnDisconnect(logon.graceMs());
         }
@@ -85,8 +84,7 @@ final class SocketSession implements Client {
     }
 
     void close() {
-        session.onInputEnded();
-        actions.close();
+        session.close();
     }
 
     void onRequest(byte[] json, long expiresNs) {
@@ -141,7 +139,7 @@ final class SocketSession implements Client {
 
     private void onAck(EventReader event, boolean repeat, @Nullable String flag) {
         lateActions.onAck(event.action);
-        actions.onAck(event);
+        server.chains.onAck(core, event);
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
             JsonOut ack = Reports.ack(event, instrument, shardOf(instrument), repeat)
@@ -251,7 +249,6 @@ final class SocketSession implements Client {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        actions.abandon();
         Closing closing = switch (cause) {
             case TOO_SLOW -> Closing.TOO_SLOW;
             case SUPERSEDED -> Closing.SUPERSEDED;
@@ -271,7 +268,7 @@ final class SocketSession implements Client {
             case "mass_cancel" -> {
                 MassCancel cancel = Requests.massCancel(fields, core);
                 fields.requireAllRead();
-                actions.massCancel(request, cancel, Expiry.ageOfInput(expiresNs, connection.peer.clockNs()));
+                session.massCancel(request, cancel, waitedNs(expiresNs));
             }
             case "order_status" -> {
                 Requests.OrderName name = Requests.orderName(fields, core);
@@ -304,18 +301,30 @@ final class SocketSession implements Client {
     }
 
     private void submit(ActionKind kind, long request, Fields fields, long expiresNs) {
-        server.chains.take(kind, fields, core, login, attempt -> {
+        server.chains.take(kind, fields, core, login, null, new Answer(request), (attempt, note) -> {
             long deadlineNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
             fields.requireAllRead();
             boolean sheds = Expiry.isShed(expiresNs);
-            long waitedNs = Expiry.ageOfInput(expiresNs, connection.peer.clockNs());
-            actions.submit(request, attempt, sheds ? Expiry.shed(deadlineNs) : deadlineNs, waitedNs);
+            long waitedNs = waitedNs(expiresNs);
+            long number = waitedNs > LateActions.WAIT_NS && (kind.isUrgent() || !sheds)
+                    ? lateActions.add(request, attempt.action(), core.awakeNs() - waitedNs)
+                    : request;
+            session.submit(
+                    number,
+                    attempt.action(),
+                    attempt.resubmission(),
+                    sheds ? Expiry.shed(deadlineNs) : deadlineNs,
+                    note);
             // An order that is read before its own deadline shows that the queue is short enough for its client.
             boolean isLate = sheds && !kind.isUrgent() && deadlineNs <= connection.peer.clockNs();
             if (isLate && connection.peer.isOverrun()) {
                 connection.close(Closing.UNAVAILABLE, SocketQueue.OVERRUN);
             }
         });
+    }
+
+    private long waitedNs(long expiresNs) {
+        return Math.min(Expiry.ageOfInput(expiresNs, connection.peer.clockNs()), MAX_COUNTED_WAIT_NS);
     }
 
     private void subscribe(long request, Fields fields) {
