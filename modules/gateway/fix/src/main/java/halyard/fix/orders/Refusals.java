@@ -214,11 +214,11 @@ public final class Refusals {
     }
 
     private static void putDoubt(Draft out, int afterMs) {
-        putRetry(out, "IN_DOUBT", afterMs, "its fate is not known, and a report may still come");
+        putRetry(out, "IN_DOUBT", afterMs, "in doubt: a report may still come");
     }
 
     private static void putRetry(Draft out, String cause, int afterMs, String what) {
-        out.put(Tag.TEXT, what + "; it is safe to send it again with the same ClOrdID")
+        out.put(Tag.TEXT, what + "; retry with same ClOrdID")
                 .put(Tag.RETRY_CAUSE, cause)
                 .put(Tag.RETRY_AFTER_MS, afterMs);
     }

@@ -274,16 +274,14 @@ public final class ReportWriter {
             case CANCELLED_UNFILLED -> "the rest could not fill at once";
             case CANCELLED_SELF_TRADE -> "it reached an order of its own account";
             case CANCELLED_ON_ARRIVAL -> "a cancel had named its ClOrdID";
-            case RESERVED ->
-                "this account and symbol have no order with this ID, and a new order that comes with it will never trade";
+            case RESERVED -> "no such order here, and a later one with this ID never trades";
             case REFUSED_WOULD_CROSS -> "a post-only order would have crossed";
             case REFUSED_NO_OPEN_ORDER -> "the order is finished, or was never made";
             case REFUSED_HALTED -> "the instrument is halted";
             case REFUSED_CANCEL_ONLY -> "the instrument takes only cancels";
             case REFUSED_BLOCKED -> "the firm is blocked";
             case REFUSED_TOO_LARGE -> "the quantity is over the instrument's limit";
-            case REFUSED_PRICE_BAND ->
-                "the price, or the best price on the other side, is outside the instrument's band";
+            case REFUSED_PRICE_BAND -> "the price, or the best on the other side, is outside the band";
             default -> outcome.name();
         };
     }

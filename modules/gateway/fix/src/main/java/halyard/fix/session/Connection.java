@@ -206,7 +206,7 @@ public final class Connection extends ByteToMessageDecoder {
             senderClock.onMessage(message);
         }
         if (session == null && garbledBytes > 0) {
-            logOut("the first message must be a FIX.4.4 Logon, with the right BodyLength and CheckSum");
+            logOut("begin with a FIX.4.4 Logon; check BodyLength and CheckSum");
         } else if (server.reader.sawAnotherVersion()) {
             logOut("BeginString must be FIX.4.4");
         } else if (garbledBytes > MAX_GARBLED_BYTES) {

@@ -47,14 +47,14 @@ public record Logon(
         require(
                 target.contentEquals(ORDERS) || target.contentEquals(DROP_COPY),
                 Tag.TARGET_COMP_ID,
-                "(TargetCompID) must be " + ORDERS + ", or " + DROP_COPY + " for a drop copy");
+                "(TargetCompID) must be " + ORDERS + " or " + DROP_COPY);
         FIXValue sender = Fields.required(message, Tag.SENDER_COMP_ID);
         long session = Fields.numberOrNegative(sender);
         boolean numbered = session >= 1 && session <= SessionKey.MAX_NUMBER;
         require(
                 numbered || NAME.matcher(sender.toString()).matches(),
                 Tag.SENDER_COMP_ID,
-                "(SenderCompID) must be the session's number, or a name of up to 32 printable ASCII characters");
+                "(SenderCompID) must be up to 32 printable ASCII bytes");
         Fields.oneOf(message, Tag.ENCRYPT_METHOD, "0");
         long heartbeat = Fields.number(message, Tag.HEART_BT_INT);
         require(
@@ -71,11 +71,12 @@ public record Logon(
         require(
                 number == 1 || (number > 1 && !resets),
                 Tag.MSG_SEQ_NUM,
-                "(MsgSeqNum) must be at least 1, and 1 with ResetSeqNumFlag");
+                "(MsgSeqNum) must be over 0, and 1 with ResetSeqNumFlag");
         require(
                 knownKey != null || Fields.has(message, Tag.PASSWORD),
                 Tag.PASSWORD,
                 "(Password) must hold the firm's key");
+        long nextExpected = saysNextExpected ? Fields.number(message, Tag.NEXT_EXPECTED_MSG_SEQ_NUM) : 0;
         return new Logon(
                 knownKey != null
                         ? knownKey
@@ -86,7 +87,7 @@ public record Logon(
                 (int) heartbeat,
                 number,
                 resets,
-                saysNextExpected ? Fields.number(message, Tag.NEXT_EXPECTED_MSG_SEQ_NUM) : 0,
+                resets ? Math.min(nextExpected, 1) : nextExpected,
                 Fields.flag(message, Tag.REPLAY_ALL),
                 graceMs(message, target.contentEquals(DROP_COPY)));
     }
@@ -149,7 +150,7 @@ public record Logon(
         }
         long graceMs = Fields.number(message, Tag.CANCEL_ON_DISCONNECT_MS);
         String problem = dropCopy ? "a drop copy has no orders" : Setting.Guard.problem(graceMs);
-        require(problem == null, Tag.CANCEL_ON_DISCONNECT_MS, "(CancelOnDisconnectMs): " + problem);
+        require(problem == null, Tag.CANCEL_ON_DISCONNECT_MS, "is bad: " + problem);
         return graceMs;
     }
 

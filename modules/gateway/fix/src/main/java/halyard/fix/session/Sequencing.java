@@ -185,7 +185,7 @@ final class Sequencing {
         listener.onResendRequest(first);
         resendsPaidNs = Math.max(resendsPaidNs, nowNs) + RESEND_COST_NS;
         if (resendsPaidNs - nowNs > RESEND_BURST_NS) {
-            listener.dismiss("over 10 ResendRequests a second; log on again, and the reports are replayed");
+            listener.dismiss("over 10 ResendRequests a second; log on again for a replay");
         } else if (!Objects.requireNonNull(sent).resend(first, last)) {
             listener.onLateResendRequest(first);
         }

@@ -29,7 +29,7 @@ public record SessionContext(
 
     /** For the answer to a request that names an order's ID with the wrong account or symbol. */
     public String whereIs(Order order) {
-        return "this account and symbol have no such order; one with this ID is in account "
+        return "it is in account "
                 + order.name.account + " and "
                 + instrument(order.name.instrument).symbol();
     }

@@ -12,7 +12,8 @@ public final class Draft {
     static final int MAX_LENGTH = 4096;
 
     private static final int MAX_FIELDS = 48;
-    private static final int MAX_VALUE_LENGTH = 255;
+    /** What the client wrote, such as a TestReqID, must go back whole. */
+    private static final int MAX_VALUE_LENGTH = MessageReader.MAX_VALUE_LENGTH;
 
     final FIXMessage message = new FIXMessage(MAX_FIELDS, MAX_VALUE_LENGTH + 1);
 
@@ -27,10 +28,9 @@ public final class Draft {
         return this;
     }
 
-    /** A long text is cut short. */
+    /** A long Text is cut short. */
     public Draft put(int tag, CharSequence value) {
-        CharSequence fitting = value.length() > MAX_VALUE_LENGTH ? value.subSequence(0, MAX_VALUE_LENGTH) : value;
-        message.addField(tag).setString(fitting);
+        message.addField(tag).setString(tag == Tag.TEXT ? Text.fitted(value) : value);
         return this;
     }
 

@@ -59,10 +59,11 @@ public final class Header {
         }
     }
 
-    /** Null if it is no UTC timestamp. */
+    /** Null if it is no UTC timestamp. A leap second counts as the one before it. */
     public static @Nullable Instant instantOf(CharSequence time) {
         try {
-            return LocalDateTime.parse(time.toString(), TIME).toInstant(ZoneOffset.UTC);
+            return LocalDateTime.parse(time.toString().replace("-23:59:60", "-23:59:59"), TIME)
+                    .toInstant(ZoneOffset.UTC);
         } catch (DateTimeParseException e) {
             return null;
         }
