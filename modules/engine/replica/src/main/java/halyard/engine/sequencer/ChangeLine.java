@@ -13,6 +13,9 @@ final class ChangeLine {
     static String of(String operator, List<Setting> settings) {
         Map<String, StringJoiner> subjects = new LinkedHashMap<>();
         for (Setting setting : settings) {
+            if (setting instanceof Setting.AskedState) {
+                continue; // The states that come of it follow.
+            }
             subjects.computeIfAbsent(describe(setting), change -> new StringJoiner(",", change, ""))
                     .add(setting.subject() == 0 ? "" : Integer.toString(setting.subject()));
         }
@@ -24,9 +27,6 @@ final class ChangeLine {
     private static String describe(Setting setting) {
         if (setting instanceof Setting.Trading trading) {
             return trading.state().word() + " instrument ";
-        }
-        if (setting instanceof Setting.AskedState asked) {
-            return asked.state().word() + (asked.isForVenue() ? " venue" : " by name ");
         }
         if (setting instanceof Setting.Limits limits) {
             return limits.isDefault()
