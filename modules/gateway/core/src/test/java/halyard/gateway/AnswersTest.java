@@ -13,7 +13,6 @@ import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
-import halyard.orders.SessionKey;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -184,9 +183,7 @@ class AnswersTest {
         assertThat(shard.in(SOUTH).attempts).containsExactly("c@4");
         assertThat(client.answers).isEmpty();
 
-        Action inherited = cancel("c", order);
-        inherited.session = SessionKey.of(1, 1);
-        shard.sequence(inherited);
+        shard.sequence(north.swallowed.get(0));
         shard.in(SOUTH).stalled = false;
         shard.lead(SOUTH);
         venue.run(2000);

@@ -51,7 +51,7 @@ class DoubtfulCancelTest {
         client.submit(cancel);
         client.submit(cancel);
         venue.run(50);
-        sequenceFor(1);
+        shard.sequence(shard.in(Site.NORTH).swallowed.get(0));
         takeOver(Site.SOUTH);
 
         assertThat(client.answers).containsExactly(REPEAT, REPEAT);

@@ -3,7 +3,6 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,8 +49,7 @@ class EarlierReportTest {
         client.resubmit(sell("unused", 1, 100));
         venue.run(20);
 
-        assertThat(client.earlierReports).isOne();
-        assertThat(client.originals).isOne();
+        assertShownToBeNew();
     }
 
     @Test
@@ -75,7 +73,7 @@ class EarlierReportTest {
     }
 
     @Test
-    void aReportThatFollowsThePrimarysWordIsTheWholeAnswer() {
+    void aLateReportIsTheWholeAnswer() {
         ScriptedReplica south = venue.shard.in(Site.SOUTH);
         south.holdingEvents = true;
         client.submit(sell("unused", 1, 100));
@@ -83,26 +81,24 @@ class EarlierReportTest {
         south.holdingEvents = false;
         venue.run(50);
 
-        assertThat(client.answers).hasSize(1);
-        assertThat(client.earlierReports).isZero();
+        assertShownToBeNew();
     }
 
     @Test
-    void aNewIdIsOriginalThoughThePrimarysWordIsLost() {
-        north().holdingWords = true;
+    void aNewIdIsOriginalThoughThePrimaryIsLostBeforeItsReport() {
+        ScriptedReplica south = venue.shard.in(Site.SOUTH);
+        south.holdingEvents = true;
         client.submit(sell("unused", 1, 100));
         venue.run(20);
-        assertThat(client.originals).isZero();
-
         north().loop.pause();
+        south.holdingEvents = false;
         venue.run(500);
 
-        assertThat(client.originals).isOne();
+        assertShownToBeNew();
     }
 
     @Test
-    @KnownBug("just-acked-id-is-no-repeat")
-    void aUsedIdIsARepeatThoughThePrimarysWordIsLost() {
+    void aUsedIdIsARepeatThoughThePrimaryIsLost() {
         north().loop.pause();
         client.submit(sell("used1", 1, 100));
         venue.restElsewhere(1, "used", 1);
@@ -113,6 +109,11 @@ class EarlierReportTest {
 
     private ScriptedReplica north() {
         return venue.shard.in(Site.NORTH);
+    }
+
+    private void assertShownToBeNew() {
+        assertThat(client.answers).containsExactly("unused RESTED #2");
+        assertThat(client.earlierReports).isZero();
     }
 
     private void assertShownToHaveBeenUsed() {

@@ -160,7 +160,7 @@ class FailuresTest {
     private static List<String> open(GatewayCore core, Login login, int number, String throwsIn) {
         List<String> heard = new ArrayList<>();
         InvocationHandler handler = (proxy, method, arguments) -> {
-            if (List.of("onEarlierAck", "keepsCursors").contains(method.getName())) {
+            if (List.of("onAnswer", "onEarlierAck", "keepsCursors").contains(method.getName())) {
                 return InvocationHandler.invokeDefault(proxy, method, arguments);
             }
             if (method.getName().equals("onAck") || method.getName().equals("onEnded")) {

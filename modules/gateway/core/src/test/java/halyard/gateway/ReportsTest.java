@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
-import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
@@ -145,8 +144,7 @@ class ReportsTest {
 
         // The ack comes while the client is backed up, and leaves the gateway's memory before it has drained.
         venue.restElsewhere(1, "before", 150);
-        mine.session = SessionKey.of(1, 1);
-        venue.shard.sequence(mine);
+        venue.shard.sequence(venue.shard.in(NORTH).swallowed.get(0));
         venue.restElsewhere(2, "after", 2000);
         venue.run(1600);
         assertThat(client.answers).endsWith("unknown 1");
@@ -161,8 +159,7 @@ class ReportsTest {
         venue.run(5);
 
         venue.restElsewhere(1, "before", 150);
-        mine.session = SessionKey.of(1, 1);
-        venue.shard.sequence(mine);
+        venue.shard.sequence(venue.shard.in(NORTH).swallowed.get(0));
         venue.shard.lead(SOUTH);
         venue.run(1600);
         assertThat(client.answers).hasSize(151).endsWith("mine RESTED #151");

@@ -85,7 +85,7 @@ class RivalFirmsTest {
             venue.run(500);
         }
 
-        assertThat(heardByAlpha).containsExactly("onReject", "onAck");
+        assertThat(heardByAlpha).containsExactly("onReject", "onAnswer");
     }
 
     @Test

@@ -20,7 +20,6 @@ import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
-import halyard.shardprotocol.sbe.AppendedEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
@@ -54,7 +53,6 @@ import halyard.shardprotocol.sbe.UnfollowDecoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,7 +66,6 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +78,8 @@ final class ScriptedReplica implements Duty {
     final FakeLoop loop;
     /** Each attempt that came, as its client ID and epoch. */
     final List<String> attempts = new ArrayList<>();
+    /** As they came, for a test that has them sequenced after all. */
+    final List<Action> swallowed = new ArrayList<>();
     /** It matches nothing more, and learns of no new epoch. */
     boolean stalled;
     /** It loses attempts without a word. */
@@ -105,8 +104,6 @@ final class ScriptedReplica implements Duty {
     int presences;
     /** It matches, and sends no events. */
     boolean holdingEvents;
-    /** It does not yet say which attempts it has appended. */
-    boolean holdingWords;
     /** It gives no credit back by itself. */
     boolean withholding;
 
@@ -173,7 +170,6 @@ final class ScriptedReplica implements Duty {
             statusDueNs = nowNs + 40_000_000;
             peers.forEach(Peer::sendStatus);
         }
-        peers.forEach(Peer::tellAppended);
         if (!holdingEvents) {
             peers.forEach(Peer::sendEvents);
         }
@@ -186,7 +182,6 @@ final class ScriptedReplica implements Duty {
         private final Map<Long, ArrayDeque<byte[]>> views = new HashMap<>();
         private final long[] taken = new long[2];
         private final long[] released = new long[2];
-        private final LongArrayList unspoken = new LongArrayList();
         private int following = -1;
 
         Peer(Link link) {
@@ -322,6 +317,10 @@ final class ScriptedReplica implements Duty {
         private void submit(long number, int sentTo, Action action, Resolution names) {
             attempts.add(action.clientId + "@" + sentTo);
             if (swallowing) {
+                swallowed.add(new Action());
+                swallowed.get(swallowed.size() - 1).set(action);
+            }
+            if (swallowing) {
                 return;
             }
             ScriptedShard.Group group = shard.find(action);
@@ -355,21 +354,7 @@ final class ScriptedReplica implements Duty {
                         .attempt(number)
                         .limit());
             } else {
-                unspoken.addLong(number);
-                tellAppended();
                 shard.sequence(action);
-            }
-        }
-
-        void tellAppended() {
-            if (!holdingWords && !unspoken.isEmpty()) {
-                var numbers = ByteBuffer.allocate(unspoken.size() * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-                unspoken.forEachOrderedLong(numbers::putLong);
-                unspoken.clear();
-                send(frame -> new AppendedEncoder()
-                        .wrapAndApplyHeader(frame, 0, out)
-                        .putAttempts(numbers.array(), 0, numbers.capacity())
-                        .limit());
             }
         }
 

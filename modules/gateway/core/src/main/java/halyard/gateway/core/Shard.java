@@ -115,7 +115,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     /** Returns how long it can wait for its next turn. */
     long work() {
         replicas.work();
-        acks.work();
         long backlogNs = router.work();
         lookups.work();
         queries.work();
@@ -185,23 +184,19 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             massCancels.onReject(number);
         } else if (Lookups.owns(number)) {
             lookups.onReject(number, cause);
-        } else if (!acks.onReject(number)) {
+        } else {
             router.onReject(from, number, cause);
         }
     }
 
     @Override
     public void onFenced(long number) {
-        if (!acks.onReject(number)) {
-            router.onFenced(number);
-        }
+        router.onFenced(number);
     }
 
     @Override
     public void onAmbiguous(long number) {
-        if (!acks.onReject(number)) {
-            router.onAmbiguous(number);
-        }
+        router.onAmbiguous(number);
     }
 
     @Override
@@ -213,11 +208,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         } else {
             acks.onRepeat(number, group);
         }
-    }
-
-    @Override
-    public void onAppended(long number) {
-        acks.onAppended(number);
     }
 
     @Override

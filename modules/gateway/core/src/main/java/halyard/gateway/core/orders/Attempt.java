@@ -2,7 +2,6 @@ package halyard.gateway.core.orders;
 
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Session;
-import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Submission;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
@@ -11,16 +10,22 @@ import org.jspecify.annotations.Nullable;
 
 /** One action that a client is waiting for. Pooled by {@link AttemptTable}. */
 public final class Attempt extends Submission {
-    /** In place of an epoch: not sent, and waiting in the {@link Backlog}. */
-    static final int HELD = -1;
+    enum State {
+        /** Not sent, and waiting in the {@link SessionOrderQueue}. */
+        IN_LINE,
+        /** Waiting in the {@link Backlog}. */
+        QUEUED,
+        /** Not sent, or sent in vain, and waiting for a {@link Handover} to end. */
+        PARKED,
+        /** Turned away, but a replica is asked whether its ID has an outcome. */
+        LOOKING_UP,
+        /** Sent to the primary of its epoch. */
+        SENT,
+        /** The stream has shown it, so no takeover ends it, but its session has yet to be sent the ack. */
+        SEQUENCED
+    }
 
-    /** In place of an epoch: not sent, or sent in vain, and waiting for a {@link Handover} to end. */
-    static final int PARKED = -2;
-
-    /** In place of an epoch: not sent, and waiting in the {@link SessionOrderQueue} or the {@link NameWaits}. */
-    static final int IN_LINE = -3;
-
-    static final long NOT_SEQUENCED = Long.MAX_VALUE;
+    State state = State.IN_LINE;
 
     /** Null while the attempt is in the pool. */
     @Nullable
@@ -37,14 +42,6 @@ public final class Attempt extends Submission {
     long receivedNs;
     /** The last earlier epoch that this cancel went to, while the stream may still show it there. Otherwise 0. */
     int doubtfulEpoch;
-    /** It can only have been sequenced past this position. {@link #NOT_SEQUENCED} if it can't have been. */
-    long sentAfter;
-
-    /** The link of its latest sending, until the primary has said whether it appended that. */
-    @Nullable
-    ReplicaLink wordFrom;
-
-    int wordGeneration;
 
     /** How often the ID that it names has been looked up. */
     int linksFollowed;
@@ -81,6 +78,18 @@ public final class Attempt extends Submission {
 
     Session owner() {
         return Objects.requireNonNull(session);
+    }
+
+    boolean mayBeSequenced() {
+        return state == State.SENT || state == State.SEQUENCED;
+    }
+
+    boolean isSentBefore(int laterEpoch) {
+        return state == State.SENT && epoch < laterEpoch;
+    }
+
+    boolean made(Action sequenced) {
+        return action.attemptTag == sequenced.attemptTag && isFor(sequenced);
     }
 
     boolean isFor(Action other) {

@@ -43,6 +43,8 @@ public final class AttemptTable {
     private final Slots places = new Slots();
     private @Nullable Attempt oldest;
     private @Nullable Attempt newest;
+    /** It starts at random, so that tables that get one ID at the same moment give it different tags. */
+    private int lastTag;
 
     AttemptTable(int shard, int capacity, long seed) {
         if (capacity < 8 || capacity > 1 << SLOT_BITS) {
@@ -51,6 +53,7 @@ public final class AttemptTable {
         this.shard = shard;
         this.capacity = capacity;
         this.seed = seed;
+        lastTag = (int) seed & Action.MAX_ATTEMPT_TAG;
     }
 
     /**
@@ -84,11 +87,12 @@ public final class AttemptTable {
         }
         Attempt attempt = slots.get(slot);
         attempt.session = session;
-        attempt.sentAfter = Attempt.NOT_SEQUENCED;
         session.pendingAttempts[shard]++;
         shareOf(session).count(action, 1);
         all.count(action, 1);
         attempt.action.set(action);
+        lastTag = lastTag == Action.MAX_ATTEMPT_TAG ? 1 : lastTag + 1;
+        attempt.action.attemptTag = lastTag;
         chains.add(hash, slot);
         attempt.older = newest;
         attempt.newer = null;
@@ -121,6 +125,16 @@ public final class AttemptTable {
     @Nullable
     Attempt candidateAfter(Attempt attempt) {
         return at(chains.after(slotOf(attempt.number)));
+    }
+
+    /** The attempt that this sequenced action came of, if it is still here. */
+    @Nullable
+    Attempt makerOf(Action sequenced) {
+        Attempt attempt = candidatesFor(sequenced);
+        while (attempt != null && !attempt.made(sequenced)) {
+            attempt = candidateAfter(attempt);
+        }
+        return attempt;
     }
 
     @Nullable

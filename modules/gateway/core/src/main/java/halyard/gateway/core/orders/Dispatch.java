@@ -40,11 +40,7 @@ public final class Dispatch {
     void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
         table.renumber(attempt);
         attempt.epoch = epoch;
-        attempt.wordFrom = to;
-        attempt.wordGeneration = to.generation;
-        if (epoch != Attempt.LOOKUP) {
-            attempt.sentAfter = Math.min(attempt.sentAfter, to.position);
-        }
+        attempt.state = epoch == Attempt.LOOKUP ? Attempt.State.LOOKING_UP : Attempt.State.SENT;
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
         attempt.connection = isOrdered ? connectionFence.announcementOf(attempt.owner(), to) : 0;
         attempt.followsMassCancel = isOrdered && sessionOrderQueue.hasMassCancelBefore(attempt);
@@ -58,7 +54,7 @@ public final class Dispatch {
 
     void enqueue(Attempt attempt, boolean held) {
         table.renumber(attempt);
-        attempt.epoch = Attempt.HELD;
+        attempt.state = Attempt.State.QUEUED;
         backlog.add(attempt, held);
     }
 

@@ -45,7 +45,7 @@ public final class Lookups {
     /** The first sending sequences it, and the second is answered as a repeat once that is final. */
     public void sequence(Action action, Lookup listener) {
         ReplicaLink primary = replicas.primary();
-        Attempt attempt = attemptAt(action, primary == null ? Attempt.HELD : primary.epoch);
+        Attempt attempt = attemptAt(action, primary == null ? Attempt.LOOKUP : primary.epoch);
         if (ask(attempt, listener, primary) && primary != null) {
             primary.requests.submit(attempt, context.loop().nanoTime());
         }

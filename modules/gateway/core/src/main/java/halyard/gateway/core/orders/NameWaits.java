@@ -49,7 +49,7 @@ final class NameWaits {
         boolean waits = attempt.action.kind == ActionKind.CANCEL && holdsUp(attempt);
         if (waits) {
             dispatch.table.renumber(attempt);
-            attempt.epoch = Attempt.IN_LINE;
+            attempt.state = Attempt.State.IN_LINE;
             cancels.addLong(attempt.number);
         }
         return waits;

@@ -45,7 +45,7 @@ final class Rejects {
             return;
         }
         table.renumber(cancel);
-        cancel.epoch = Attempt.LOOKUP;
+        cancel.state = Attempt.State.LOOKING_UP;
         cancel.lookupCause = RejectCause.OVERLOAD;
         long number = cancel.number;
         Action probe = Lookup.probe(cancel.action, cancel.action.refId);
@@ -118,7 +118,7 @@ final class Rejects {
         if (replicas.primary() == null) {
             return ownCause();
         }
-        if (attempt.epoch == Attempt.LOOKUP) {
+        if (attempt.state == Attempt.State.LOOKING_UP) {
             return attempt.lookupCause;
         }
         return attempt.arrivedNs <= lackedPrimaryNs ? RejectCause.NO_PRIMARY : RejectCause.OVERLOAD;
@@ -127,7 +127,7 @@ final class Rejects {
     /** Whether its own ID's lookup is still out, and a reject would blame load. That would pass for a miss. */
     boolean wouldShedUnseen(Attempt attempt) {
         RejectCause cause = causeOfUnsent(attempt);
-        return attempt.epoch == Attempt.LOOKUP
+        return attempt.state == Attempt.State.LOOKING_UP
                 && attempt.linksFollowed == 0
                 && (cause == RejectCause.OVERLOAD || cause == RejectCause.RATE_LIMIT);
     }

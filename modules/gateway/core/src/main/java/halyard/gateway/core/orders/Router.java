@@ -145,7 +145,7 @@ public final class Router {
         }
         if (attempt.doubtfulEpoch != 0) {
             awaitFirstSending(attempt);
-        } else if (attempt.epoch == Attempt.LOOKUP) {
+        } else if (attempt.state == Attempt.State.LOOKING_UP) {
             rejects.onMiss(attempt, from);
         } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
             if (attempt.epoch == from.epoch) {
@@ -186,7 +186,6 @@ public final class Router {
         }
         if (connectionFence.mayBeNewer(reduce.owner()) && backlog.firstOf(reduce.owner()) == null) {
             table.renumber(reduce);
-            reduce.sentAfter = Attempt.NOT_SEQUENCED;
             hold(reduce);
         } else {
             rejects.turnAway(reduce, RejectCause.OVERLOAD);
@@ -198,7 +197,7 @@ public final class Router {
         for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
             next = attempt.newer;
             attempt.doubtfulEpoch = attempt.doubtfulEpoch < epoch ? 0 : attempt.doubtfulEpoch;
-            if (attempt.epoch > Attempt.LOOKUP && attempt.epoch < epoch) {
+            if (attempt.isSentBefore(epoch)) {
                 if (!attempt.owner().isOpen()) {
                     dispatch.forget(attempt);
                 } else {
@@ -251,7 +250,7 @@ public final class Router {
         for (Attempt attempt = table.oldest();
                 attempt != null && context.clock().busyNs() - attempt.arrivedNs > ANSWER_LIMIT_NS;
                 attempt = table.oldest()) {
-            if (attempt.epoch <= Attempt.LOOKUP && !rejects.wouldShedUnseen(attempt)) {
+            if (!attempt.mayBeSequenced() && !rejects.wouldShedUnseen(attempt)) {
                 rejects.reject(attempt, rejects.causeOfUnsent(attempt));
             } else {
                 attempt.owner().unknown(attempt.request);
@@ -278,7 +277,7 @@ public final class Router {
 
     /** Only the second sending of this cancel is known to be dead. */
     private static void awaitFirstSending(Attempt attempt) {
-        attempt.wordFrom = null;
+        attempt.state = Attempt.State.SENT;
         attempt.epoch = attempt.doubtfulEpoch;
         attempt.doubtfulEpoch = 0;
     }
@@ -296,7 +295,7 @@ public final class Router {
         lastIndexGeneration = index.generation;
         for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
             next = attempt.newer;
-            if (attempt.epoch == Attempt.LOOKUP && attempt.linksFollowed == 0) {
+            if (attempt.state == Attempt.State.LOOKING_UP && attempt.linksFollowed == 0) {
                 rejects.turnAway(attempt, attempt.lookupCause);
             }
         }
@@ -354,7 +353,7 @@ public final class Router {
     }
 
     private void hold(Attempt attempt) {
-        attempt.epoch = Attempt.IN_LINE;
+        attempt.state = Attempt.State.IN_LINE;
         sessionOrderQueue.add(attempt);
     }
 
@@ -376,8 +375,7 @@ public final class Router {
     private void resendDoubtfulCancels(ReplicaLink primary) {
         for (Attempt attempt = table.oldest(); attempt != null && dispatch.hasRoom(primary); attempt = attempt.newer) {
             if (attempt.action.kind == ActionKind.CANCEL
-                    && attempt.epoch > Attempt.LOOKUP
-                    && attempt.epoch < primary.epoch
+                    && attempt.isSentBefore(primary.epoch)
                     && attempt.owner().isOpen()) {
                 attempt.doubtfulEpoch = attempt.epoch;
                 dispatch.send(attempt, primary, primary.epoch);
@@ -444,7 +442,7 @@ public final class Router {
         boolean parks = handover.keeps(attempt) && attempt.action.kind != ActionKind.CANCEL && !isPassed(attempt);
         if (parks) {
             table.renumber(attempt);
-            attempt.epoch = Attempt.PARKED;
+            attempt.state = Attempt.State.PARKED;
         }
         return parks;
     }
@@ -457,9 +455,9 @@ public final class Router {
     private void endHandover(boolean completed) {
         for (Attempt attempt = handover.isUnderWay() ? table.oldest() : null, next; attempt != null; attempt = next) {
             next = attempt.newer;
-            if (attempt.epoch == Attempt.PARKED && completed && !isPassed(attempt)) {
+            if (attempt.state == Attempt.State.PARKED && completed && !isPassed(attempt)) {
                 dispatch.enqueue(attempt, false);
-            } else if (attempt.epoch == Attempt.PARKED) {
+            } else if (attempt.state == Attempt.State.PARKED) {
                 rejects.turnAway(attempt, replicas.primary() == null ? rejects.ownCause() : RejectCause.EPOCH_ENDED);
             }
         }

@@ -33,6 +33,11 @@ public interface Client {
      */
     void onAck(EventReader event, boolean repeat);
 
+    /** In place of a report's {@link #onAck}, if that request made it. It gets no other answer. */
+    default void onAnswer(long request, EventReader event) {
+        onAck(event, false);
+    }
+
     /** In place of a repeat's {@link #onAck}, if the ID had been used before that request. */
     default void onRepeat(long request, EventReader event) {
         onAck(event, true);
@@ -43,7 +48,7 @@ public interface Client {
         onAck(event, true);
     }
 
-    /** In place of a report's {@link #onAck}, if it may be of an earlier use of the ID. Any attempt gets another answer. */
+    /** In place of a report's {@link #onAck}, if no request that still waits made it. Any with its ID gets another answer. */
     default void onEarlierAck(EventReader event) {
         onAck(event, false);
     }

@@ -108,6 +108,17 @@ public final class GuardedClient implements Client {
     }
 
     @Override
+    public void onAnswer(long request, EventReader event) {
+        try {
+            if (hearsReport()) {
+                client.onAnswer(request, event);
+            }
+        } catch (RuntimeException failure) {
+            fail(failure);
+        }
+    }
+
+    @Override
     public void onRepeat(long request, EventReader event) {
         try {
             if (!failed) {

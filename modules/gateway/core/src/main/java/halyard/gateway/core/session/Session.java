@@ -431,8 +431,8 @@ public final class Session {
         return reports[shard];
     }
 
-    public boolean isAnsweredBy(int shard, EventReader report) {
-        return core.shards[shard].acks.isAnswer(this, report);
+    public void reportAck(int shard, EventReader event) {
+        core.shards[shard].acks.report(this, event);
     }
 
     /** Whether an answer that can't be paced may be sent. If not, the session ends at its next tick. */

@@ -141,10 +141,10 @@ public final class Reader {
     }
 
     void tellAck(EventReader event) {
-        if (!event.action.isByVenue() && !session.isAnsweredBy(shard, event)) {
-            session.client.onEarlierAck(event);
-        } else {
+        if (event.action.isByVenue()) {
             session.client.onAck(event, false);
+        } else {
+            session.reportAck(shard, event);
         }
     }
 

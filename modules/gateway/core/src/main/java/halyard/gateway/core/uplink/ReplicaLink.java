@@ -14,7 +14,6 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
-import halyard.shardprotocol.sbe.AppendedDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
@@ -30,7 +29,6 @@ import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
-import java.nio.ByteOrder;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +78,6 @@ public final class ReplicaLink implements LinkHandler {
     private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
     private final EventsDecoder events = new EventsDecoder();
     private final RejectDecoder reject = new RejectDecoder();
-    private final AppendedDecoder appended = new AppendedDecoder();
     private final CreditDecoder credit = new CreditDecoder();
     private final RepeatDecoder repeat = new RepeatDecoder();
     private @Nullable Link link;
@@ -235,7 +232,6 @@ public final class ReplicaLink implements LinkHandler {
                 reject.wrapAndApplyHeader(frame, 0, header);
                 listener.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
             }
-            case AppendedDecoder.TEMPLATE_ID -> onAppended(frame);
             case CreditDecoder.TEMPLATE_ID -> requests.onCredit(credit.wrapAndApplyHeader(frame, 0, header));
             case FenceDecoder.TEMPLATE_ID -> onFence(new FenceDecoder().wrapAndApplyHeader(frame, 0, header));
             case FencedDecoder.TEMPLATE_ID ->
@@ -259,14 +255,6 @@ public final class ReplicaLink implements LinkHandler {
             case ShardRulesDecoder.TEMPLATE_ID -> onRules(new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, header));
             case RefusalDecoder.TEMPLATE_ID -> drop(ReplicaFrames.reasonOfRefusal(frame, header));
             default -> listener.onQueryAnswer(header, frame);
-        }
-    }
-
-    private void onAppended(DirectBuffer frame) {
-        appended.wrapAndApplyHeader(frame, 0, header);
-        int start = appended.limit() + AppendedDecoder.attemptsHeaderLength();
-        for (int i = 0; i < appended.attemptsLength() / Long.BYTES; i++) {
-            listener.onAppended(frame.getLong(start + i * Long.BYTES, ByteOrder.LITTLE_ENDIAN));
         }
     }
 

@@ -28,8 +28,6 @@ public interface ReplicaListener {
     /** Events obey this version of the {@link EventFilter} from here on. */
     void onFiltered(long version);
 
-    void onAppended(long attempt);
-
     void onReject(ReplicaLink from, long attempt, RejectCause cause);
 
     void onRepeat(long attempt, RepeatedGroup group);
