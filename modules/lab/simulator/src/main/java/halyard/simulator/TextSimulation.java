@@ -12,6 +12,7 @@ import halyard.simulator.text.TextVenue;
 import halyard.simulator.text.TrueHistory;
 import halyard.venue.Service;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -53,15 +54,12 @@ final class TextSimulation {
             venue.awaitAllServing();
         }
         tradeUnderFaults();
-        venue.await("every text client's logon and answers", RECOVERY_LIMIT_NS, clients::areSettled);
+        runUntil(clients::areSettled);
         venue.awaitAllServing();
         world.runFor(STRAGGLER_LIMIT_NS);
         venue.settle();
         TrueHistory history = readHistory();
-        for (long endNs = world.nowNs() + RECOVERY_LIMIT_NS;
-                !clients.haveCaughtUp(history) && world.nowNs() < endNs; ) {
-            world.runFor(100 * MS);
-        }
+        runUntil(() -> clients.haveCaughtUp(history));
         clients.audit(history);
         return venue.tally;
     }
@@ -114,6 +112,13 @@ final class TextSimulation {
                 narrator.log("the clock jumps by " + micros / 1000 + " ms at " + thread.name());
                 thread.jumpWallClock(micros);
             }
+        }
+    }
+
+    private void runUntil(BooleanSupplier isDone) {
+        long limitNs = world.nowNs() + RECOVERY_LIMIT_NS;
+        while (!isDone.getAsBoolean() && world.nowNs() < limitNs) {
+            world.runFor(50 * MS);
         }
     }
 

@@ -1,5 +1,6 @@
 package halyard.simulator.text;
 
+import halyard.simulator.text.Findings.Promise;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -47,7 +48,13 @@ public final class TextClients {
 
     /** Throws if any promise was broken. */
     public void audit(TrueHistory history) {
-        clients.forEach(client -> client.audit(history));
+        for (TextClient client : clients) {
+            venue.findings.require(
+                    client.isSettled(),
+                    Promise.ONE_ANSWER_IN_TIME,
+                    () -> client.name + " still lacks a logon or an answer");
+            client.audit(history);
+        }
         AnswerAudit.check(venue, history);
         new ChainAudit(venue, history).check();
         venue.findings.throwIfAny();
