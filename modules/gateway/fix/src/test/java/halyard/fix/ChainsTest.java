@@ -6,7 +6,6 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Setting;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -102,7 +101,6 @@ public class ChainsTest extends SharedVenue {
     }
 
     @Test
-    @KnownBug(value = "self-naming-invalid-skips-repeat", race = true)
     void anInvalidReplaceThatNamesItsOwnUsedIdGetsTheFirstReport() {
         String symbol = venue().newSymbol();
         try (var client = venue().trader(NORTH)) {

@@ -130,7 +130,8 @@ class SiteLossTest {
     }
 
     @Test
-    void aCancelWhoseLookupIsUnansweredIsHeldAndNothingIsBlamedOnLoad(@TempDir Path folder) throws Exception {
+    void withoutAPrimaryACancelOfAnotherSessionsOrderIsHeldAndNothingIsBlamedOnLoad(@TempDir Path folder)
+            throws Exception {
         try (var venue = new TestVenue(folder);
                 var owner = venue.trader(SOUTH);
                 var other = venue.trader(NORTH)) {
@@ -138,6 +139,10 @@ class SiteLossTest {
             owner.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
             other.ask(order("b", 1, symbol, "buy", "1", "5")).has("150=0");
             var thaw = venue.freezeEngines();
+            // A query fails when the gateway gives its replica up.
+            other.send(ChainsTest.status("b", symbol));
+            other.next().has("35=j|379=b");
+            RawClient.pause(100);
 
             other.send("35=F|11=c|41=a|1=1|55=" + symbol);
             other.send("35=G|11=r|41=a|1=1|55=" + symbol + "|40=2|44=6|38=1");
@@ -146,6 +151,27 @@ class SiteLossTest {
 
             assertThat(first.has("35=j|379=r").get(20020)).isIn("NO_PRIMARY", "UNREACHABLE");
             other.next().has("35=8|150=4|11=c");
+        }
+    }
+
+    @Test
+    void oneThatWentToASilentPrimaryIsInDoubtAndItsResendIsCarriedOut(@TempDir Path folder) throws Exception {
+        try (var venue = new TestVenue(folder);
+                var owner = venue.trader(SOUTH);
+                var other = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            owner.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            other.ask(order("b", 1, symbol, "buy", "1", "5")).has("150=0");
+            var thaw = venue.freezeEngines();
+
+            other.send(ChainsTest.cancel("c", "a", symbol));
+            Received answer = other.next();
+            thaw.complete(true);
+
+            answer.has("35=j|379=c|20020=IN_DOUBT");
+            try (var again = venue.trader(NORTH)) {
+                again.ask(ChainsTest.cancel("c", "a", symbol)).has("35=8|150=4|11=c");
+            }
         }
     }
 }

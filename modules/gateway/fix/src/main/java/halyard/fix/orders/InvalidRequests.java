@@ -38,20 +38,22 @@ final class InvalidRequests {
         }
     }
 
-    /** Returns whether any still wait for an earlier request's answer. */
+    /** Returns whether any still wait for an earlier request's answer, or for the check of the ID that they name. */
     boolean advance() {
-        for (Request next = waiting.peek(); next != null && !requests.awaitsEarlier(next); next = waiting.peek()) {
+        for (Request next = waiting.peek(); next != null && !mustWait(next); next = waiting.peek()) {
             Request request = waiting.remove();
-            if (request.action.clientId.equals(request.namedId)) {
-                later(request, () -> seekOrder(request)); // No earlier request can have been this one.
-            } else {
-                lookUp(request, request.action.clientId, first -> repeat(request, first), () -> seekOrder(request));
-            }
+            lookUp(request, request.action.clientId, first -> repeat(request, first), () -> seekOrder(request));
         }
         while (!nextSteps.isEmpty()) {
             nextSteps.remove().run();
         }
         return !waiting.isEmpty();
+    }
+
+    private boolean mustWait(Request request) {
+        return requests.awaitsEarlier(request)
+                || (request.note != null
+                        && request.note.isBeingChecked(context.server().loop.nanoTime()));
     }
 
     private void repeat(Request request, Action first) {

@@ -51,7 +51,7 @@ public final class OrderEntry extends QuietClient {
     private final Session session;
     private final Orders orders;
     private final OpenRequests openRequests;
-    private final FirstIds firstIds;
+    private final ChainNotes notes;
     private final OrderQueries queries;
     private final HeldReports heldReports;
     private final ReportedIds reportedIds;
@@ -83,9 +83,9 @@ public final class OrderEntry extends QuietClient {
         reportedIds = new ReportedIds(context);
         openRequests = new OpenRequests(context.server().sharedCaches);
         reader = new RequestReader(context);
-        firstIds = new FirstIds(context, session, orders, openRequests, reader);
-        requests = new Requests(
-                context, session, orders, openRequests, firstIds, marks, refusals, queries, this::addInvalid);
+        notes = new ChainNotes(context, orders, reader);
+        requests =
+                new Requests(context, session, orders, openRequests, notes, marks, refusals, queries, this::addInvalid);
         invalidRequests = new InvalidRequests(context, session, requests, refusals);
         writer = new ReportWriter(context);
         reports = new Reports(context, orders, writer);
@@ -109,7 +109,6 @@ public final class OrderEntry extends QuietClient {
         if (number > context.logon().number()) {
             reportedIds.onResendsOver();
         }
-        firstIds.forgetEarlierUse(message);
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (context.server().loop.nanoTime() >= expiresNs && mayBeShed(message)) {
             noteShed(message, number);
@@ -123,7 +122,7 @@ public final class OrderEntry extends QuietClient {
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
         } catch (Refusals.Invalid e) {
-            firstIds.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
+            notes.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
             refusals.invalid(message, number, e, isInUse(message));
         }
     }
@@ -131,8 +130,7 @@ public final class OrderEntry extends QuietClient {
     /** For a message that is about to get a Reject in its turn. */
     public void onMalformed(FIXMessage message) {
         if (!context.logon().dropCopy()) {
-            firstIds.forgetEarlierUse(message);
-            firstIds.noteUnread(message, false);
+            notes.noteUnread(message, false);
         }
     }
 
@@ -155,7 +153,7 @@ public final class OrderEntry extends QuietClient {
         session.close();
         orders.clear();
         heldReports.clear();
-        firstIds.clear();
+        notes.close();
     }
 
     @Override
@@ -183,6 +181,7 @@ public final class OrderEntry extends QuietClient {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
+        notes.onAck(event);
         if (repeat) {
             withholdsRepeat = wouldPassOlderReports(event);
             if (withholdsRepeat) {
@@ -247,13 +246,11 @@ public final class OrderEntry extends QuietClient {
             queries.onAnswer(number, status, state);
             return;
         }
-        if (state.orderId == 0 && requests.askAgain(number)) {
-            return;
-        }
         Request request = openRequests.get(number);
         if (request == null) {
             return;
         }
+        request.action.refId.set(state.clientId);
         Name name = context.server()
                 .sharedCaches
                 .name(request.action.account, request.action.instrument, request.firstId());
@@ -294,11 +291,7 @@ public final class OrderEntry extends QuietClient {
 
     private void add(Request request, long expiresNs) {
         request.expiresNs = expiresNs;
-        if (request.flaw == null) {
-            requests.add(request, context.core().awakeNs());
-        } else {
-            addInvalid(request);
-        }
+        requests.add(request, context.core().awakeNs());
     }
 
     private void addInvalid(Request request) {
@@ -341,8 +334,11 @@ public final class OrderEntry extends QuietClient {
         if (request == null) {
             return null;
         }
-        context.server().sharedCaches.chains.onAck(context.core(), event);
-        return request.action.guessesRef || request.action.refId.equals(event.action.refId) ? request.namedId : null;
+        // Only the primary knows what a later ID of a chain leads to, and for a repeat it doesn't look.
+        boolean mayBeOfItsChain = request.note != null
+                && !request.note.namesFirstId()
+                && (writer.delivery != Delivery.REPEAT || event.result.orderId == 0);
+        return mayBeOfItsChain || request.action.refId.equals(event.action.refId) ? request.namedId : null;
     }
 
     /** Whether the client may take a report with the message's ClOrdID for one about another of the session's orders. */
@@ -355,14 +351,14 @@ public final class OrderEntry extends QuietClient {
     private void noteShed(FIXMessage message, long number) {
         if (MsgType.of(message) == MsgType.REPLACE) {
             try {
-                firstIds.note(reader.read(message, number));
+                notes.note(reader.read(message, number)).onUnsent(context.core());
             } catch (Refusals.Invalid e) {
-                firstIds.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
+                notes.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
             } catch (Malformed e) {
-                firstIds.noteUnread(message, false); // It is told why when it comes again.
+                notes.noteUnread(message, false); // It is told why when it comes again.
             }
         } else {
-            firstIds.noteUnread(message, false);
+            notes.noteUnread(message, false);
         }
     }
 

@@ -1,7 +1,7 @@
 package halyard.fix.orders;
 
 import halyard.fix.wire.MsgType;
-import halyard.gateway.core.orders.OrderSearch;
+import halyard.gateway.core.names.RequestNote;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -18,7 +18,7 @@ public final class Request {
     final long number;
 
     final char type;
-    /** For a status request, the client ID is the one asked about. {@code refId} becomes the order's first ID. */
+    /** For a status request, the client ID is the one asked about. {@code refId} becomes the order's first ID, once that is known. */
     public final Action action = new Action();
 
     /** The ID by which it names an order: any of that order's chain. */
@@ -51,8 +51,9 @@ public final class Request {
     /** On the loop's own clock. */
     long expiresNs;
 
+    /** Null for a mass cancel. */
     @Nullable
-    OrderSearch search;
+    RequestNote note;
 
     /** For a cancel that has stepped aside: the unanswered request whose ID it names, which must go first. */
     @Nullable
@@ -72,23 +73,14 @@ public final class Request {
     boolean awaitsLookup;
     boolean missing;
 
-    /** The venue has been asked for its order's terms. */
-    boolean awaitsTerms;
-
     /** It has left its line. */
     boolean released;
-
-    /** It is a question, and the ID as it gave it is no order's. */
-    boolean askedOnce;
 
     /** Where its report lies in the stream, if it has been left to the replay. */
     long reportAt;
 
     @Nullable
     RejectCause failure;
-
-    /** Its failure stands only if its own ID has no outcome. */
-    boolean isRecalled;
 
     Request(long number, char type) {
         this.number = number;
@@ -99,6 +91,7 @@ public final class Request {
         var invalid = new Request(number, type);
         invalid.action.set(action);
         invalid.namedId = namedId;
+        invalid.note = note;
         invalid.expiresNs = expiresNs;
         invalid.flaw = found;
         return invalid;
@@ -119,7 +112,7 @@ public final class Request {
     }
 
     boolean isUnresolved() {
-        return awaitsLookup || terms != null || (search != null && !search.isOver());
+        return awaitsLookup || terms != null;
     }
 
     /** The ID of its order's NewOrderSingle. */

@@ -1,13 +1,13 @@
 package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
-import halyard.fix.orders.InvalidIds.ScopedId;
 import halyard.fix.orders.Refusals.Invalid;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.core.names.SpelledId;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -99,11 +99,11 @@ public final class RequestReader {
 
     /** The ClOrdID that an order or amendment gives itself, whatever else is wrong with it. Null if there is none. */
     @Nullable
-    ScopedId ownId(FIXMessage message) {
+    SpelledId ownId(FIXMessage message) {
         char type = MsgType.of(message);
         ClientId id = idOrEmpty(message, Tag.CL_ORD_ID);
         return (type == MsgType.NEW_ORDER || Echo.amends(type)) && !id.isEmpty()
-                ? new ScopedId(accountOrAny(message), symbolOrAny(message), id)
+                ? new SpelledId(accountOrAny(message), symbolOrAny(message), id)
                 : null;
     }
 
@@ -120,7 +120,7 @@ public final class RequestReader {
         try {
             return readAccount(message);
         } catch (Invalid | Malformed e) {
-            return ScopedId.ANY_ACCOUNT;
+            return SpelledId.ANY_ACCOUNT;
         }
     }
 
@@ -131,9 +131,9 @@ public final class RequestReader {
             String symbol = Fields.required(message, Tag.SYMBOL).toString();
             return e.reason == Refusals.MAYBE_LISTED && symbol.length() <= MAX_SYMBOL_LENGTH
                     ? symbol
-                    : ScopedId.ANY_SYMBOL;
+                    : SpelledId.ANY_SYMBOL;
         } catch (Malformed e) {
-            return ScopedId.ANY_SYMBOL;
+            return SpelledId.ANY_SYMBOL;
         }
     }
 

@@ -1,11 +1,14 @@
 package halyard.fix.orders;
 
+import halyard.events.EventReader;
 import halyard.fix.reports.OrderQueries;
 import halyard.fix.reports.Orders;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
@@ -16,10 +19,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends a session's requests to the core in the order that they came, each once it is known by which ID the venue names
- * its order.
- */
+/** Sends a session's requests to the core in the order that they came, each once its shard and its checks let it go. */
 public final class Requests {
     private static final int MAX_WAITING = 16_384;
     private static final int MAX_UNANSWERED = 131_072;
@@ -39,8 +39,9 @@ public final class Requests {
     private final Marks marks;
     private final Refusals refusals;
     private final OpenRequests open;
-    private final FirstIds firstIds;
+    private final ChainNotes notes;
     private final TermsCheck termsCheck;
+    private final OrderQueries queries;
     /** Takes over a request that has turned out to have a flaw. */
     private final Consumer<Request> onInvalid;
 
@@ -51,7 +52,7 @@ public final class Requests {
     /** Those that ask for an order's state, which need no place among the actions. */
     private final ArrayDeque<Request> questions = new ArrayDeque<>();
 
-    /** Cancels that wait for a lookup, which is made again if it fails. */
+    /** Cancels from before the logon that wait for a lookup, which is made again if it fails. */
     private final ArrayDeque<Request> unresolvedCancels = new ArrayDeque<>();
 
     private final ArrayDeque<Request> leftToReplay = new ArrayDeque<>();
@@ -67,7 +68,7 @@ public final class Requests {
             Session session,
             Orders orders,
             OpenRequests open,
-            FirstIds firstIds,
+            ChainNotes notes,
             Marks marks,
             Refusals refusals,
             OrderQueries queries,
@@ -79,7 +80,8 @@ public final class Requests {
         this.marks = marks;
         this.refusals = refusals;
         this.open = open;
-        this.firstIds = firstIds;
+        this.queries = queries;
+        this.notes = notes;
         for (int shard = 0; shard < context.shardCount(); shard++) {
             aside.add(new ArrayDeque<>());
         }
@@ -94,10 +96,15 @@ public final class Requests {
     }
 
     void add(Request request, long arrivedNs) {
+        request.note = request.massCancel == null ? notes.note(request) : null;
+        if (request.flaw != null) {
+            onInvalid.accept(request);
+            return;
+        }
         // Orders leave half of the room to cancels.
         int share = request.action.kind.isUrgent() || request.massCancel != null ? 1 : 2;
         if (waitingCount >= MAX_WAITING / share || open.size() >= MAX_UNANSWERED / share) {
-            firstIds.note(request);
+            endNote(request);
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return;
         }
@@ -118,29 +125,8 @@ public final class Requests {
 
     /** Has the state of the order that an unanswered request names come to {@link OrderEntry#onOrderStatus}. */
     void askAboutOrder(Request request) {
-        request.action.refId.set(Objects.requireNonNull(request.namedId));
         enqueue(questions, request);
         context.stir().run();
-    }
-
-    /**
-     * The venue has no order with the ID that a question gave, which may be a later one of a chain. Returns false if
-     * that has been looked into. A search that begins only now finds all that was acked before the question.
-     */
-    boolean askAgain(long number) {
-        Request request = open.get(number);
-        if (request == null || request.askedOnce) {
-            return false;
-        }
-        request.askedOnce = true;
-        context.server().stir(() -> {
-            if (isUnanswered(request)) {
-                firstIds.seek(request);
-                enqueue(questions, request);
-                context.stir().run();
-            }
-        });
-        return true;
     }
 
     /** Leaves the requests with an action's ID to its report in the stream, which has yet to reach this position. */
@@ -157,7 +143,6 @@ public final class Requests {
 
     /** Counts an invalid request as unanswered, without sending it on. Returns false if it was rejected instead. */
     boolean setAside(Request request) {
-        firstIds.note(request);
         if (open.invalidCount() >= MAX_WAITING) {
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return false;
@@ -182,7 +167,7 @@ public final class Requests {
         if (!unresolvedCancels.isEmpty() && context.core().awakeNs() >= lookAgainNs) {
             lookAgainNs = context.core().awakeNs() + LOOK_AGAIN_NS;
             unresolvedCancels.removeIf(cancel -> cancel.released || !cancel.isUnresolved());
-            unresolvedCancels.forEach(firstIds::lookAgainIfFailed);
+            unresolvedCancels.stream().filter(cancel -> cancel.failure != null).forEach(this::lookUpOwnId);
         }
         for (int shard = 0; shard < aside.size(); shard++) {
             release(aside.get(shard));
@@ -230,6 +215,7 @@ public final class Requests {
     Request take(long number) {
         Request request = open.remove(number);
         if (request != null) {
+            endNote(request);
             marks.onAnswer(request.action.instrument);
         }
         return request;
@@ -258,19 +244,12 @@ public final class Requests {
         }
         if (isFromBeforeLogon(request)) {
             request.terms = null;
-            firstIds.note(request);
-            firstIds.lookUpOwnId(request);
-        } else if (request.namedId == null || firstIds.takeFromReports(request)) {
-            firstIds.note(request);
-        } else {
-            request.perhapsMeant = open.namedElsewhere(request);
-            firstIds.follow(request, () -> {
-                termsCheck.begin(request);
-                context.stir().run();
-            });
-        }
-        if (request.search == null || request.search.isOver()) {
-            termsCheck.begin(request);
+            lookUpOwnId(request);
+        } else if (request.namedId != null && request.note != null) {
+            termsCheck.begin(request, request.note);
+            if (!request.note.namesFirstId() && open.newest(action, request.namedId) == null) {
+                awaitIfMeantElsewhere(request, request.note);
+            }
         }
         if (request.isCancel()
                 && (request.isUnresolved() || !marks.of(action.instrument).isStarted())) {
@@ -283,21 +262,68 @@ public final class Requests {
         open.addOwnId(request);
     }
 
+    /** "No such order" would be taken for the end of one whose own shard is just slower to answer. */
+    private void awaitIfMeantElsewhere(Request amendment, RequestNote note) {
+        amendment.perhapsMeant = open.namedElsewhere(amendment);
+        if (amendment.perhapsMeant != null) {
+            queries.ask(amendment.action, note, () -> !amendment.released, (status, state) -> {
+                if (state.orderId != 0) {
+                    amendment.perhapsMeant = null;
+                }
+            });
+        }
+    }
+
+    /** For a request that is not to be sequenced now. If it was before, its ack has the first ID. */
+    private void lookUpOwnId(Request request) {
+        request.awaitsLookup = true;
+        request.failure = null;
+        session.lookUp(Lookup.probe(request.action, request.action.clientId), new Lookup() {
+            @Override
+            public void onFound(EventReader event) {
+                if (event.action.hasRef() && request.namedId != null) {
+                    request.action.refId.set(event.action.refId);
+                }
+                end();
+            }
+
+            @Override
+            public void onMissing() {
+                request.missing = true;
+                end();
+            }
+
+            @Override
+            public void onFailed(RejectCause cause) {
+                request.failure = cause;
+            }
+
+            private void end() {
+                request.awaitsLookup = false;
+                context.stir().run();
+            }
+        });
+    }
+
+    private void endNote(Request request) {
+        if (request.note != null) {
+            request.note.onUnsent(context.core());
+        }
+    }
+
     private void enqueue(ArrayDeque<Request> queue, Request request) {
         queue.add(request);
         waitingCount++;
     }
 
-    /** When it need not, its order's first ID or its failure is known. */
+    /** When it need not, it may go or has its failure. */
     private boolean mustWait(Request request) {
         ShardCursor shard = marks.of(request.action.instrument);
         int index = context.shardOf(request.action.instrument);
         boolean unresolved = request.isUnresolved();
-        RejectCause failure = request.search == null ? request.failure : request.search.failure();
-        boolean hopeless = (unresolved && failure != null)
+        boolean hopeless = (unresolved && request.failure != null)
                 || (!shard.isStarted() && !context.core().canReach(index));
-        // "No such order" would be taken for the end of one whose own shard is just slower to answer.
-        Request meant = request.action.guessesRef && !namesOwnRequest(request) ? request.perhapsMeant : null;
+        Request meant = request.perhapsMeant;
         boolean premature = meant != null && isUnanswered(meant);
         boolean early = awaitsEarlier(request);
         boolean ready = !unresolved && !premature && !early && shard.takesRequests();
@@ -310,25 +336,18 @@ public final class Requests {
             return true;
         }
         request.follows = null;
-        if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
+        if (unresolved && shard.isStarted() && request.resubmission && !request.isCancel()) {
+            // The core never sequences it now, and still looks for its first outcome.
+            request.failure = null;
+            request.expiresNs = Expiry.PAST;
+        } else if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
             // Only the primary can end these waits, and it answers lookups under overload too.
-            RejectCause delay = unresolved && request.search != null
-                    ? request.search.causeOfDelay()
-                    : context.core().absenceCause(index);
-            request.failure = Objects.requireNonNullElse(failure, delay);
-            request.isRecalled = unresolved
-                    && shard.isStarted()
-                    && request.resubmission
-                    && !request.isCancel()
-                    && !request.isQuestion();
+            request.failure =
+                    Objects.requireNonNullElse(request.failure, context.core().absenceCause(index));
         } else if (meant != null && premature) {
             request.failure = context.core().absenceCause(context.shardOf(meant.action.instrument));
         }
         return false;
-    }
-
-    private boolean namesOwnRequest(Request request) {
-        return request.perhapsMeant != null && open.newest(request.action, request.action.refId) != null;
     }
 
     /** It may have had a reject that the client has acted on, so it is never sequenced now. */
@@ -355,9 +374,7 @@ public final class Requests {
         if (context.core().awakeNs() - request.arrivedNs > NOTABLE_WAIT_NS) {
             delayed.add(request);
         }
-        if (request.failure != null && request.isRecalled) {
-            session.recall(request.number, action, request.failure);
-        } else if (request.failure != null) {
+        if (request.failure != null) {
             take(request.number);
             refusals.retry(request, request.failure, Refusals.RETRY_AFTER_MS, null);
         } else if ((request.missing || request.massCancel != null) && isFromBeforeLogon(request)) {
@@ -365,18 +382,26 @@ public final class Requests {
             refusals.inDoubt(request);
         } else if (request.misfit != null) {
             take(request.number);
-            firstIds.withdraw(request);
+            notes.onInvalid(Objects.requireNonNull(request.note));
             onInvalid.accept(request.asInvalid(request.misfit));
         } else if (request.massCancel != null) {
             session.massCancel(request.number, request.massCancel);
-        } else if (request.isQuestion()) {
-            firstIds.takeFromReports(request);
-            session.queryOrder(request.number, action.account, action.instrument, action.refId);
+        } else {
+            sendByName(request, Objects.requireNonNull(request.note));
+        }
+    }
+
+    private void sendByName(Request request, RequestNote note) {
+        Action action = request.action;
+        if (request.isQuestion()) {
+            session.queryOrder(request.number, action.account, action.instrument, note);
         } else if (!action.hasRef() && marks.of(action.instrument).isReplaying()) {
             // It would be live and unreported for as long as the replay takes. A resubmission still gets its outcome.
-            session.submit(request.number, action, request.resubmission, Expiry.PAST);
+            session.submit(request.number, action, request.resubmission, Expiry.PAST, note);
+        } else if (isFromBeforeLogon(request)) {
+            session.submit(request.number, action, request.resubmission, request.expiresNs); // It is a repeat.
         } else {
-            session.submit(request.number, action, request.resubmission, request.expiresNs);
+            session.submit(request.number, action, request.resubmission, request.expiresNs, note);
         }
     }
 }

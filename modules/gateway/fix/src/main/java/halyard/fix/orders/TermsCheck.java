@@ -4,6 +4,7 @@ import halyard.fix.reports.Order;
 import halyard.fix.reports.OrderQueries;
 import halyard.fix.reports.Orders;
 import halyard.fix.session.SessionContext;
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.Session;
@@ -34,26 +35,30 @@ final class TermsCheck {
         this.unanswered = unanswered;
     }
 
-    /** The replace must name its order by the first ID. Its terms are null once they have been compared. */
-    void begin(Request replace) {
+    /** Its terms are null once they have been compared. The primary then sees to it that it reaches no other order. */
+    void begin(Request replace, RequestNote note) {
         Terms terms = replace.terms;
-        if (terms == null || replace.awaitsTerms) {
+        if (terms == null) {
             return;
         }
         Action action = replace.action;
-        Name name = context.server().sharedCaches.name(action.account, action.instrument, action.refId);
+        Name name = context.server()
+                .sharedCaches
+                .name(action.account, action.instrument, note.basis().named());
         Order known = orders.anyNamed(name);
         Request first = unanswered.apply(name);
         if (!terms.saysAnything()) {
             end(replace, terms, true);
         } else if (known != null && known.timeInForce != null) {
+            note.expect(known.name.id);
             end(replace, terms, terms.fit(known.side, known.timeInForce));
         } else if (first != null && first.action.kind == ActionKind.NEW) {
+            note.expect(name.id);
             end(replace, terms, terms.fit(first.action.side, first.action.timeInForce));
         } else {
-            replace.awaitsTerms = true;
-            queries.ask(name, Session.NO_POSITION, () -> !replace.released, (status, state) -> {
+            queries.ask(action, note.basis(), () -> !replace.released, (status, state) -> {
                 boolean open = status == OrderStatus.OPEN;
+                note.expect(state.clientId);
                 end(replace, terms, !open || terms.fit(state.side, state.postOnly, state.forTheDay));
             });
             if (replace.resubmission) {

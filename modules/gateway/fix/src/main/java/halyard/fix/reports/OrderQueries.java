@@ -1,13 +1,16 @@
 package halyard.fix.reports;
 
 import halyard.fix.session.SessionContext;
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.Session;
+import halyard.orders.Action;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -19,8 +22,7 @@ public final class OrderQueries {
     /** The core takes no more of one session, and the client's own need room. */
     private static final int MAX_ASKED = 256;
 
-    private record Query(
-            Name order, long from, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {}
+    private record Query(LongConsumer asking, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {}
 
     private final SessionContext context;
     private final Session session;
@@ -40,8 +42,16 @@ public final class OrderQueries {
 
     /** It may be called from inside the core. The caller bounds how many wait. See {@link Session#queryOrder} for {@code from}. */
     public void ask(Name order, long from, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
-        unasked.add(new Query(order, from, isWanted, listener));
-        context.stir().run();
+        add(new Query(
+                number -> session.queryOrder(number, order.account, order.instrument, order.id, from),
+                isWanted,
+                listener));
+    }
+
+    /** The same for the order that a request means, in an action's account and instrument. The state has its first ID. */
+    public void ask(
+            Action scope, RequestNote note, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
+        add(new Query(number -> session.queryOrder(number, scope.account, scope.instrument, note), isWanted, listener));
     }
 
     /** Returns whether any are still to be asked. */
@@ -50,7 +60,7 @@ public final class OrderQueries {
             Query query = unasked.remove();
             if (query.isWanted.getAsBoolean()) {
                 asked.put(--lastNumber, query);
-                session.queryOrder(lastNumber, query.order.account, query.order.instrument, query.order.id, query.from);
+                query.asking.accept(lastNumber);
             }
         }
         return !unasked.isEmpty();
@@ -67,9 +77,13 @@ public final class OrderQueries {
     public void onFailed(long number) {
         Query query = asked.remove(number);
         if (query != null) {
-            unasked.add(query);
             retryNs = context.core().awakeNs() + RETRY_NS;
-            context.stir().run();
+            add(query);
         }
+    }
+
+    private void add(Query query) {
+        unasked.add(query);
+        context.stir().run();
     }
 }

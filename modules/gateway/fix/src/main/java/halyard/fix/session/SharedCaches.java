@@ -1,13 +1,11 @@
 package halyard.fix.session;
 
-import halyard.fix.orders.InvalidIds;
 import halyard.fix.orders.OpenIds;
 import halyard.fix.reports.Order;
-import halyard.gateway.core.orders.ChainResolver;
+import halyard.gateway.core.names.PortNotes;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.FairPlaces;
 import halyard.orders.ClientId;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,11 +17,10 @@ public final class SharedCaches {
     // An order takes about 500 bytes, so the two hold a sixth of the heap at most.
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
-    private static final int MAX_INVALID_IDS = 131_072;
 
     private record SessionId(int firm, int number, boolean dropCopy) {}
 
-    public final ChainResolver chains;
+    public final PortNotes notes = new PortNotes();
     /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */
     public final FairPlaces heldReports = new FairPlaces((int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
 
@@ -39,17 +36,14 @@ public final class SharedCaches {
         }
     };
 
-    private final Map<Integer, InvalidIds> unplacedByFirm = new HashMap<>();
     /** Those that have been logged out for asking for messages that were no longer kept. */
     private final Set<SessionId> lateAskers = new HashSet<>();
 
     private int openOrders;
     private int laterIds;
-    private int invalidIds;
 
     public SharedCaches(long seed) {
         this.seed = seed;
-        chains = new ChainResolver(seed);
     }
 
     public <T> OpenIds<T> newOpenIds() {
@@ -89,19 +83,6 @@ public final class SharedCaches {
     /** Of open orders. Each takes about a fifth of an order's memory. */
     public boolean hasTooManyLaterIds() {
         return laterIds > MAX_OPEN_ORDERS;
-    }
-
-    /** Of amendments whose symbol this gateway had yet to hear of. They got a retryable reject, so they are the firm's. */
-    public InvalidIds unplacedIdsOf(int firm) {
-        return unplacedByFirm.computeIfAbsent(firm, absent -> new InvalidIds(this));
-    }
-
-    public void addInvalidIds(int change) {
-        invalidIds += change;
-    }
-
-    public boolean hasTooManyInvalidIds() {
-        return invalidIds >= MAX_INVALID_IDS;
     }
 
     public boolean isOverfull() {

@@ -1,0 +1,95 @@
+package halyard.fix.orders;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.events.EventReader;
+import halyard.fix.reports.Order;
+import halyard.fix.reports.Orders;
+import halyard.fix.session.SessionContext;
+import halyard.fix.wire.MsgType;
+import halyard.fix.wire.Tag;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.names.Notebook;
+import halyard.gateway.core.names.RequestNote;
+import halyard.gateway.core.names.SpelledId;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.venue.Instrument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notes a connection's messages as they are read: whatever becomes of one, a later one may name its order by its ClOrdID.
+ * An invalid one counts only for this connection, and one that may be sent again counts for the firm.
+ */
+final class ChainNotes {
+    private final SessionContext context;
+    private final GatewayCore core;
+    private final Orders orders;
+    private final RequestReader reader;
+    private final Notebook notebook;
+
+    ChainNotes(SessionContext context, Orders orders, RequestReader reader) {
+        this.context = context;
+        this.orders = orders;
+        this.reader = reader;
+        core = context.core();
+        notebook = context.server()
+                .sharedCaches
+                .notes
+                .notebookOf(context.login().firm().id());
+    }
+
+    /** For any request but a mass cancel. */
+    RequestNote note(Request request) {
+        Action action = request.action;
+        var own = new SpelledId(
+                action.account, context.instrument(action.instrument).symbol(), action.clientId);
+        ClientId named = action.hasRef() ? action.refId : request.namedId;
+        ClientId firstId = named == null ? null : reportedFirstId(own, named);
+        if (!request.isQuestion()) {
+            return notebook.note(core, own, named, firstId);
+        }
+        if (request.flaw != null && !own.id().isEmpty()) {
+            if (named != null && !named.isEmpty()) {
+                return notebook.noteForItself(core, own, named, firstId);
+            }
+            notebook.onIdTaken(core, own);
+        }
+        return notebook.question(core, own, named, firstId);
+    }
+
+    /** For a message that could not be made a request. */
+    void noteUnread(FIXMessage message, boolean awaitsListing) {
+        SpelledId own = reader.ownId(message);
+        if (own == null) {
+            return;
+        }
+        ClientId named = Echo.amends(MsgType.of(message)) ? RequestReader.idOrEmpty(message, Tag.ORIG_CL_ORD_ID) : null;
+        if (named == null || named.isEmpty()) {
+            notebook.onIdTaken(core, own);
+        } else if (awaitsListing) {
+            notebook.note(core, own, named, null).onUnsent(core);
+        } else {
+            notebook.noteForItself(core, own, named, reportedFirstId(own, named));
+        }
+    }
+
+    void onInvalid(RequestNote note) {
+        notebook.keepToItself(core, note);
+    }
+
+    void onAck(EventReader event) {
+        notebook.onAck(core, event);
+    }
+
+    void close() {
+        notebook.close();
+    }
+
+    private @Nullable ClientId reportedFirstId(SpelledId scope, ClientId named) {
+        Instrument instrument = core.instruments().bySymbol(scope.symbol());
+        Order order = instrument == null
+                ? null
+                : orders.anyNamed(context.server().sharedCaches.name(scope.account(), instrument.id(), named));
+        return order == null ? null : order.name.id;
+    }
+}
