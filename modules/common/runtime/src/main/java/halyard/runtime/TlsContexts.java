@@ -31,11 +31,6 @@ final class TlsContexts {
     /** The JDK has no switch for TLS 1.3's tickets, but sends none that would last over a week. See {@link NativeTls#around}. */
     private static final long TOO_LONG_FOR_A_TICKET_S = TimeUnit.DAYS.toSeconds(8);
 
-    static {
-        // Or in TLS 1.2 the JDK would promise a ticket and then send none, which OpenSSL's clients refuse.
-        System.setProperty("jdk.tls.server.enableSessionTicketExtension", "false");
-    }
-
     private final @Nullable Identity identity;
     private final List<X509Certificate> authorities;
     private final Predicate<String> isListed;
@@ -91,9 +86,7 @@ final class TlsContexts {
                 amongMembers(SslContextBuilder.forClient()
                         .keyManager(identity().key(), identity().chain().get(0))
                         .endpointIdentificationAlgorithm(null));
-            case SERVING_CLIENTS ->
-                server().protocols("TLSv1.3", "TLSv1.2")
-                        .sessionTimeout(provider == SslProvider.JDK ? TOO_LONG_FOR_A_TICKET_S : 0);
+            case SERVING_CLIENTS -> servingClients(provider);
             case CLIENT -> client();
         };
         try {
@@ -107,6 +100,16 @@ final class TlsContexts {
     private SslContextBuilder server() {
         return SslContextBuilder.forServer(identity().key(), identity().chain().get(0))
                 .trustManager(authorities);
+    }
+
+    private SslContextBuilder servingClients(SslProvider provider) {
+        SslContextBuilder builder = server().protocols("TLSv1.3", "TLSv1.2");
+        if (provider == SslProvider.JDK) {
+            builder.sessionTimeout(TOO_LONG_FOR_A_TICKET_S);
+            // Or in TLS 1.2 it would promise a ticket and then send none, which OpenSSL's clients refuse.
+            System.setProperty("jdk.tls.server.enableSessionTicketExtension", "false");
+        }
+        return builder;
     }
 
     private SslContextBuilder client() {
