@@ -43,4 +43,4 @@ A candidate that asks early makes no proposal, which costs a round trip to West.
 ## Test
 
 `SlowDiskTest.aHandoverAmongSyncsOfASecondAddsTwoSecondsToAnAckAtMost`, and `LongTakeoverTest.whileEveryDiskIsSlow` for the answers.
-The 3 s are still open: `aHandoverAmongSyncsOfASecondStopsAcksForTwoSecondsAtMost` is expected to fail.
+The 3 s stay as a limit: `aHandoverAmongSyncsOfASecondStopsAcksForTwoSecondsAtMost` is expected to fail.

@@ -1,4 +1,4 @@
-# Open: with the standby far behind, a takeover needs over 2 s
+# A limit: with the standby far behind, a takeover needs over 2 s
 
 ## Found by
 

@@ -1,4 +1,4 @@
-# Open: a site's loss rejects its own clients' actions on shards whose primary lived
+# A limit: a site's loss rejects its own clients' actions on shards whose primary lived
 
 ## Found by
 

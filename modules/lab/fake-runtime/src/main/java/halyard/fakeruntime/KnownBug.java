@@ -6,7 +6,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Marks a test that shows an open bug. It is expected to fail an assertion, and fails the build once it passes. */
+/** Marks a test of an open bug or a limit. It is expected to fail an assertion, and fails the build once it passes. */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)

@@ -1,0 +1,19 @@
+# An HTTP client that shut its sending side got no answer
+
+**Found by** the model tester of outside clients and tools.
+
+**How it shows.** An order from `nc -N` rests, and the connection closes with no byte sent. An engine's `/readyz` did the same.
+
+**Cause.** Netty closes a socket at the end of its input, and so did our TLS at a close_notify.
+
+**Fix.** A protocol may ask `ReadGate` to tell it of that end, behind all the input. Both HTTP servers do, and close once they have answered. A socket that is closing gently also sends its last words first.
+
+The first attempt still cut long answers short. Netty 4.2.21 and 4.2.22 take a socket that waits for no event out of epoll, and later try to modify that entry, which fails and closes it.
+`Transport.keepWatchingOutput` keeps one flag set, by reflection, since Netty has no public way. With five such clients that read nothing, the gateway used no more CPU than when idle.
+
+FIX, WebSocket and the binary protocol still take the end of input for a disconnect. It can't be told from a client's death, which must start the grace period and the fence at once, and their reports come again at the next logon.
+The JDK's TLS 1.2 answers a close_notify at once, as RFC 5246 says, so there the answer is still lost.
+
+**Cost.** An HTTP client that has gone keeps its connection until its answers are written.
+
+**Test.** `HttpRulesTest.aClientThatHasShutItsSendingSideGetsEveryAnswer`, which also fails without the flag, and `HttpServerTest`. TLS was tried only on real processes, with OpenSSL as the client.
