@@ -8,7 +8,7 @@ import math
 import random
 import ssl
 import time
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
@@ -101,8 +101,6 @@ class Session:
         self._numbers = itertools.count(1)
         self._attempts: dict[str, _Attempt] = {}
         self._by_name: dict[ActionName, list[_Attempt]] = {}
-        # By request number, the repeats that attempts took while an earlier one with their ID was in flight.
-        self._borrowed: OrderedDict[str, Ack] = OrderedDict()
         self._feed: Feed | None = None
         self._feed_request = ""
         self._feed_started = False
@@ -310,8 +308,6 @@ class Session:
                 raise (Refused if self._is_final(message) else ConnectionError)(message["reason"])
             case _ if self._feed and message.get("request") == self._feed_request:
                 self._on_feed_answer(self._feed, message)
-            case _ if message.get("request") in self._borrowed:
-                self._on_ack(self._borrowed.pop(message["request"]), False)  # This is its answer, so that wasn't.
             case _ if message.get("request") in self._attempts:
                 self._on_answer(self._attempts[message["request"]], message)
 
@@ -374,22 +370,16 @@ class Session:
                 if message.get("last", True):
                     attempt.settle(attempt.parts)
 
-    def _on_ack(self, ack: Ack, is_earlier: bool) -> None:
+    def _on_ack(self, ack: Ack, is_earlier: bool, request: str | None) -> None:
         """An attempt in flight gets an answer of its own, which says whether it is a repeat. Any ack ends a doubt."""
         waiting = [attempt for attempt in self._by_name.get(_name_of(ack), []) if attempt.can_take_an_ack()]
-        takers = [] if is_earlier else [attempt for attempt in waiting if attempt.number and not attempt.outcome.done()]
-        if ack.repeat and len(takers) > 1:
-            # A repeat names no request, and may have passed the report that answers an earlier attempt.
-            takers = takers[-1:]
-            while self._borrowed and _name_of(next(iter(self._borrowed.values()))) not in self._by_name:
-                self._borrowed.popitem(last=False)
-            self._borrowed[str(takers[0].number)] = ack
-        for attempt in waiting:
-            if attempt.in_doubt or attempt in takers:
-                attempt.ack = ack
-                attempt.settle(ack)
-                if attempt is not waiting[-1]:
-                    ack = replace(ack, repeat=True)  # Only one call was the first with its ID.
+        in_flight = [attempt for attempt in waiting if attempt.number and not attempt.outcome.done()]
+        takers = [] if is_earlier else [attempt for attempt in in_flight if request in (None, attempt.number)]
+        for attempt in takers + [attempt for attempt in waiting if attempt.in_doubt and attempt not in takers]:
+            attempt.ack = ack
+            attempt.settle(ack)
+            if len(waiting) > 1:
+                ack = replace(ack, repeat=True)  # Only one call was the first with its ID.
 
     def _on_feed_answer(self, feed: Feed, message: Json) -> None:
         if message["type"] == "subscribed":

@@ -30,7 +30,9 @@ class Cursors(dict[int, Cursor]):
 
 
 class Reports:
-    def __init__(self, on_ack: Callable[[Ack, bool], object], on_report: Callable[[Ack | Fill], object]) -> None:
+    def __init__(
+        self, on_ack: Callable[[Ack, bool, str | None], object], on_report: Callable[[Ack | Fill], object]
+    ) -> None:
         """on_ack hears every ack once it has all its fills, and whether it is from before its connection's actions.
 
         on_report hears what no call has asked for.
@@ -93,7 +95,7 @@ class Reports:
         if ack and len(ack["fills"]) == ack["fill_count"]:
             del self._unfinished[slot]
             if ack["client_id"] is not None:
-                self._on_ack(decode(Ack, ack), "earlier" in ack)
+                self._on_ack(decode(Ack, ack), "earlier" in ack, ack.get("request"))
             elif is_wanted:
                 self._on_report(decode(Ack, ack))
 

@@ -11,7 +11,7 @@ COPY = {"type": "ack", "shard": 0, "era": 0, "position": "5", "client_id": "a", 
 class OriginalTest(unittest.TestCase):
     def test_a_copy_of_a_new_ids_ack_is_no_repeat(self) -> None:
         acks: list[Ack] = []
-        reports = Reports(lambda ack, is_earlier: acks.append(ack), lambda report: None)
+        reports = Reports(lambda ack, *_: acks.append(ack), lambda report: None)
 
         reports.on_message({**COPY, "original": True})
         reports.on_message({**COPY})

@@ -36,6 +36,9 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
     def replace(self, ref_id: str, client_id: str) -> Coroutine[Any, Any, Ack]:
         return self.client.replace(1, "X", ref_id, 1, 1, client_id=client_id)
 
+    def number(self, index: int) -> str:
+        return str(self.gateway.requests[index]["request"])
+
     def refuse(self, index: int, kind: str) -> None:
         request = self.gateway.requests[index]["request"]
         self.gateway.send({"type": kind, "request": request, "cause": "overload", "reason": "the tick"})
@@ -127,8 +130,8 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_of_two_calls_with_one_id_the_first_is_no_repeat_though_the_repeat_comes_sooner(self) -> None:
         ends = await self.send(self.new("a"), self.new("a"))
-        self.gateway.report("ack", client_id="a", fill_count=0, repeat=True)
-        self.gateway.ack("a")
+        self.gateway.report("ack", client_id="a", fill_count=0, repeat=True, request=self.number(1))
+        self.gateway.report("ack", client_id="a", fill_count=0, request=self.number(0))
 
         self.assertEqual([ack.repeat for ack in await ends], [False, True])
 
@@ -144,7 +147,7 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
     async def test_a_repeat_reaches_its_call_though_a_later_one_with_its_id_is_refused(self) -> None:
         for kind in ("invalid", "reject", "unknown"):
             ends = await self.send(self.new(kind), self.new(kind))
-            self.gateway.report("ack", client_id=kind, fill_count=0, repeat=True)
+            self.gateway.report("ack", client_id=kind, fill_count=0, repeat=True, request=self.number(-2))
             self.refuse(-1, kind)
             self.assertIsInstance((await ends)[0], Ack)
 

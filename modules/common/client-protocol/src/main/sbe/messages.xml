@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="3" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="4" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -130,7 +130,7 @@
   <sbe:message name="Ping" id="2" description="Sent at least once a second.">
   </sbe:message>
   <sbe:message name="Submit" id="3" description="One attempt at an action. Fields that its kind doesn't use are ignored.">
-    <field name="request" id="1" type="int64" description="Echoed in a Reject, Invalid or Unknown."/>
+    <field name="request" id="1" type="int64" description="Echoed in its answer."/>
     <field name="price" id="2" type="int64" description="In ticks. 0 on a new order means a market order."/>
     <field name="quantity" id="3" type="int64"/>
     <field name="account" id="4" type="int32"/>
@@ -189,6 +189,7 @@
       <field name="lotDigits" id="5" type="int64" sinceVersion="3"/>
       <field name="tickScale" id="6" type="uint8" sinceVersion="3"/>
       <field name="lotScale" id="7" type="uint8" sinceVersion="3"/>
+      <field name="shard" id="8" type="uint16" sinceVersion="4"/>
       <data name="symbol" id="3" type="Id"/>
     </group>
   </sbe:message>
@@ -196,7 +197,7 @@
     <field name="venueId" id="1" type="int64"/>
     <field name="firstAccount" id="2" type="int32"/>
     <field name="lastAccount" id="3" type="int32"/>
-    <field name="shardCount" id="4" type="uint16" description="An instrument's shard is (instrument - 1) mod shardCount."/>
+    <field name="shardCount" id="4" type="uint16"/>
     <field name="site" id="5" type="SiteCode"/>
     <field name="clockNs" id="6" type="int64" sinceVersion="3" description="The gateway's clock, which holds for this connection only."/>
     <field name="timeMicros" id="7" type="int64" sinceVersion="3" description="The time of day at the gateway, as in reports. A block of 27 bytes leaves it out."/>
@@ -233,6 +234,8 @@
     <field name="outcome" id="13" type="OutcomeCode"/>
     <field name="repeat" id="14" type="Bool"/>
     <field name="cancelCause" id="17" type="CancelCauseCode" description="If clientId is empty: why the venue cancelled the order that refId names."/>
+    <field name="request" id="18" type="int64" sinceVersion="4" description="Of the Submit that this answers, or the lowest int64."/>
+    <field name="shard" id="19" type="uint16" sinceVersion="4"/>
     <data name="clientId" id="15" type="Id"/>
     <data name="refId" id="16" type="Id"/>
   </sbe:message>
@@ -252,6 +255,7 @@
     <field name="side" id="13" type="SideCode"/>
     <field name="maker" id="14" type="Bool"/>
     <field name="repeat" id="15" type="Bool"/>
+    <field name="shard" id="17" type="uint16" sinceVersion="4"/>
     <data name="clientId" id="16" type="Id" description="The order's name: the ID of its new."/>
   </sbe:message>
   <sbe:message name="Reject" id="26" description="This attempt, or this query, was not sequenced and never will be. It may be sent again.">
@@ -323,6 +327,7 @@
     <field name="epoch" id="4" type="int32"/>
     <field name="instrument" id="5" type="int32"/>
     <field name="last" id="6" type="Bool"/>
+    <field name="shard" id="13" type="uint16" sinceVersion="4"/>
     <group name="events" id="7" description="ADD and RESIZE give the open quantity, and TRADE what the named resting order traded. REMOVE and RESIZE have price 0.">
       <field name="orderId" id="8" type="int64"/>
       <field name="price" id="9" type="int64"/>
@@ -363,6 +368,7 @@
     <field name="timeMicros" id="2" type="int64"/>
     <field name="epoch" id="3" type="int32"/>
     <field name="instrument" id="4" type="int32"/>
+    <field name="shard" id="5" type="uint16" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="FeedState" id="38" sinceVersion="3" description="An instrument's state from here on.">
     <field name="position" id="1" type="int64"/>
@@ -370,6 +376,7 @@
     <field name="epoch" id="3" type="int32"/>
     <field name="instrument" id="4" type="int32"/>
     <field name="state" id="5" type="TradingStateCode"/>
+    <field name="shard" id="6" type="uint16" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="FeedLimits" id="39" sinceVersion="3" description="An instrument's limits from here on. Each end is allowed, and the widest are 10^12 lots and 1 to 10^15 ticks.">
     <field name="position" id="1" type="int64"/>
@@ -379,9 +386,10 @@
     <field name="maxQuantity" id="5" type="int64"/>
     <field name="minPrice" id="6" type="int64"/>
     <field name="maxPrice" id="7" type="int64"/>
+    <field name="shard" id="8" type="uint16" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="Original" id="40" sinceVersion="3" description="The Ack that comes next is a repeat only because the session's reports are behind. Its ID was new.">
   </sbe:message>
-  <sbe:message name="Earlier" id="41" sinceVersion="3" description="The Ack that comes next is a report that may be of an earlier use of its ID. Any attempt gets another answer. Only after a Logon with startedMicros.">
+  <sbe:message name="Earlier" id="41" sinceVersion="3" description="The Ack that comes next is a report that answers no request. Any attempt with its ID gets another answer. Only after a Logon with startedMicros.">
   </sbe:message>
 </sbe:messageSchema>

@@ -40,6 +40,9 @@ public final class Ack {
     /** It may be of an earlier use of the ID, so the gateway answers any attempt in another way. */
     boolean isEarlier;
 
+    /** Of the attempt that it answers, if it names one. */
+    long request;
+
     private final List<FillReport> fills = new ArrayList<>();
     private int fillsHeld;
 
@@ -63,9 +66,14 @@ public final class Ack {
         filledQuantity = in.filledQuantity();
         fillCount = in.fillCount();
         repeat = in.repeatRaw() != 0;
+        request = in.request();
         Wire.readId(in.buffer(), Wire.readId(in.buffer(), in.limit(), clientId), refId);
         cancelCause = clientId.isEmpty() ? CancelCause.of(in.cancelCauseRaw()) : CancelCause.NONE;
         fillsHeld = 0;
+    }
+
+    boolean namesAnother(long attempt) {
+        return request != attempt && request != AckDecoder.requestNullValue();
     }
 
     boolean isWhole() {

@@ -41,8 +41,6 @@ final class GatewayFrames {
     private static final Layout INVALID = new Layout("Invalid", InvalidDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
     private static final Layout LISTING = Layout.withIdInEachEntry(
             "Listing", ListingDecoder.BLOCK_LENGTH, ListingDecoder.InstrumentsDecoder.sbeBlockLength());
-    private static final Layout LISTING_WITHOUT_TERMS = Layout.withIdInEachEntry(
-            "Listing", ListingDecoder.BLOCK_LENGTH, ListingDecoder.InstrumentsDecoder.tickDigitsEncodingOffset());
     private static final Layout STATUSES = fixed(
             "SnapshotStatuses",
             SnapshotStatusesDecoder.BLOCK_LENGTH,
@@ -53,8 +51,6 @@ final class GatewayFrames {
     private static final Layout OPEN_ORDERS = Layout.withIdInEachEntry(
             "OpenOrders", OpenOrdersDecoder.BLOCK_LENGTH, OpenOrdersDecoder.OrdersDecoder.sbeBlockLength());
     private static final Layout ACCEPTED = fixed("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH);
-    private static final Layout ACCEPTED_WITHOUT_CLOCK =
-            fixed("LogonAccepted", LogonAcceptedDecoder.clockNsEncodingOffset());
     private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
     private static final Layout UNKNOWN = fixed("Unknown", UnknownDecoder.BLOCK_LENGTH);
     private static final Layout STATUS = fixed("OrderStatusReply", OrderStatusReplyDecoder.BLOCK_LENGTH);
@@ -67,8 +63,6 @@ final class GatewayFrames {
             FeedHeartbeatDecoder.InstrumentsDecoder.sbeBlockLength());
     private static final Layout HEARTBEAT =
             fixed("Heartbeat", HeartbeatDecoder.BLOCK_LENGTH, HeartbeatDecoder.ShardsDecoder.sbeBlockLength());
-    private static final Layout HEARTBEAT_WITHOUT_CLOCK = fixed(
-            "Heartbeat", HeartbeatDecoder.clockNsEncodingOffset(), HeartbeatDecoder.ShardsDecoder.sbeBlockLength());
     private static final Layout SNAPSHOT = fixed(
             "SnapshotPart",
             SnapshotPartDecoder.BLOCK_LENGTH,
@@ -91,26 +85,22 @@ final class GatewayFrames {
     }
 
     private static @Nullable Layout layoutOf(MessageHeaderDecoder header) {
-        boolean hasClock = header.version() >= HeartbeatDecoder.clockNsSinceVersion();
         return switch (header.templateId()) {
             case AckDecoder.TEMPLATE_ID -> ACK;
             case MassCancelledDecoder.TEMPLATE_ID -> MASS_CANCELLED;
             case FillReportDecoder.TEMPLATE_ID -> FILL;
             case FeedUpdateDecoder.TEMPLATE_ID -> UPDATE;
-            case HeartbeatDecoder.TEMPLATE_ID -> hasClock ? HEARTBEAT : HEARTBEAT_WITHOUT_CLOCK;
+            case HeartbeatDecoder.TEMPLATE_ID -> HEARTBEAT;
             case SnapshotPartDecoder.TEMPLATE_ID -> SNAPSHOT;
             case CloseDecoder.TEMPLATE_ID -> CLOSE;
             case InvalidDecoder.TEMPLATE_ID -> INVALID;
-            case ListingDecoder.TEMPLATE_ID ->
-                header.version() >= ListingDecoder.InstrumentsDecoder.tickDigitsSinceVersion()
-                        ? LISTING
-                        : LISTING_WITHOUT_TERMS;
+            case ListingDecoder.TEMPLATE_ID -> LISTING;
             case SnapshotStatusesDecoder.TEMPLATE_ID -> STATUSES;
             case FeedListedDecoder.TEMPLATE_ID -> LISTED;
             case FeedStateDecoder.TEMPLATE_ID -> STATE;
             case FeedLimitsDecoder.TEMPLATE_ID -> LIMITS;
             case OpenOrdersDecoder.TEMPLATE_ID -> OPEN_ORDERS;
-            case LogonAcceptedDecoder.TEMPLATE_ID -> hasClock ? ACCEPTED : ACCEPTED_WITHOUT_CLOCK;
+            case LogonAcceptedDecoder.TEMPLATE_ID -> ACCEPTED;
             case RejectDecoder.TEMPLATE_ID -> REJECT;
             case UnknownDecoder.TEMPLATE_ID -> UNKNOWN;
             case OrderStatusReplyDecoder.TEMPLATE_ID -> STATUS;

@@ -39,7 +39,6 @@ final class Submissions {
                     .thenComparingLong(submission -> submission.serial));
     private final Doubted doubted = new Doubted();
     private final Overtaking overtaking;
-    private final BorrowedRepeats borrowed;
 
     private @Nullable Connection connection;
     /** When a move will have taken too long, if the client is in the middle of one. */
@@ -62,7 +61,6 @@ final class Submissions {
         this.maySendFor = maySendFor;
         long seed = loop.random().nextLong();
         table = new SubmissionTable(seed);
-        borrowed = new BorrowedRepeats(table);
         overtaking = new Overtaking(seed, settings.session(), table);
         strandedNs = loop.nanoTime() + LONGEST_MOVE_NS;
     }
@@ -127,40 +125,27 @@ final class Submissions {
         }
     }
 
-    /** One ack answers every submission with its ID, but for one whose own answer a later one's repeat may have passed. */
+    /** One ack answers every submission with its ID, but for those that are sure of an answer of their own. */
     void onAck(Ack ack) {
         long lastSerial = overtaking.lastSerial();
-        Submission taker = ack.repeat ? lastInFlight(ack, lastSerial) : null;
+        boolean wasUsed = ack.repeat;
+        boolean isAwaited = table.inFlight(ack.request) != null;
         for (Submission answered = table.answeredBy(ack, Long.MIN_VALUE, lastSerial); answered != null; ) {
             long tag = answered.tag;
             long serial = answered.serial;
             boolean mayHaveTwin = answered.reused;
-            if (taker != null
-                    && serial < taker.serial
-                    && !answered.inDoubt
-                    && answered.state == Submission.State.IN_FLIGHT) {
-                borrowed.add(answered.request, taker.request);
-            } else if (!dropIfOverdue(answered)) {
+            boolean isAnothers = ack.namesAnother(answered.request);
+            boolean awaitsItsOwn = isAnothers && !answered.inDoubt && answered.state == Submission.State.IN_FLIGHT;
+            if (!awaitsItsOwn && !dropIfOverdue(answered)) {
                 if (close(answered)) {
                     table.recycle(answered);
                 }
+                ack.repeat = wasUsed || (isAnothers && isAwaited);
+                wasUsed |= !ack.repeat;
                 listener.onAcked(tag, ack);
-                ack.repeat = true;
             }
             answered = mayHaveTwin ? table.answeredBy(ack, serial, lastSerial) : null;
         }
-    }
-
-    private @Nullable Submission lastInFlight(Ack ack, long lastSerial) {
-        Submission last = null;
-        for (Submission twin = table.answeredBy(ack, Long.MIN_VALUE, lastSerial);
-                twin != null;
-                twin = table.answeredBy(ack, twin.serial, lastSerial)) {
-            if (twin.state == Submission.State.IN_FLIGHT) {
-                last = twin;
-            }
-        }
-        return last;
     }
 
     void onReject(long request, RejectCause cause, int retryAfterMs) {
@@ -318,10 +303,6 @@ final class Submissions {
 
     private @Nullable Submission answeredBy(long request) {
         Submission submission = table.inFlight(request);
-        Submission lender = submission == null ? borrowed.lenderTo(request) : null;
-        if (lender != null && !dropIfOverdue(lender)) {
-            doubt(lender, loop.nanoTime()); // Its ID is used, so sending it again only fetches the repeat.
-        }
         return submission == null || dropIfOverdue(submission) ? null : submission;
     }
 

@@ -176,6 +176,8 @@ final class ScriptedGateway implements Duty {
                 .kind(attempt.kind)
                 .outcome(fillCount > 0 ? OutcomeCode.TRADED : OutcomeCode.RESTED)
                 .repeat(Wire.bool(repeat))
+                .request(attempt.request)
+                .shard(shard)
                 .clientId(attempt.clientId)
                 .refId("")
                 .limit());

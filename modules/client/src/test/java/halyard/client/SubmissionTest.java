@@ -338,7 +338,7 @@ class SubmissionTest {
         scene.run(1);
         assertThat(north.attempts).map(Attempt::resubmission).containsExactly(false, true);
 
-        north.ack(north.last());
+        north.ack(north.attempts.get(0));
         north.ack(north.last(), 0, true);
         scene.run(1);
 
@@ -352,27 +352,28 @@ class SubmissionTest {
         scene.run(1);
 
         north.ack(north.last(), 0, true);
-        north.ack(north.last());
+        north.ack(north.attempts.get(0));
         scene.run(1);
 
         assertThat(scene.answers).containsExactly("2 a repeat", "1 a acked");
     }
 
     @Test
-    void oneWhoseRepeatALaterOneTookAsksAgain() {
+    void aRepeatGoesToTheOneThatItNames() {
         scene.start().order("a");
         scene.order("a");
         scene.run(1);
-        var later = north.last();
-
-        north.ack(later, 0, true);
-        north.invalid(later.request(), "no such price");
+        north.ack(north.attempts.get(0), 0, true);
+        north.invalid(north.last().request(), "no such price");
         scene.run(5);
-        assertThat(north.last().request()).isNotEqualTo(later.request());
-        north.ack(north.last(), 0, true);
-        scene.run(1);
 
-        assertThat(scene.answers).containsExactly("2 a repeat", "1 a repeat");
+        assertThat(north.attempts).hasSize(2);
+        assertThat(scene.answers)
+                .hasSize(2)
+                .startsWith("1 a repeat")
+                .last()
+                .asString()
+                .startsWith("2 a INVALID");
     }
 
     @Test

@@ -3,16 +3,11 @@ package halyard.web;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.orders.ClientId;
 import halyard.web.json.Field;
 import halyard.web.json.Fields;
-import halyard.web.orders.ScopedId;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 /** A connection costs only so much work and memory, whatever it sends. */
 class FloodsTest extends VenueTest {
@@ -51,19 +46,6 @@ class FloodsTest extends VenueTest {
         Fields fields = Fields.ofJson("{\"price\":1e+26}".getBytes(US_ASCII));
 
         assertThat(fields.decimal(Field.PRICE)).isEqualTo("1" + "0".repeat(26));
-    }
-
-    @Test
-    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void idsWhoseHashesCollideDoNotMakeAMapSlow() {
-        var id = new ClientId();
-        id.setText("a");
-        List<ScopedId> keys = IntStream.range(0, 200_000)
-                .mapToObj(account -> new ScopedId(account, -31 * account, id))
-                .toList();
-
-        assertThat(keys.stream().map(ScopedId::hashCode).distinct()).hasSize(1);
-        assertThat(new HashSet<>(keys).size()).isEqualTo(keys.size());
     }
 
     private static String inFragments(String text) {

@@ -221,6 +221,7 @@ final class StandInGateway implements Duty {
                     .kind(submit.kind())
                     .outcome(OutcomeCode.RESTED)
                     .repeat(submit.resubmission())
+                    .request(submit.request())
                     .putClientId(clientId, 0, clientId.capacity())
                     .putRefId(refId, 0, refId.capacity())
                     .limit());

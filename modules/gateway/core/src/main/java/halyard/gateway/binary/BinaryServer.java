@@ -23,9 +23,9 @@ public final class BinaryServer {
     final GatewaySettings settings;
     final int shardCount;
     final RequestReader requests = new RequestReader();
-    final ReportWriter reports = new ReportWriter();
-    final StatusWriter statuses = new StatusWriter();
-    final FeedWriter feed = new FeedWriter();
+    final ReportWriter reports;
+    final StatusWriter statuses;
+    final FeedWriter feed;
     final SessionWriter sessions;
     final EarlyLogons earlyLogons;
     final LogonOrder logonOrder = new LogonOrder();
@@ -42,6 +42,9 @@ public final class BinaryServer {
         this.settings = settings;
         this.feeds = feeds;
         shardCount = venue.shardCount();
+        reports = new ReportWriter(shardCount);
+        statuses = new StatusWriter(shardCount);
+        feed = new FeedWriter(shardCount);
         sessions = new SessionWriter(venue, site, core.instruments(), loop);
         earlyLogons = new EarlyLogons(core);
     }

@@ -1,5 +1,6 @@
 package halyard.gateway.binary;
 
+import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
@@ -15,7 +16,6 @@ import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
-import halyard.orders.CancelCause;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -60,8 +60,7 @@ final class Connection implements LinkHandler, Client {
     private long nextBeatNs;
 
     private int readBytes;
-    /** A client of version 2 gets the nearest cause that it knows, and no trading status. */
-    private boolean isOfVersion2;
+    private ClientVersion version = new ClientVersion(AckEncoder.SCHEMA_VERSION);
 
     /** {@code moved} is set if the client has logged on at another thread. */
     Connection(BinaryServer server, Link link, @Nullable Subscriber moved) {
@@ -199,21 +198,30 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        boolean unknown = isOfVersion2 && event.cancelCause == CancelCause.END_OF_DAY;
-        server.reports.ack(link, event, unknown ? CancelCause.MASS_CANCEL : event.cancelCause, repeat);
+        server.reports.ack(link, version, AckEncoder.requestNullValue(), event, repeat);
     }
 
     @Override
-    public void onOriginalAck(EventReader event) {
-        if (!isOfVersion2) {
+    public void onAnswer(long request, EventReader event) {
+        server.reports.ack(link, version, request, event, false);
+    }
+
+    @Override
+    public void onRepeat(long request, EventReader event) {
+        server.reports.ack(link, version, request, event, true);
+    }
+
+    @Override
+    public void onOriginalAck(long request, EventReader event) {
+        if (!version.isOldest()) {
             server.reports.original(link);
         }
-        onAck(event, true);
+        onRepeat(request, event);
     }
 
     @Override
     public void onEarlierAck(EventReader event) {
-        if (heedsEarlier()) {
+        if (Objects.requireNonNull(logon).startedMicros() != 0) {
             server.reports.earlier(link);
         }
         onAck(event, false);
@@ -225,18 +233,13 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
-    public boolean heedsEarlier() {
-        return Objects.requireNonNull(logon).startedMicros() != 0;
-    }
-
-    @Override
     public void onMassCancelled(long request, MassCancelResult result) {
         server.reports.massCancelled(link, request, result);
     }
 
     @Override
     public void onListed(List<Instrument> instruments) {
-        server.sessions.listed(link, moved == null ? instruments : moved.newAmong(instruments));
+        server.sessions.listed(link, version, moved == null ? instruments : moved.newAmong(instruments));
     }
 
     @Override
@@ -246,12 +249,12 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        server.reports.fill(link, event, own, repeat);
+        server.reports.fill(link, version, event, own, repeat);
     }
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
-        RejectCause known = cause == RejectCause.BOOK_FULL && isOfVersion2 ? RejectCause.OVERLOAD : cause;
+        RejectCause known = cause == RejectCause.BOOK_FULL && version.isOldest() ? RejectCause.OVERLOAD : cause;
         server.reports.reject(link, request, known, retryAfterMs, trySite);
     }
 
@@ -287,21 +290,21 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
-        if (!isOfVersion2) {
+        if (!version.isOldest()) {
             server.statuses.snapshot(link, shard, restricted);
         }
     }
 
     @Override
     public void onStatusChange(StatusChange change) {
-        if (!isOfVersion2) {
-            server.statuses.change(link, change);
+        if (!version.isOldest()) {
+            server.statuses.change(link, version, change);
         }
     }
 
     @Override
     public void onFeedUpdate(FeedUpdate update) {
-        server.feed.update(link, update);
+        server.feed.update(link, version, update);
     }
 
     @Override
@@ -372,11 +375,11 @@ final class Connection implements LinkHandler, Client {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else if (takesSession(login, logon)) {
             this.logon = logon;
-            isOfVersion2 = logon.isOfVersion2();
+            version = logon.version();
             server.forgetStranger(this);
             link.setOwner(login.firm().id());
             if (moved == null) {
-                server.sessions.accept(link, login.firm());
+                server.sessions.accept(link, version, login.firm());
             } else {
                 onListed(server.core.instruments().all());
             }

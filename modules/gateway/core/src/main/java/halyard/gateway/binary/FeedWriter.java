@@ -10,6 +10,7 @@ import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
 import halyard.orders.OpenOrder;
+import halyard.orders.Sharding;
 import halyard.runtime.Link;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -19,8 +20,20 @@ final class FeedWriter {
     private final FeedUpdateEncoder update = new FeedUpdateEncoder();
     private final FeedHeartbeatEncoder heartbeat = new FeedHeartbeatEncoder();
     private final SnapshotPartEncoder snapshot = new SnapshotPartEncoder();
-    private final ExpandableArrayBuffer encodedUpdate = new ExpandableArrayBuffer();
-    private long encodedVersion = -1;
+    private final Encoded withShard = new Encoded();
+    private final Encoded withoutShard = new Encoded();
+    private final int shardCount;
+
+    /** An update is encoded once for all who get it. */
+    private static final class Encoded {
+        final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
+        int length;
+        long updateVersion = -1;
+    }
+
+    FeedWriter(int shardCount) {
+        this.shardCount = shardCount;
+    }
 
     void subscribed(Link link, long request) {
         link.commit(new SubscribedEncoder()
@@ -29,12 +42,14 @@ final class FeedWriter {
                 .limit());
     }
 
-    void update(Link link, FeedUpdate source) {
-        if (source.version != encodedVersion) {
-            encodedVersion = source.version;
-            encode(source);
+    void update(Link link, ClientVersion version, FeedUpdate source) {
+        Encoded encoded = version.knowsShards() ? withShard : withoutShard;
+        if (source.version != encoded.updateVersion) {
+            encoded.updateVersion = source.version;
+            encode(source, version, encoded.frame);
+            encoded.length = update.limit();
         }
-        Frames.copy(link, encodedUpdate, update.limit());
+        Frames.copy(link, encoded.frame, encoded.length);
     }
 
     void heartbeat(Link link, Sequences idle) {
@@ -75,15 +90,17 @@ final class FeedWriter {
         link.commit(snapshot.limit());
     }
 
-    private void encode(FeedUpdate source) {
-        var events = update.wrapAndApplyHeader(encodedUpdate, 0, header)
+    private void encode(FeedUpdate source, ClientVersion version, ExpandableArrayBuffer frame) {
+        update.wrapAndApplyHeader(frame, 0, header)
                 .position(source.position)
                 .sequence(source.sequence)
                 .timeMicros(source.timeMicros)
                 .epoch(source.epoch)
                 .instrument(source.instrument)
                 .last(Frames.bool(source.last))
-                .eventsCount(source.eventCount);
+                .shard(Sharding.shardOf(source.instrument, shardCount));
+        version.endBlock(update, FeedUpdateEncoder.shardEncodingOffset());
+        var events = update.eventsCount(source.eventCount);
         for (int i = 0; i < source.eventCount; i++) {
             FeedUpdate.Event event = source.event(i);
             events.next()

@@ -28,6 +28,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
+import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import org.agrona.MutableDirectBuffer;
@@ -49,7 +50,15 @@ final class ReportWriter {
     private final OrderStatusReplyEncoder orderStatus = new OrderStatusReplyEncoder();
     private final OpenOrdersEncoder openOrders = new OpenOrdersEncoder();
 
-    void ack(Link link, EventReader event, CancelCause cause, boolean repeat) {
+    private final int shardCount;
+
+    ReportWriter(int shardCount) {
+        this.shardCount = shardCount;
+    }
+
+    void ack(Link link, ClientVersion version, long request, EventReader event, boolean repeat) {
+        boolean isUnknown = version.isOldest() && event.cancelCause == CancelCause.END_OF_DAY;
+        CancelCause cause = isUnknown ? CancelCause.MASS_CANCEL : event.cancelCause;
         Action action = event.action;
         Result result = event.result;
         MutableDirectBuffer frame = link.claim(Frames.ROOM);
@@ -68,7 +77,10 @@ final class ReportWriter {
                 .kind(KindCode.get((short) action.kind.ordinal()))
                 .outcome(OutcomeCode.get((short) result.outcome.ordinal()))
                 .repeat(Frames.bool(repeat))
-                .cancelCause(CancelCauseCode.get((short) cause.ordinal()));
+                .cancelCause(CancelCauseCode.get((short) cause.ordinal()))
+                .request(request)
+                .shard(Sharding.shardOf(action.instrument, shardCount));
+        version.endBlock(ack, AckEncoder.requestEncodingOffset());
         int refId = Frames.putId(frame, ack.limit(), action.clientId);
         link.commit(Frames.putId(frame, refId, action.refId));
     }
@@ -83,7 +95,7 @@ final class ReportWriter {
                 original.wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header).limit());
     }
 
-    void fill(Link link, EventReader event, OwnFill own, boolean repeat) {
+    void fill(Link link, ClientVersion version, EventReader event, OwnFill own, boolean repeat) {
         MutableDirectBuffer frame = link.claim(Frames.ROOM);
         fill.wrapAndApplyHeader(frame, 0, header)
                 .position(event.position)
@@ -100,7 +112,9 @@ final class ReportWriter {
                 .fillIndex(own.index)
                 .side(Frames.side(own.side))
                 .maker(Frames.bool(own.maker))
-                .repeat(Frames.bool(repeat));
+                .repeat(Frames.bool(repeat))
+                .shard(Sharding.shardOf(event.action.instrument, shardCount));
+        version.endBlock(fill, FillReportEncoder.shardEncodingOffset());
         link.commit(Frames.putId(frame, fill.limit(), own.orderName));
     }
 

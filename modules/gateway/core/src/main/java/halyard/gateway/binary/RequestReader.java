@@ -32,9 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks and decodes what clients send. */
 final class RequestReader {
-    private static final int OLDEST_VERSION = 2;
 
-    record Logon(int session, long startedMicros, List<Cursor> cursors, String key, boolean isOfVersion2) {}
+    record Logon(int session, long startedMicros, List<Cursor> cursors, String key, ClientVersion version) {}
 
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
@@ -85,8 +84,8 @@ final class RequestReader {
         if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
             return "the schema ID must be " + MessageHeaderDecoder.SCHEMA_ID + ", not " + header.schemaId();
         }
-        if (header.version() < OLDEST_VERSION) {
-            return "the protocol's version must be " + OLDEST_VERSION + " or later, not " + header.version();
+        if (header.version() < ClientVersion.OLDEST) {
+            return "the protocol's version must be " + ClientVersion.OLDEST + " or later, not " + header.version();
         }
         Layout layout = switch (header.templateId()) {
             case SubmitDecoder.TEMPLATE_ID -> hasDeadlines() ? SUBMIT : SUBMIT_WITHOUT_DEADLINE;
@@ -117,7 +116,7 @@ final class RequestReader {
                     new Cursor(cursor.shard(), cursor.position(), cursor.reportNumber(), cursor.era(), cursor.seen()));
         }
         long startedMicros = header.blockLength() < LogonDecoder.BLOCK_LENGTH ? 0 : Math.max(0, logon.startedMicros());
-        return new Logon(logon.session(), startedMicros, cursors, logon.key(), header.version() == OLDEST_VERSION);
+        return new Logon(logon.session(), startedMicros, cursors, logon.key(), new ClientVersion(header.version()));
     }
 
     void dispatch(Session session, Connection connection) {

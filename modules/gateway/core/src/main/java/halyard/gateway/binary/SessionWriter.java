@@ -9,6 +9,7 @@ import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Instruments;
 import halyard.gateway.core.session.Session;
+import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
@@ -16,7 +17,9 @@ import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -30,7 +33,9 @@ final class SessionWriter {
     private final Loop loop;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
-    private List<DirectBuffer> listings = List.of();
+    /** By whether they name shards. */
+    private final Map<Boolean, List<DirectBuffer>> listings = new HashMap<>();
+
     private final Instruments instruments;
     private int listedVersion = -1;
 
@@ -41,12 +46,13 @@ final class SessionWriter {
         this.instruments = instruments;
     }
 
-    void accept(Link link, Firm firm) {
+    void accept(Link link, ClientVersion version, Firm firm) {
         if (listedVersion != instruments.version()) {
             listedVersion = instruments.version();
-            listings = inParts(instruments.all());
+            listings.clear();
         }
-        listings.forEach(listing -> Frames.copy(link, listing, listing.capacity()));
+        listings.computeIfAbsent(version.knowsShards(), unused -> inParts(instruments.all(), version))
+                .forEach(listing -> Frames.copy(link, listing, listing.capacity()));
         link.commit(new LogonAcceptedEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
                 .venueId(venue.id())
@@ -59,8 +65,8 @@ final class SessionWriter {
                 .limit());
     }
 
-    void listed(Link link, List<Instrument> listed) {
-        inParts(listed).forEach(listing -> Frames.copy(link, listing, listing.capacity()));
+    void listed(Link link, ClientVersion version, List<Instrument> listed) {
+        inParts(listed, version).forEach(listing -> Frames.copy(link, listing, listing.capacity()));
     }
 
     void heartbeat(Link link, Session session, GatewayCore core, long silenceNs) {
@@ -96,25 +102,34 @@ final class SessionWriter {
                 .limit());
     }
 
-    private List<DirectBuffer> inParts(List<Instrument> all) {
+    private List<DirectBuffer> inParts(List<Instrument> all, ClientVersion version) {
         var parts = new ArrayList<DirectBuffer>();
         for (int from = 0; from < all.size(); from += INSTRUMENTS_PER_LISTING) {
-            parts.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING))));
+            parts.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING)), version));
         }
         return parts;
     }
 
-    private DirectBuffer listing(List<Instrument> part) {
+    private DirectBuffer listing(List<Instrument> part, ClientVersion version) {
         var frame = new ExpandableArrayBuffer();
         var listing = new ListingEncoder().wrapAndApplyHeader(frame, 0, header);
         var group = listing.instrumentsCount(part.size());
-        part.forEach(instrument -> group.next()
-                .instrument(instrument.id())
-                .tickDigits(instrument.tick().size().unscaledValue().longValueExact())
-                .lotDigits(instrument.lot().size().unscaledValue().longValueExact())
-                .tickScale((short) instrument.tick().size().scale())
-                .lotScale((short) instrument.lot().size().scale())
-                .symbol(instrument.symbol()));
+        for (Instrument instrument : part) {
+            int entry = listing.limit();
+            group.next()
+                    .instrument(instrument.id())
+                    .tickDigits(instrument.tick().size().unscaledValue().longValueExact())
+                    .lotDigits(instrument.lot().size().unscaledValue().longValueExact())
+                    .tickScale((short) instrument.tick().size().scale())
+                    .lotScale((short) instrument.lot().size().scale())
+                    .shard(Sharding.shardOf(instrument.id(), venue.shardCount()));
+            if (!version.knowsShards()) {
+                int length = ListingEncoder.InstrumentsEncoder.shardEncodingOffset();
+                ClientVersion.shorten(frame, MessageHeaderEncoder.ENCODED_LENGTH, length);
+                listing.limit(entry + length);
+            }
+            group.symbol(instrument.symbol());
+        }
         return new UnsafeBuffer(frame, 0, listing.limit());
     }
 }

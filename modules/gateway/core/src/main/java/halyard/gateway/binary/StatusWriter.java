@@ -8,6 +8,7 @@ import halyard.clientprotocol.sbe.SnapshotStatusesEncoder;
 import halyard.clientprotocol.sbe.TradingStateCode;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.Setting;
+import halyard.orders.Sharding;
 import halyard.orders.StatusChange;
 import halyard.orders.TradingState;
 import halyard.runtime.Link;
@@ -17,6 +18,12 @@ import org.agrona.MutableDirectBuffer;
 /** Encodes what the feed says of instruments' trading status. */
 final class StatusWriter {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    private final int shardCount;
+
+    StatusWriter(int shardCount) {
+        this.shardCount = shardCount;
+    }
 
     void snapshot(Link link, int shard, List<InstrumentStatus> statuses) {
         int room = Frames.ROOM + statuses.size() * SnapshotStatusesEncoder.InstrumentsEncoder.sbeBlockLength();
@@ -31,23 +38,26 @@ final class StatusWriter {
         link.commit(message.limit());
     }
 
-    void change(Link link, StatusChange change) {
-        link.commit(encode(link.claim(Frames.ROOM), change));
+    void change(Link link, ClientVersion version, StatusChange change) {
+        link.commit(encode(link.claim(Frames.ROOM), version, change));
     }
 
-    private int encode(MutableDirectBuffer frame, StatusChange change) {
+    private int encode(MutableDirectBuffer frame, ClientVersion version, StatusChange change) {
+        int shard = Sharding.shardOf(change.instrument(), shardCount);
         if (change.setting() instanceof Setting.Trading trading) {
-            return new FeedStateEncoder()
+            var message = new FeedStateEncoder()
                     .wrapAndApplyHeader(frame, 0, header)
                     .position(change.position())
                     .timeMicros(change.timeMicros())
                     .epoch(change.epoch())
                     .instrument(change.instrument())
                     .state(code(trading.state()))
-                    .limit();
+                    .shard(shard);
+            version.endBlock(message, FeedStateEncoder.shardEncodingOffset());
+            return message.limit();
         }
         if (change.setting() instanceof Setting.Limits limits) {
-            return new FeedLimitsEncoder()
+            var message = new FeedLimitsEncoder()
                     .wrapAndApplyHeader(frame, 0, header)
                     .position(change.position())
                     .timeMicros(change.timeMicros())
@@ -56,15 +66,19 @@ final class StatusWriter {
                     .maxQuantity(limits.maxQuantity())
                     .minPrice(limits.minPrice())
                     .maxPrice(limits.maxPrice())
-                    .limit();
+                    .shard(shard);
+            version.endBlock(message, FeedLimitsEncoder.shardEncodingOffset());
+            return message.limit();
         }
-        return new FeedListedEncoder()
+        var message = new FeedListedEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
                 .position(change.position())
                 .timeMicros(change.timeMicros())
                 .epoch(change.epoch())
                 .instrument(change.instrument())
-                .limit();
+                .shard(shard);
+        version.endBlock(message, FeedListedEncoder.shardEncodingOffset());
+        return message.limit();
     }
 
     private static TradingStateCode code(TradingState state) {

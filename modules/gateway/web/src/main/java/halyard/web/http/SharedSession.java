@@ -21,10 +21,7 @@ import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
-import halyard.web.orders.ScopedId;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,10 +37,10 @@ final class SharedSession extends QuietClient {
     private static final int MAX_FILLS = 100_000;
     private static final int ENDED_RETRY_MS = 20;
 
-    private record Waiter(long request, Exchange exchange, ScopedId id, Instrument instrument, long sinceNs) {}
+    private record Waiter(long request, Exchange exchange, Instrument instrument, long sinceNs) {}
 
     /** An answer that waits for the rest of its fills. */
-    private record Receipt(List<Waiter> waiters, long position, JsonOut json) {}
+    private record Receipt(Waiter waiter, long position, JsonOut json) {}
 
     /** An order's status, a list, or with neither, a mass cancel. */
     private record Query(
@@ -61,12 +58,10 @@ final class SharedSession extends QuietClient {
     private final Session session;
     /** Oldest first. */
     private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
-    /** Those of them that have had no ack. */
-    private final Map<ScopedId, List<Waiter>> byId = new HashMap<>();
 
     private final Map<Long, Query> queries = new HashMap<>();
     /** One for each shard's stream, and a last for repeats, which come whole but may interrupt the others. */
-    private final List<List<Receipt>> receipts;
+    private final @Nullable Receipt[] receipts;
 
     private long lastRequest;
     private long usedNs;
@@ -75,15 +70,14 @@ final class SharedSession extends QuietClient {
         this.sessions = sessions;
         this.core = core;
         this.key = key;
-        receipts = new ArrayList<>(Collections.nCopies(sessions.shardCount + 1, List.of()));
+        receipts = new Receipt[sessions.shardCount + 1];
         session = core.open(login, SessionKey.number(key), List.of(), this);
     }
 
     void submit(Exchange exchange, Requests.Attempt attempt, RequestNote note) {
         long sinceNs = core.awakeNs() - exchange.waitedNs();
-        var waiter = new Waiter(nextRequest(), exchange, ScopedId.of(attempt.action()), attempt.instrument(), sinceNs);
+        var waiter = new Waiter(nextRequest(), exchange, attempt.instrument(), sinceNs);
         waiters.put(waiter.request, waiter);
-        byId.computeIfAbsent(waiter.id, id -> new ArrayList<>(1)).add(waiter);
         session.submit(waiter.request, attempt.action(), attempt.resubmission(), exchange.expiresNs, note);
     }
 
@@ -103,60 +97,46 @@ final class SharedSession extends QuietClient {
         session.queryOpenOrders(lastRequest, scope.account(), scope.instrument());
     }
 
-    /** A report names no request. It is the fate of its ID, and so answers every request that waits for that. */
     @Override
-    public void onAck(EventReader event, boolean repeat) {
-        answer(byId.remove(ScopedId.of(event.action)), event, repeat, repeat);
+    public void onAnswer(long request, EventReader event) {
+        answer(request, event, shardOf(event), false);
     }
 
     @Override
-    public void onOriginalAck(EventReader event) {
-        answer(byId.remove(ScopedId.of(event.action)), event, true, false);
+    public void onOriginalAck(long request, EventReader event) {
+        answer(request, event, sessions.shardCount, false);
     }
 
-    /** It may pass the answer to an earlier request with its ID, which may be the one that was sequenced. */
     @Override
     public void onRepeat(long request, EventReader event) {
-        Waiter waiter = waiters.get(request);
-        if (waiter != null && stopAwaitingAck(waiter)) {
-            answer(List.of(waiter), event, true, true);
-        }
+        answer(request, event, sessions.shardCount, true);
     }
 
-    @Override
-    public void onEarlierAck(EventReader event) {}
-
-    @Override
-    public boolean heedsEarlier() {
-        return true;
-    }
-
-    private void answer(@Nullable List<Waiter> all, EventReader event, boolean repeat, boolean wasUsed) {
-        if (all == null) {
-            return; // The same session is in use elsewhere too.
-        }
+    private void answer(long request, EventReader event, int slot, boolean wasUsed) {
         sessions.chains.onAck(core, event);
-        List<Receipt> begun = all.size() == 1
-                ? List.of(begin(all, event, wasUsed))
-                : List.of(begin(all.subList(0, 1), event, wasUsed), begin(all.subList(1, all.size()), event, true));
+        Waiter waiter = waiters.get(request);
+        if (waiter == null) {
+            return; // It has been told that its fate is unknown.
+        }
+        JsonOut json = Reports.ack(event, waiter.instrument, shardOf(event), wasUsed);
+        var receipt = new Receipt(waiter, event.position, json.array("fills"));
         if (event.result.fillCount == 0) {
-            begun.forEach(this::finish);
+            finish(receipt);
         } else {
-            receipts.set(slotOf(event, repeat), begun);
+            receipts[slot] = receipt;
         }
     }
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        int slot = slotOf(event, repeat);
-        for (Receipt receipt : receipts.get(slot)) {
-            if (!own.maker && receipt.position == event.position) {
-                Reports.trade(receipt.json.object(), event, own, receipt.waiters.get(0).instrument)
-                        .end();
-                if (own.index + 1 == Math.min(event.result.fillCount, MAX_FILLS)) {
-                    receipts.set(slot, List.of());
-                    finish(receipt);
-                }
+        int slot = repeat ? sessions.shardCount : shardOf(event);
+        Receipt receipt = receipts[slot];
+        if (receipt != null && !own.maker && receipt.position == event.position) {
+            Reports.trade(receipt.json.object(), event, own, receipt.waiter.instrument)
+                    .end();
+            if (own.index + 1 == Math.min(event.result.fillCount, MAX_FILLS)) {
+                receipts[slot] = null;
+                finish(receipt);
             }
         }
     }
@@ -242,23 +222,15 @@ final class SharedSession extends QuietClient {
         return waiters.values().iterator().next();
     }
 
-    private Receipt begin(List<Waiter> answered, EventReader event, boolean repeat) {
-        JsonOut json = Reports.ack(event, answered.get(0).instrument, shardOf(event), repeat);
-        return new Receipt(answered, event.position, json.array("fills"));
-    }
-
     private void finish(Receipt receipt) {
-        byte[] json = receipt.json.finish();
-        for (Waiter waiter : receipt.waiters) {
-            waiters.remove(waiter.request);
-            waiter.exchange.respond(HttpResponseStatus.OK, json);
+        if (waiters.remove(receipt.waiter.request) != null) {
+            receipt.waiter.exchange.respond(HttpResponseStatus.OK, receipt.json.finish());
         }
     }
 
     private @Nullable Exchange take(long request) {
         Waiter waiter = waiters.remove(request);
         if (waiter != null) {
-            stopAwaitingAck(waiter);
             return waiter.exchange;
         }
         Query query = queries.remove(request);
@@ -268,23 +240,7 @@ final class SharedSession extends QuietClient {
         return query == null ? null : query.exchange;
     }
 
-    /** Returns false if it has had its ack. */
-    private boolean stopAwaitingAck(Waiter waiter) {
-        List<Waiter> all = byId.get(waiter.id);
-        if (all == null || !all.remove(waiter)) {
-            return false;
-        }
-        if (all.isEmpty()) {
-            byId.remove(waiter.id);
-        }
-        return true;
-    }
-
     private int shardOf(EventReader event) {
         return Sharding.shardOf(event.action.instrument, sessions.shardCount);
-    }
-
-    private int slotOf(EventReader event, boolean repeat) {
-        return repeat ? sessions.shardCount : shardOf(event);
     }
 }

@@ -1,8 +1,5 @@
 package halyard.web.socket;
 
-import halyard.orders.Action;
-import halyard.web.orders.ScopedId;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,20 +17,17 @@ final class LateActions {
     /** It is checked every 100 ms. */
     private static final long ANSWER_LIMIT_NS = 1_650_000_000;
 
-    private record Late(long request, ScopedId id, long sinceNs) {}
+    private record Late(long request, long sinceNs) {}
 
     private final Map<Long, Late> byNumber = new HashMap<>();
-    private final Map<ScopedId, ArrayDeque<Long>> numbersById = new HashMap<>();
     private long nextNumber = Long.MIN_VALUE;
 
     static boolean owns(long number) {
         return number < Long.MIN_VALUE / 2;
     }
 
-    long add(long request, Action action, long sinceNs) {
-        ScopedId id = ScopedId.of(action);
-        byNumber.put(nextNumber, new Late(request, id, sinceNs));
-        numbersById.computeIfAbsent(id, absent -> new ArrayDeque<>(1)).add(nextNumber);
+    long add(long request, long sinceNs) {
+        byNumber.put(nextNumber, new Late(request, sinceNs));
         return nextNumber++;
     }
 
@@ -41,18 +35,7 @@ final class LateActions {
     @Nullable
     Long take(long number) {
         Late late = byNumber.remove(number);
-        if (late == null) {
-            return null;
-        }
-        numbersById.computeIfPresent(late.id, (id, all) -> all.remove(number) && all.isEmpty() ? null : all);
-        return late.request;
-    }
-
-    void onAck(Action acked) {
-        ArrayDeque<Long> numbers = byNumber.isEmpty() ? null : numbersById.get(ScopedId.of(acked));
-        if (numbers != null) {
-            take(numbers.element());
-        }
+        return late == null ? null : late.request;
     }
 
     void forEachOverdue(long nowNs, LongConsumer answer) {

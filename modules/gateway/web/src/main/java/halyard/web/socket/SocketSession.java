@@ -40,6 +40,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A WebSocket that has logged on. It turns messages into calls on its session, and the core's answers into messages. */
@@ -114,17 +115,37 @@ final class SocketSession implements Client {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        onAck(event, repeat, null);
+        sendAck(NO_REQUEST, event, repeat, null);
     }
 
     @Override
-    public void onOriginalAck(EventReader event) {
-        onAck(event, true, "original");
+    public void onAnswer(long number, EventReader event) {
+        Long request = requestOf(number);
+        if (request == null) {
+            onEarlierAck(event);
+        } else {
+            sendAck(request, event, false, null);
+        }
+    }
+
+    @Override
+    public void onRepeat(long number, EventReader event) {
+        sendAck(Objects.requireNonNullElse(requestOf(number), NO_REQUEST), event, true, null);
+    }
+
+    @Override
+    public void onOriginalAck(long number, EventReader event) {
+        Long request = requestOf(number);
+        if (request == null) {
+            onAck(event, true);
+        } else {
+            sendAck(request, event, true, "original");
+        }
     }
 
     @Override
     public void onEarlierAck(EventReader event) {
-        onAck(event, false, saysItsStart ? "earlier" : null);
+        sendAck(NO_REQUEST, event, false, saysItsStart ? "earlier" : null);
     }
 
     @Override
@@ -132,18 +153,20 @@ final class SocketSession implements Client {
         return true;
     }
 
-    @Override
-    public boolean heedsEarlier() {
-        return saysItsStart;
+    /** The client's own number for a request that is being answered, or null if it has been already. */
+    private @Nullable Long requestOf(long number) {
+        return LateActions.owns(number) ? lateActions.take(number) : Long.valueOf(number);
     }
 
-    private void onAck(EventReader event, boolean repeat, @Nullable String flag) {
-        lateActions.onAck(event.action);
+    private void sendAck(long request, EventReader event, boolean repeat, @Nullable String flag) {
         server.chains.onAck(core, event);
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
             JsonOut ack = Reports.ack(event, instrument, shardOf(instrument), repeat)
                     .wide("report_number", repeat ? 0 : event.reportNumber);
+            if (request != NO_REQUEST) {
+                ack.wide("request", request);
+            }
             connection.send(flag == null ? ack : ack.flag(flag, true));
         }
     }
@@ -307,7 +330,7 @@ final class SocketSession implements Client {
             boolean sheds = Expiry.isShed(expiresNs);
             long waitedNs = waitedNs(expiresNs);
             long number = waitedNs > LateActions.WAIT_NS && (kind.isUrgent() || !sheds)
-                    ? lateActions.add(request, attempt.action(), core.awakeNs() - waitedNs)
+                    ? lateActions.add(request, core.awakeNs() - waitedNs)
                     : request;
             session.submit(
                     number,

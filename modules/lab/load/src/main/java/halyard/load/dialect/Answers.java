@@ -105,6 +105,7 @@ public final class Answers {
                 .kind(KindCode.get((short) ack.kind.ordinal()))
                 .outcome(OutcomeCode.get((short) ack.outcome.ordinal()))
                 .repeat(code(ack.repeat))
+                .request(AckEncoder.requestNullValue())
                 .cancelCause(CancelCauseCode.get((short) ack.cancelCause.ordinal()));
         deliver(putId(putId(ackOut.limit(), ack.clientId), ack.refId));
     }

@@ -209,7 +209,7 @@ public final class Repeats {
         GroupReader reader = group.next();
         EventReader event = reader.event;
         if (event.kind == EventKind.ACTION && group.isOriginal) {
-            session.client.onOriginalAck(event);
+            session.client.onOriginalAck(group.request, event);
         } else if (event.kind == EventKind.ACTION) {
             session.client.onRepeat(group.request, event);
         } else if (event.kind == EventKind.FILL) {

@@ -44,18 +44,13 @@ public interface Client {
     }
 
     /** In place of a repeat's {@link #onAck}, if the ID was new: the session's own report of it is still far off. */
-    default void onOriginalAck(EventReader event) {
+    default void onOriginalAck(long request, EventReader event) {
         onAck(event, true);
     }
 
     /** In place of a report's {@link #onAck}, if no request that still waits made it. Any with its ID gets another answer. */
     default void onEarlierAck(EventReader event) {
         onAck(event, false);
-    }
-
-    /** Whether it waits for that other answer. Only then does an ack wait for the primary's word on whose attempt it was. */
-    default boolean heedsEarlier() {
-        return false;
     }
 
     /** Whether its client is promised every report from its logon on, and resumes them by cursors of its own. */

@@ -70,11 +70,6 @@ public final class GuardedClient implements Client {
     }
 
     @Override
-    public boolean heedsEarlier() {
-        return client.heedsEarlier();
-    }
-
-    @Override
     public void onTick() {
         try {
             if (!failed) {
@@ -130,10 +125,10 @@ public final class GuardedClient implements Client {
     }
 
     @Override
-    public void onOriginalAck(EventReader event) {
+    public void onOriginalAck(long request, EventReader event) {
         try {
             if (!failed) {
-                client.onOriginalAck(event);
+                client.onOriginalAck(request, event);
             }
         } catch (RuntimeException failure) {
             fail(failure);

@@ -1,0 +1,36 @@
+package halyard.gateway.binary;
+
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import java.nio.ByteOrder;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
+
+/** The version of the protocol that a client logged on with. */
+record ClientVersion(int number) {
+    static final int OLDEST = 2;
+
+    private static final int BEFORE_SHARDS = 3;
+
+    /** Such a client gets the nearest cause that it knows, and no trading status. */
+    boolean isOldest() {
+        return number == OLDEST;
+    }
+
+    boolean knowsShards() {
+        return number > BEFORE_SHARDS;
+    }
+
+    /** Ends a message's block. Programs count on its length, so version 3 gets only the bytes that it has. */
+    void endBlock(MessageEncoderFlyweight message, int lengthInVersion3) {
+        if (!knowsShards()) {
+            shorten(message.buffer(), MessageHeaderEncoder.blockLengthEncodingOffset(), lengthInVersion3);
+            message.limit(MessageHeaderEncoder.ENCODED_LENGTH + lengthInVersion3);
+        }
+    }
+
+    /** Makes a frame one of version 3, in which the block or group entry whose length is at {@code field} is shorter. */
+    static void shorten(MutableDirectBuffer frame, int field, int length) {
+        frame.putShort(field, (short) length, ByteOrder.LITTLE_ENDIAN);
+        frame.putShort(MessageHeaderEncoder.versionEncodingOffset(), (short) BEFORE_SHARDS, ByteOrder.LITTLE_ENDIAN);
+    }
+}
