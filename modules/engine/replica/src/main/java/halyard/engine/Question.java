@@ -17,6 +17,8 @@ public abstract class Question extends DiskWait {
     public static final long NO_TICKET = -1;
 
     private static final RejectCause[] CAUSES = RejectCause.values();
+    private static final int REF_IS_SEQUENCED = 1;
+    private static final int RESUBMISSION = 2;
 
     public final Action action = new Action();
     public int link;
@@ -43,7 +45,7 @@ public abstract class Question extends DiskWait {
         out.writeWord(awaitedOffset, Long.BYTES);
         out.writeByte(missCause.ordinal());
         out.writeWord(ticket == NO_TICKET ? Long.MAX_VALUE : attempt.expiresNs, Long.BYTES);
-        out.writeByte(attempt.refIsSequenced ? 1 : 0);
+        out.writeByte((attempt.refIsSequenced ? REF_IS_SEQUENCED : 0) | (attempt.resubmission ? RESUBMISSION : 0));
         attempt.action.write(out);
         NameList pending = attempt.pendingNames();
         out.writeByte(pending == null ? 0 : 1);
@@ -59,8 +61,10 @@ public abstract class Question extends DiskWait {
         awaitedOffset = in.readWord(Long.BYTES);
         missCause = CAUSES[in.readByte()];
         expiresNs = in.readWord(Long.BYTES);
-        refIsSequenced = in.readByte() != 0;
+        int flags = in.readByte();
+        refIsSequenced = (flags & REF_IS_SEQUENCED) != 0;
         action.read(in);
+        mayBeShed = ticket != NO_TICKET && (flags & RESUBMISSION) == 0 && !action.kind.isUrgent();
         names.clear();
         if (in.readByte() != 0) {
             names.read(in);

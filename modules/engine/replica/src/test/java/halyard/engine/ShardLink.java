@@ -92,6 +92,8 @@ public final class ShardLink implements LinkHandler {
     long lifeNs = Long.MAX_VALUE;
     /** Whether the attempts from now on share the fate of their session's last mass cancel. */
     boolean followsMassCancel;
+    /** Whether the attempts from now on are marked as resubmissions. */
+    public boolean resubmits = true;
     /** The new orders that the replica has released. */
     long ordersReleased;
     /** The same for cancels and reduces. */
@@ -205,7 +207,7 @@ public final class ShardLink implements LinkHandler {
         var writer = new ByteWriter().wrap(bytes, 0);
         var entry = new SubmitEntry();
         entry.attempt = attempts;
-        entry.resubmission = true;
+        entry.resubmission = resubmits;
         entry.lifeNs = lifeNs;
         entry.followsMassCancel = followsMassCancel;
         entry.names = names;

@@ -10,11 +10,20 @@ import org.agrona.collections.Int2ObjectHashMap;
 /**
  * Decides whose lookups go to the disk, and whose to the archive, and sees that each ends before its gateway stops
  * waiting. Firms take turns at each. A firm may have only as many reading, or waiting in one rank, as places are still free.
+ *
+ * <p>No more are read at once than the disk answers within a few milliseconds, so that a cancel finds no long queue there.
  */
 final class DiskWaits {
     private static final long MAX_WAIT_FOR_TURN_NS = 1_000_000_000;
     private static final long MAX_WAIT_NS = 1_250_000_000;
-    private static final long REVIEW_INTERVAL_NS = 10_000_000;
+    private static final long REVIEW_INTERVAL_NS = 2_000_000;
+    private static final long QUICK_READ_NS = 5_000_000;
+
+    // A firm whose orders have been queueing for longer than a burst takes asks for more than its share of the disk.
+    private static final long BURST_NS = 100_000_000;
+    private static final long SHED_AFTER_NS = 10_000_000;
+
+    private static final int LEAST_WINDOW = 32;
     private static final int STARTS_A_TURN = 256;
     private static final int RANKS = DiskWait.Rank.values().length;
 
@@ -39,8 +48,8 @@ final class DiskWaits {
     /** Takes one that memory couldn't end, and that is of no use after {@code expiresNs}. It may be given up at once. */
     void add(DiskWait wait, long nowNs, long expiresNs) {
         wait.turnByNs = Math.min(expiresNs, nowNs + MAX_WAIT_FOR_TURN_NS);
-        wait.answerByNs = nowNs + MAX_WAIT_NS;
-        disk.add(wait);
+        wait.addedNs = nowNs;
+        disk.add(wait, nowNs);
     }
 
     boolean isEmpty() {
@@ -51,8 +60,8 @@ final class DiskWaits {
     boolean work(long nowNs) {
         if (seenProgress != history.progress()) {
             seenProgress = history.progress();
-            disk.retry();
-            archive.retry();
+            disk.retry(nowNs);
+            archive.retry(nowNs);
         }
         if (nowNs >= nextReviewNs) {
             nextReviewNs = nowNs + REVIEW_INTERVAL_NS;
@@ -66,8 +75,11 @@ final class DiskWaits {
     /** One firm's waits at one stage. */
     private static final class Line {
         final List<ArrayDeque<DiskWait>> byRank = new ArrayList<>();
-        int reading;
+        private int urgentReading;
+        private int otherReading;
         boolean hasTurn;
+        boolean hasUrgentTurn;
+        long ordersQueueSinceNs;
 
         Line() {
             for (int rank = 0; rank < RANKS; rank++) {
@@ -75,13 +87,26 @@ final class DiskWaits {
             }
         }
 
-        /** An empty one if none waits. */
-        ArrayDeque<DiskWait> next() {
-            int rank = 0;
-            while (rank < RANKS - 1 && byRank.get(rank).isEmpty()) {
-                rank++;
+        int reading(boolean urgent) {
+            return urgent ? urgentReading : urgentReading + otherReading;
+        }
+
+        void countReading(DiskWait wait, int change) {
+            if (wait.rank == DiskWait.Rank.URGENT) {
+                urgentReading += change;
+            } else {
+                otherReading += change;
             }
-            return byRank.get(rank);
+        }
+
+        ArrayDeque<DiskWait> of(DiskWait.Rank rank) {
+            return byRank.get(rank.ordinal());
+        }
+
+        /** An empty one if none waits. */
+        ArrayDeque<DiskWait> next(boolean urgent) {
+            ArrayDeque<DiskWait> first = of(urgent ? DiskWait.Rank.URGENT : DiskWait.Rank.HOLDS_SESSION);
+            return urgent || !first.isEmpty() ? first : of(DiskWait.Rank.OTHER);
         }
     }
 
@@ -91,29 +116,40 @@ final class DiskWaits {
         private final int maxWaiting;
         private final Int2ObjectHashMap<Line> byFirm = new Int2ObjectHashMap<>();
         private final ArrayDeque<Line> turns = new ArrayDeque<>();
+        private final ArrayDeque<Line> urgentTurns = new ArrayDeque<>();
         private final ArrayDeque<DiskWait> reading = new ArrayDeque<>();
         private int waiting;
+
+        /** How many may be reading. Urgent ones may go half as far again. */
+        private int window;
 
         Stage(Reach reach, int maxReading, int maxWaiting) {
             this.reach = reach;
             this.maxReading = maxReading;
             this.maxWaiting = maxWaiting;
+            window = Math.min(maxReading, LEAST_WINDOW);
         }
 
         boolean isEmpty() {
             return waiting == 0 && reading.isEmpty();
         }
 
-        void add(DiskWait wait) {
+        void add(DiskWait wait, long nowNs) {
             Line line = lineOf(wait);
-            ArrayDeque<DiskWait> queue = line.byRank.get(wait.rank.ordinal());
+            ArrayDeque<DiskWait> queue = line.of(wait.rank);
             if (queue.size() >= maxWaiting - waiting) {
                 wait.giveUp();
                 return;
             }
+            if (wait.rank == DiskWait.Rank.HOLDS_SESSION && queue.isEmpty()) {
+                line.ordersQueueSinceNs = nowNs;
+            }
             queue.addLast(wait);
             waiting++;
-            if (!line.hasTurn) {
+            if (wait.rank == DiskWait.Rank.URGENT && !line.hasUrgentTurn) {
+                line.hasUrgentTurn = true;
+                urgentTurns.addLast(line);
+            } else if (wait.rank != DiskWait.Rank.URGENT && !line.hasTurn) {
                 line.hasTurn = true;
                 turns.addLast(line);
             }
@@ -121,16 +157,24 @@ final class DiskWaits {
 
         /** Returns whether more could start at once. */
         boolean start(long nowNs) {
+            boolean more = start(true, Math.min(maxReading, window + window / 2), nowNs);
+            return start(false, window, nowNs) || more;
+        }
+
+        private boolean start(boolean urgent, int places, long nowNs) {
+            ArrayDeque<Line> lines = urgent ? urgentTurns : turns;
             int started = 0;
-            for (int passed = 0; passed < turns.size() && reading.size() < maxReading && started < STARTS_A_TURN; ) {
-                Line line = turns.removeFirst();
-                ArrayDeque<DiskWait> queue = line.next();
-                line.hasTurn = !queue.isEmpty();
-                if (!line.hasTurn) {
+            for (int passed = 0; passed < lines.size() && reading.size() < places && started < STARTS_A_TURN; ) {
+                Line line = lines.removeFirst();
+                ArrayDeque<DiskWait> queue = line.next(urgent);
+                giveUpLate(line, queue, nowNs);
+                if (queue.isEmpty()) {
+                    line.hasUrgentTurn &= !urgent;
+                    line.hasTurn &= urgent;
                     continue;
                 }
-                turns.addLast(line);
-                if (line.reading >= maxReading - reading.size()) {
+                lines.addLast(line);
+                if (line.reading(urgent) >= places - reading.size()) {
                     passed++;
                     continue;
                 }
@@ -138,52 +182,66 @@ final class DiskWaits {
                 started++;
                 waiting--;
                 DiskWait wait = queue.removeFirst();
-                if (nowNs > wait.turnByNs) {
-                    wait.giveUp();
-                } else {
-                    read(wait, line);
-                }
+                wait.startedNs = nowNs;
+                read(wait, line, nowNs);
             }
             return started == STARTS_A_TURN;
         }
 
-        void retry() {
+        void retry(long nowNs) {
+            boolean isInDemand = waiting > 0;
             for (int left = reading.size(); left > 0; left--) {
                 DiskWait wait = reading.removeFirst();
                 Line line = lineOf(wait);
-                line.reading--;
-                read(wait, line);
+                line.countReading(wait, -1);
+                if (read(wait, line, nowNs)) {
+                    int change = nowNs - wait.startedNs > QUICK_READ_NS ? -1 : isInDemand ? 1 : 0;
+                    window = Math.min(maxReading, Math.max(LEAST_WINDOW, Math.min(maxReading / 2, window + change)));
+                }
             }
         }
 
         void expire(long nowNs) {
             for (int left = reading.size(); left > 0; left--) {
                 DiskWait wait = reading.removeFirst();
-                if (nowNs > wait.answerByNs) {
-                    lineOf(wait).reading--;
+                if (nowNs - wait.addedNs > MAX_WAIT_NS) {
+                    lineOf(wait).countReading(wait, -1);
                     wait.giveUp();
                 } else {
                     reading.addLast(wait);
                 }
             }
+            for (Line line : urgentTurns) {
+                giveUpLate(line, line.of(DiskWait.Rank.URGENT), nowNs);
+            }
             for (Line line : turns) {
-                for (ArrayDeque<DiskWait> queue : line.byRank) {
-                    while (!queue.isEmpty() && nowNs > queue.getFirst().turnByNs) {
-                        waiting--;
-                        queue.removeFirst().giveUp();
-                    }
-                }
+                giveUpLate(line, line.of(DiskWait.Rank.HOLDS_SESSION), nowNs);
+                giveUpLate(line, line.of(DiskWait.Rank.OTHER), nowNs);
             }
         }
 
-        private void read(DiskWait wait, Line line) {
+        private void giveUpLate(Line line, ArrayDeque<DiskWait> queue, long nowNs) {
+            boolean sheds = reach == Reach.DISK && nowNs - line.ordersQueueSinceNs > BURST_NS;
+            for (DiskWait first = queue.peekFirst(); first != null; first = queue.peekFirst()) {
+                if (nowNs <= first.turnByNs && !(sheds && first.mayBeShed && nowNs - first.addedNs > SHED_AFTER_NS)) {
+                    return;
+                }
+                waiting--;
+                queue.removeFirst().giveUp();
+            }
+        }
+
+        /** Returns whether it has left this stage. */
+        private boolean read(DiskWait wait, Line line, long nowNs) {
             Reach needed = history.within(reach, wait);
             if (needed == Reach.ARCHIVE && reach == Reach.DISK) {
-                archive.add(wait);
+                archive.add(wait, nowNs);
             } else if (needed != null) {
-                line.reading++;
+                line.countReading(wait, 1);
                 reading.addLast(wait);
+                return false;
             }
+            return true;
         }
 
         private Line lineOf(DiskWait wait) {

@@ -220,6 +220,7 @@ final class Lookups {
             sequencer.answer(question.ticket, IdState.SEQUENCED, IdState.SEQUENCED);
             question.ticket = Question.NO_TICKET;
             question.expiresNs = Long.MAX_VALUE;
+            question.mayBeShed = false;
         }
     }
 

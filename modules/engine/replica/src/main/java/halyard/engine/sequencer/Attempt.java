@@ -17,7 +17,7 @@ public final class Attempt {
     /** The only epoch that may sequence it. */
     int epoch;
 
-    boolean resubmission;
+    public boolean resubmission;
     /** Its session's grace period for cancel-on-disconnect, or 0. */
     int graceMs;
     /** After this it may not be sequenced. */
