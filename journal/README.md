@@ -1,7 +1,7 @@
 # Design decisions
 
 Each page gives a problem, what was tried or only considered, and why the code is as it is. The manual is in [docs/](../docs/README.md).
-[bugs/](bugs) has a page for each bug: who found it, its cause, its fix and what that cost.
+[bugs/](bugs/README.md) has a page for each bug, by family: who found it, its cause, its fix and what that cost.
 
 | page | decision |
 | --- | --- |

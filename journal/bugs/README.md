@@ -1,0 +1,347 @@
+# Bugs by family
+
+Each page says who found a bug, its cause, its fix and what that cost. The README lists those that are [still open](../../README.md#known-issues).
+A model sorted them by cause. A dagger marks a bug that an earlier fix caused or left.
+
+## Which order an amendment names
+
+- [After a crash, a cancel of the replace in flight missed its order](cancel-after-reconnect.md)
+- [A cancel that named an invalid replace left the order resting](cancel-behind-invalid-replace.md)
+- [A cancel that named a rejected replace was refused for good](cancel-behind-rejected-replace.md)
+- [From West, a cancel behind many shed replaces got `no_primary`](cancel-behind-shed-replaces.md)
+- [A cancel that named a replace which an out-of-touch gateway had rejected left the order resting](cancel-behind-unheard-replace.md)
+- [A FIX cancel that named an unreadable replace left the order resting](cancel-behind-unreadable-replace.md)
+- [A cancel took the wrong one of two waiting replaces with one ID](cancel-follows-duplicate-of-waiting-replace.md)
+- [A cancel that named a replace waiting at HTTP's barrier left the order resting](cancel-misses-waiting-replace.md)
+- [A FIX cancel followed an invalid duplicate of a waiting replace to the wrong order](fix-cancel-follows-invalid-duplicate.md)
+- [After a lossy resume, a FIX cancel could end another order than it named](fix-recalls-lost-names.md)
+- [Over FIX, the earlier of two invalid replaces with one ClOrdID won](fix-reused-invalid-id-keeps-old-order.md) †
+- [Over FIX, the cancel of a shed order cancelled another](fix-shed-order-cancel-hits-other.md)
+- [A cancel followed its `ref_id` to another order, inside the gateway](gateway-search-follows-reused-id.md)
+- [A cancel whose guess was wrong followed only one link of its chain](guessed-cancel-follows-one-link.md)
+- [Open: an ID that is used again at another port can lead a request to the wrong order](id-reused-elsewhere-redirects-request.md) †
+- [An invalid replace's ID could turn a cancel to the wrong order](invalid-replace-misleads-cancel.md) †
+- [A request that changed nothing sent a cancel of a live order's ID to another order](outdated-duplicate-overrules-venue.md) †
+- [The Python client cancelled the wrong order](python-cancel-hits-wrong-order.md) †
+- [The Python client resent a cancel that named a replace which it had dropped](python-cancel-names-dropped-replace.md) †
+- [A Python cancel that named an invalid replace missed its order after a move](python-cancel-names-invalid-replace.md)
+- [The Python client stayed with a gateway that did not hear it, and then missed an order](python-cancel-names-timed-out-replace.md)
+- [The Python client cancelled the wrong order once an invalid replace's ID was used again](python-invalid-id-cancels-wrong-order.md) †
+- [A Python cancel that waited for a gateway followed its `ref_id` to another order](python-resend-follows-reused-id.md) †
+- [While a backup rebuilt its ID index, its site rejected cancels that needed a lookup](rebuilding-backup-rejects-cancels.md)
+- [A reduce was shed when it came right behind the repeat of its order](reduce-shed-behind-repeat.md)
+- [A resent FIX replace kept the cancel that named it waiting](resent-replace-holds-cancel.md) †
+- [A resent reduce or replace that had been acked was rejected with no lookup](resent-replace-not-looked-up.md)
+- [After all engines restarted at the peak, unanswered lookups were called overload](restart-at-peak-sheds-reduces.md)
+- [A new that reused a replace's ID made cancels by that ID fail](reused-id-hides-chain.md)
+- [A reused ID could lead a request that names it to the wrong order](reused-id-redirects-open-request.md) †
+- [A FIX cancel waited because another symbol's request had the ID that it named](same-id-elsewhere-holds-cancel.md) †
+- [Unchanged resends of a shed order and its replace held a cancel up](shed-order-resend-holds-cancel.md) †
+- [A deposed primary's miss gave a cancel a final refusal](stale-primary-loses-chain.md)
+
+## Firms, keys and listings from copied files
+
+- [`journal controls` gave an operator a gateway's change of accounts](account-change-inside-command.md)
+- [`journal controls` left out 0.1.0's listings](controls-omit-old-listings.md)
+- [A gateway that was out of touch said that there were no instruments](cut-off-gateway-lists-nothing.md)
+- [A cut-off gateway with an outdated venue file called an acked order invalid](cut-off-stale-gateway-calls-acked-invalid.md)
+- [A `credentials` that failed had replaced working files](failed-credentials-replace-working-ones.md)
+- [A symbol that was added to the venue file could get a delisted instrument's orders](file-listing-inherits-delisted-book.md) †
+- [Engines checked the first seed against the file that they started with](first-seed-uses-stale-file.md)
+- [A gateway exited when a shard contradicted a file that it had adopted](gateway-exits-on-adopted-file.md)
+- [A setting for an unlisted instrument closed every WebSocket status feed](halt-before-listing.md)
+- [The Java client used a lost listing's ID for the symbol that took it](java-keeps-lost-listing.md)
+- [The Java client called a symbol unlisted before it had heard of its shard](java-query-calls-symbol-unlisted.md)
+- [`key add` and `key revoke` deleted the comments in a list of keys](key-command-drops-comments.md)
+- [An older edit that reached a gateway late passed for the firm's latest accounts](late-edit-passes-for-latest.md) †
+- [`instrument list` gave a delisted instrument's ID and orders to a new symbol](listing-inherits-delisted-book.md)
+- [A change of a firm's accounts that a resume lost was not journaled again](lost-account-change-not-retold.md)
+- [Adding thousands of firms stopped every shard](many-firms-stall-the-seed.md)
+- [While shard 0 was away, more accounts for a firm stopped its old ones on every shard](more-accounts-freeze-old-ones.md) †
+- [Giving a firm more accounts stopped its clients for good](more-accounts-stop-clients.md)
+- [With one shard down, a command with a name that it held changed nothing](named-control-stops-at-down-shard.md)
+- [One gateway's outdated venue file stopped a client for good](one-gateway-refuses-key-for-all.md)
+- [The libraries called a listed symbol invalid](python-invalid-for-listed-symbol.md)
+- [The Python client gave the tick and lot of a lost listing](python-keeps-lost-terms.md)
+- [A firm that the journal had refused heard another's reports, and cancelled its orders](refused-firm-acts-as-another.md)
+- [A refused firm's mass cancel still took its rival's orders at an idle port](refused-firm-cancels-on-cold-port.md) †
+- [A mass cancel spared accounts that the firm had been given for the second time](regrant-spared-by-mass-cancel.md) †
+- [As a cut healed, a gateway called an acked order's instrument unknown](rejoining-gateway-calls-acked-invalid.md)
+- [A gateway with an outdated venue file left an open order out of a firm's list](rejoining-gateway-omits-open-order.md)
+- [A firm still read the fills, and cancelled the orders, of accounts that it had lost](removed-accounts-still-reachable.md)
+- [After a restore, `journal` used the backup's venue file for ever](restored-venue-file.md)
+- [A gateway with an outdated venue file hid the fills of a firm's new accounts for good](stale-file-drops-fills-for-good.md) †
+- [A gateway with an outdated venue file spared a firm's new accounts in its mass cancel](stale-file-narrows-mass-cancel.md) †
+- [A gateway that had been cut off listed a symbol a second time](symbol-listed-on-two-shards.md)
+- [`key revoke` failed on a file with a tab before `=`](tabs-stop-key-revoke.md)
+- [Accounts that were given back stayed hidden, if the first gateway to know had been down](unjournaled-regrant-drops-fills.md) †
+- [One instrument that could not be listed kept its shard's others from their halt](unlisted-name-stops-halt.md)
+- [A venue file that arrived unreadable was never read again](unreadable-file-never-reread.md)
+- [After the upgrade, a firm whose range had been shifted and put back could not list its open orders](upgrade-blocks-open-orders.md) †
+- [Thousands of firms that waited for shard 0 slowed a gateway's acks](waiting-firms-slow-gateway.md) †
+- [Two edits of a firm that waited out an outage landed on different shards](waiting-firms-split-the-shards.md)
+- [Listings that had waited out an outage landed together, one symbol on two shards](waiting-listings-land-on-two-shards.md) †
+
+## The order of a session's actions, and who holds it
+
+- [A replace was acked before its session's cancel-on-disconnect was journaled](amendment-acked-before-guard.md)
+- [In a handover, a closed connection's reduce passed the next connection's replace](closed-reduce-passes-fence.md)
+- [A closed WebSocket could delay its cancel-on-disconnect](closed-socket-stays-present.md)
+- [Open: two connections that are used at once have no order between them](connections-used-at-once.md)
+- [A dead program's late logon stopped its successor](dead-logon-stops-successor.md)
+- [Just after a move, the new connection's reduces were rejected](fence-sheds-new-connections-reduce.md) †
+- [After a handover, an order was sequenced behind its connection's later one](handover-resends-passed-order.md)
+- [A large backlog on a closed connection passed the fence](held-backlog-passes-fence.md)
+- [Bytes that the network released during a takeover passed the next connection's action](held-bytes-pass-at-takeover.md)
+- [An order that the network held was sequenced behind the next connection's mass cancel](held-order-outlives-mass-cancel.md)
+- [An order over HTTP switched cancel-on-disconnect off](http-disarms-cancel-on-disconnect.md)
+- [Over HTTP, a mass cancel swapped places with the orders around it](http-mass-cancel-overtakes.md)
+- [Two Java clients of one session threw each other off for ever](java-fights-after-superseded.md)
+- [With three changes in doubt, the Java client resent the first behind the third](java-resend-passes-third-action.md)
+- [The Java client resent a lost change behind a later one that was acked](java-resend-undoes-acked-replace.md)
+- [The Java client resent a new order behind its own refused reduce](java-resends-new-behind-its-reduce.md)
+- [Open: a reduce is shed if the news of its session's old connection is slow](late-fence-sheds-reduce.md) †
+- [A short cut between sites reordered one unbroken connection](link-blip-reorders-one-connection.md)
+- [Of two clients of one session, the older could stop the newer](older-client-wins-by-moving.md)
+- [The Python client resent changes in a random order](python-resend-undoes-replace.md)
+- [The Python client stopped for good on its own late logon](python-superseded-by-itself.md)
+- [An attempt on a broken connection was sequenced behind the next connection's](reorder-across-reconnect.md)
+- [A mass cancel that the gateway sent again cancelled later orders](resent-mass-cancel-loses-place.md)
+- [A library's resend could swap a mass cancel and an order](resent-mass-cancel-takes-later-orders.md)
+- [A dead connection switched cancel-on-disconnect back on](stale-presence-cancels-orders.md)
+- [A client that came back to a standby connection did not fence the one that it left](standby-raises-no-fence.md)
+
+## Answers that name no request
+
+- [After a takeover, a cancel that was sent once was called a repeat](first-cancel-called-repeat.md)
+- [After a takeover, a mass cancel that was sent once was called a repeat](first-mass-cancel-called-repeat.md)
+- [Of two FIX requests with one ClOrdID, one got no answer](fix-twin-never-answered.md)
+- [A brand-new order was called a repeat](fresh-id-called-repeat.md)
+- [Of overlapping HTTP requests with one ID, the first got 504 or was called a repeat](http-twin-never-answered.md) †
+- [Partly open: an ID that another connection has just used can get a receipt that is no repeat](just-acked-id-is-no-repeat.md) †
+- [A mass cancel that had been answered before was not called a repeat](old-mass-cancel-called-new.md) †
+- [Two calls with one new ID were both called a repeat](python-twin-calls-both-repeat.md)
+- [Of two calls with one ID, the later took the earlier's answer](python-twin-takes-others-answer.md) †
+- [A resubmission that a replayed report answered was not called a repeat](replayed-report-is-no-repeat.md)
+
+## FIX's view of an order
+
+- [FIX called an order live that another session had cancelled](ended-by-another-session.md)
+- [A late FIX cancel was reported behind later reports](fix-cancel-reject-out-of-order.md) †
+- [One firm's FIX replays exhausted a gateway's heap](fix-held-reports-kill-gateway.md) †
+- [In West, a storm of FIX cancels of ended orders held up the session's reports](fix-late-cancels-hold-all-reports.md) †
+- [A replayed OrderCancelReject called a cancelled order New](fix-replay-calls-cancelled-order-new.md) †
+- [A replayed OrderCancelReject made a finished order look live](fix-replayed-cancel-reject-revives-order.md)
+- [After another session's replace, FIX reports gave the old Price and OrderQty](fix-reports-stale-price.md)
+- [A limit: a cancel under the wrong symbol can give OrdStatus 8 for a live order](known-06-live-order-rejected.md)
+- [Reports of an order that the session doesn't follow lack its history (partly open)](known-07-reports-lack-history.md)
+- [After a reconnect, a live order was Rejected under a fresh ExecID](rejected-again-after-reconnect.md)
+- [An order's session never heard the fills of another session's replace](replace-fill-wrong-session.md)
+- [Open: an invalid FIX replace that names its own used ClOrdID is refused, not repeated](self-naming-invalid-skips-repeat.md)
+- [A status request behind its own order said Rejected](status-passes-order.md)
+
+## Where a session's reports start
+
+- [A new drop copy lost the fills of a shard that was out of reach](drop-copy-first-logon.md)
+- [A drop copy that was away missed a shard's first fills](drop-copy-misses-new-shard.md)
+- [A session with no cursor missed the fills from before its gateway first heard the shard](first-logon-loses-fills.md)
+- [A FIX session's first logon during a cut read the whole history](first-logon-replays-history.md) †
+- [A FIX engine that answered a TestRequest behind a gap lost reports](fix-false-receipt.md)
+- [A FIX session with a backlog was logged out at every logon](fix-replay-logs-out-for-ever.md)
+- [After a reset, some unanswered FIX requests were not asked for again](fix-reset-skips-requests.md)
+- [Under 512 MB of disk, no FIX session could log on](full-disk-shuts-fix-out.md)
+- [A session that lost fills in a resume was not told](history-changed-not-told.md)
+- [A made-up cursor hid reports](known-08-made-up-cursor.md)
+- [Giving a firm account 2147483647 hid every session's marks](last-account-loses-fix-marks.md)
+- [A library that logged on again before it had heard a shard lost that shard's fills](library-move-loses-unheard-shard.md) †
+- [Some of 400 numbered names could not log on in West](name-cannot-log-on-far-away.md)
+- [A listing gave a FIX name another session number](name-changes-number.md)
+- [Open: a new order's reports pass a long FIX replay](new-order-passes-fix-replay.md)
+- [Other ends of a FIX connection kept a receipt that had been taken back](other-logouts-keep-false-receipt.md) †
+- [A cancel passed the replay, and the firm held its order for live](replay-revives-cancelled-order.md)
+- [The Logout for too many ResendRequests did not wait for a false receipt to be taken back](resend-flood-logout-keeps-false-receipt.md) †
+- [A restart from cursors that lacked a shard missed its reports](saved-cursors-lack-a-shard.md)
+- [Open: a session with no cursor can be given one from before its logon](shared-start-gives-early-cursor.md) †
+- [After a heal, a crowd's searches for their starts held a gateway up for 10 s](start-searches-hold-cancels.md) †
+
+## Deadlines and late answers
+
+- [A cancel that came with a WebSocket's logon was answered after over 2 s](cancel-with-logon-answered-late.md)
+- [A WebSocket that came back in time at an idle gateway had its orders cancelled](cold-logon-loses-grace.md)
+- [A reduce that was already past its deadline could be sequenced](expired-reduce-is-sequenced.md)
+- [On a link whose first trips were slow, an order could pass its deadline](first-trip-inflates-deadlines.md)
+- [A cancel that had waited for a primary was rejected as overload](held-cancel-called-overload.md)
+- [A FIX order could enter the market seconds late](known-26-late-order.md)
+- [A resubmission of an acked ID was rejected on a lagging backup's word](lagging-lookup-misses-acked-id.md)
+- [A marked resubmission was rejected with no lookup at a takeover](marked-resubmission-dies-with-epoch.md)
+- [A shed HTTP order waited 1.5 s on a frozen primary, and was called unknown](shed-order-lookup-dies-with-primary.md) †
+- [A reduce lost its deadline while its connection was being shed](shed-reduce-loses-deadline.md)
+- [A gateway's short pauses pushed its answers past 2 s](short-pauses-delay-answers.md)
+- [An attempt on a link that had stalled was left open for over 2 s](stalled-link-answers-late.md)
+- [A mass cancel that came with a WebSocket's logon was answered after 2.2 s](ws-mass-cancel-answered-late.md)
+
+## Bounds and fairness
+
+- [One firm's resubmissions of archived IDs shut other firms out](archived-resubmissions-block-others.md)
+- [A lookup of an archived order with very many fills never ended](archived-sweep-never-answered.md)
+- [A storm of cancels of ended orders queued for seconds](cancels-of-ended-orders-queue.md)
+- [One firm's colliding IDs stalled a shard in all three sites](chosen-ids-stall-shard.md)
+- [Cancel-on-disconnect came seconds late on large books](disconnect-late-on-large-books.md)
+- [Any exception ended a gateway, and so did events with a right checksum and wrong contents](exceptions-stop-gateway.md)
+- [A FIX session was logged out for the resend that the gateway had asked for](fix-resend-logged-out-for-ever.md) †
+- [With a hung archive, an abandoned replay stopped every resuming session of its gateway](hung-archive-stops-recent-cursors.md)
+- [A client that pipelined without a bound waited over 2 s](known-25-pipelined-answers-over-2s.md)
+- [Open: a cancel waits for what is ahead of it in its own socket](known-29-cancels-not-always-first.md)
+- [Resending a large sweep threw its session off, and held up other firms](large-repeat-wedges-session.md)
+- [A second logon of a session from 64,001 to 65,000 ended the gateway](logon-crashes-gateway.md)
+- [One cancel of an often reserved, archived ID shut its session out](often-reserved-id-hangs-session.md)
+- [One firm could take all sessions, or all of a book's waiting places, or flood a map](one-firm-takes-every-place.md)
+- [One firm's pipelined requests exhausted a gateway's heap](pipelined-headers-kill-gateway.md)
+- [HTTP connections outlived their key's revocation](revoked-key-keeps-connections.md)
+- [A slow reader never got to the end of a snapshot](slow-snapshot-restarts-for-ever.md)
+- [A client that read steadily was dropped as not reading](steady-reader-called-too-slow.md)
+- [Unfinished requests with tiny headers exhausted a gateway's heap](strangers-headers-kill-gateway.md)
+- [WebSocket pings without a key froze the HTTP port](strangers-pings-freeze-port.md)
+- [Over TLS, cancels that a client sent just before it left could be dropped](tls-close-drops-read-cancels.md) †
+- [A cursor that needed unreadable history waited for ever, untold](unreadable-history-waits-untold.md)
+- [One firm's `instruments` requests froze the HTTP port](ws-instruments-freezes-port.md)
+- [A WebSocket client that read steadily was taken for silent](ws-pongs-wait-behind-stream.md)
+
+## Replication, storage and disaster recovery
+
+- [A copy of a checkpoint could stall, or start again for ever](checkpoint-copy-stalls.md)
+- [A third replica that was far behind took sides by copying](copy-settles-a-dispute.md)
+- [A second emptied replica waited for one that was still fetching](copy-waits-for-backfilling-peer.md)
+- [A restart cleared a divergence alarm](divergence-forgotten.md)
+- [An emptied engine didn't start while its archive hung](emptied-engine-waits-for-archive.md)
+- [A `resume` that failed could take effect later](failed-resume-stays-armed.md)
+- [A `resume` that reported failure had taken effect](failed-resume-takes-effect.md)
+- [One misplaced checkpoint replaced a shard in all three sites](foreign-checkpoint-spreads.md)
+- [A folder that its replica had left passed for the current one](former-folder-passes-for-current.md)
+- [Two originals that a move had left confirmed each other's witnesses](former-folders-vouch-for-each-other.md)
+- [An emptied replica kept fetching from a peer whose archive hung](hung-archive-slows-backfill.md)
+- [A backup whose disk had hung looked well everywhere](hung-backup-disk-looks-well.md)
+- [A peer that had rebooted voided another's witness](ignorant-peer-voids-witness.md)
+- [An old copy of a folder passed for the current one](known-01-old-copy.md)
+- [Damage in a journal's last second passed for a torn write](known-02-last-second.md)
+- [When every disk was slow, a change of primary waited for sync after sync](known-13-slow-syncs-stop-acks.md)
+- [Open: on a large, cold venue, shards change primary with no fault](known-15-cold-venue-takeovers.md)
+- [With a lowered memory budget, an engine could not start on its own folder](known-16-lowered-budget.md)
+- [A limit: with the standby far behind, a takeover needs over 2 s](known-27-standby-far-behind.md)
+- [A shard moved to a replica that was rebuilding its ID index](leads-while-index-is-rebuilt.md)
+- [A lost archive that nobody read had no note](lost-archive-has-no-note.md)
+- [A history that had lost its end took one peer's word for it](lost-history-end-trusts-one-peer.md)
+- [A shard whose folder was gone everywhere began again at 1](lost-shard-begins-again.md)
+- [A replica that took part in a `resume` was called left out](lost-state-after-resume.md)
+- [A matcher waited for ever behind a damaged segment](matcher-stalls-behind-damage.md)
+- [The manual promised that no backup's end is in doubt](older-backup-end-in-doubt.md)
+- [Of two replicas that differed, the slower one could forget it](one-of-two-forgets-dispute.md)
+- [A restart forgot an absent replica's capacity](restart-forgets-absent-capacity.md)
+- [After a restore, a sound cursor at the backup's end was refused](restore-refuses-sound-cursor.md) †
+- [A restore or `resume` without `eras/` repeated an era](restore-repeats-an-era.md)
+- [A second `resume` could begin no new era](resume-keeps-old-era.md) †
+- [After a `resume` from a deposed primary's journal, a void cursor passed](resume-revives-deposed-tail.md)
+- [Raising `takeover_timeout_ms` by a rolling restart made gateways reject most orders](rolling-timeout.md)
+- [A primary with a slow disk never handed over](slow-primary-keeps-shard.md)
+- [A start waited for the archive if its checkpoint was older than the archived events](start-waits-for-archive.md)
+- [A `moved` file in a running folder vouched for its later copies](stray-moved-vouches-for-copies.md)
+- [A replay beside a hung archive raised a false divergence alarm](unread-block-raises-alarm.md) †
+- [A wrong block of events could pass from one replica to another](wrong-history-spreads.md)
+
+## Offline tools that judge whether a folder is current
+
+- [`verify` called a backfilling replica damaged](backfill-called-damaged.md)
+- [A peer's unfinished backfill stopped `journal` on a whole folder](backfilling-peer-blocks-export.md)
+- [On a slow disk, a backup succeeded without all that was acked](backup-lacks-acked-on-slow-disk.md)
+- [`backup` and `verify` passed a folder that lacked a shard](backup-lacks-shard.md)
+- [`journal book --sequence` printed a book that the venue had given up](book-sequence-ignores-alarm.md)
+- [`journal` took two old file copies for whole folders](copied-folders-vouch.md) †
+- [`journal` read a disputed folder as a sound one](disputed-folder-exports.md)
+- [`journal trades` exported a diverged replica's wrong trade](diverged-folder-exports.md)
+- [`journal` took a folder for current on too little evidence](incomplete-folders-vouch.md)
+- [A lagging replica that was alone in reach passed as current](lagging-west-passes-as-current.md)
+- [After a lossy `resume`, no command showed the last acked trade](last-acked-trade.md)
+- [Beside a running engine, `journal` could stop among the fills of one order](read-ends-mid-sweep.md)
+- [Recalled blocks hid a missing archived file from `verify`](recalled-blocks-hide-missing-archive.md)
+- [A backup that was kept under `data/` was judged as a live folder](stored-backup-taken-for-live.md) †
+- [`trades --to` on a stale folder omitted trades of its period](trades-to-omits-after-takeover.md)
+
+## Tests, and leads that were refuted
+
+- [The audit forgave refused handovers, and any reject of a bad FIX request](audit-was-eased.md)
+- [`check` passed answers that were up to 0.5 s late](check-allows-late-answers.md)
+- [Seven fixes had no test](fixes-had-no-test.md)
+- [Not reproduced: a crash in an emptied replica's jump stalls for 0.5 s](known-14-crash-in-jump.md)
+- [`LateFixCancelsTest` failed on a slow host, with its bug absent](late-cancels-test-timed-the-compiler.md)
+- [Three checks missed what they were meant to find](later-tests-were-eased.md)
+- [The archive's least cap had been raised to pass a scenario](least-archive-cap.md)
+- [Refuted: a voter misjudged where a proposer's journal had ended](proposal-misjudges-start-record.md)
+- [An invalid FIX order can get IN_DOUBT when it is asked for again (not a bug)](refused-order-turns-in-doubt.md)
+- [A gateway never forgets that a FIX session asked too late (refuted)](refuted-late-askers-never-cleared.md)
+- [Refuted: other stale names after a lossy resume](refuted-names-after-resume.md)
+- [Refuted: `resume` without `eras/` notes no era](resume-without-record-notes-era.md)
+- [A test's port could be taken before it listened](tests-race-for-ports.md)
+- [Two tests were eased without a review](tests-were-eased.md)
+- [No test showed that a witness vouches only once its replica has recovered](witness-rule-lost-its-test.md)
+
+## Outside clients and tools
+
+- [Gateways' certificates lasted longer than Apple's clients allow](certificates-outlast-apples-limit.md)
+- [The Java client that OpenAPI Generator made did not compile](generated-java-client-fails-to-compile.md)
+- [An HTTP client that shut its sending side got no answer](half-close-loses-answer.md)
+- [The HTTP servers broke smaller rules of RFC 9110 and RFC 9112](http-rules-were-not-kept.md)
+- [A command that rewrote the venue file dropped its ACL](key-command-drops-acl.md)
+- [The launcher failed without saying why, and a cut build could spoil the next](launcher-fails-obscurely.md)
+- [A stock Philadelphia threw at its first retryable reject](long-text-stops-philadelphia.md)
+- [QuickFIX/J couldn't log on over TLS 1.3](quickfixj-cannot-log-on-over-tls.md)
+- [`/readyz` said 200 to HAProxy's default check at a gateway that was cut off](readyz-ok-to-options.md)
+- [On the JDK's TLS, OpenSSL's clients could not use TLS 1.2](tls12-fails-on-jdk-tls.md) †
+
+## Single causes
+
+- [Before Java 17.0.14, nothing was archived to a configured folder](archive-fails-on-older-java-17.md)
+- [The console called a sound link down](console-calls-unknown-link-down.md)
+- [The console denied an instrument that had just been listed](console-denies-new-instrument.md)
+- [A frozen book looked live for 12 s](console-frozen-book-looks-live.md)
+- [The halt of the picked instrument could be hidden](console-hides-picked-halt.md)
+- [The console showed no halts when it could not learn them](console-hides-unknown-halts.md)
+- [Engines in containers deleted each other's witnesses](containers-delete-each-others-witness.md)
+- [One cut link cancelled a connected client's orders before it moved](cut-cancels-before-java-moves.md)
+- [The command that a failed `end-of-day` printed lacked the venue](end-of-day-retry-lacks-venue.md)
+- [Two engines on one host each took half of its memory](engines-of-one-host-each-take-half.md)
+- [A new epoch gave BOOK_FULL to a firm that was well under its share](false-book-full-in-new-epoch.md)
+- [Feed cursors saved in `onSnapshot` covered symbols that had not been heard](feed-cursors-cover-unheard-snapshots.md)
+- [The documented restart crashed or hung if a fill was missed](fills-before-connect-returns.md)
+- [`firm block ACME` blocked `acme`](firm-block-wrong-case.md)
+- [The manual's first rule dropped every status report but the first](fix-status-reports-share-execid.md)
+- [With one shard down, `halt --all` halted nothing](halt-all-halts-nothing.md)
+- [From era 1000 on, `journal` refused the marks that it printed](high-era-breaks-marks.md)
+- [After a move to a gateway that had just died, the Java client dialled no other for seconds](java-move-waits-on-dead-gateway.md)
+- [Revoking a firm's old key dropped an HTTP mass cancel that was sent with its new one](key-rotation-hangs-mass-cancel.md)
+- [A feed snapshot could lack an acked order](known-09-stale-snapshot.md)
+- [With no gateway, a cancel was held for 1.9 s](known-28-cancel-held-without-gateway.md)
+- [A limit: a site's loss rejects its own clients' actions on shards whose primary lived](known-30-site-loss-rejects-elsewhere.md)
+- [A valid price written `1e+26` was refused](large-exponent-refused.md)
+- [Limits that one shard refused were applied by the others](limits-half-applied.md) †
+- [Two overlapping `instrument limits` lifted each other's limit](limits-undo-each-other.md)
+- [Commands exited with 0 when their output could not be written](lost-output-exits-with-0.md)
+- [A band set by 0.1.0 didn't bound trades until an operator renewed it](old-band-bounds-no-trade.md)
+- [Nodes of different releases linked, and misread each other](old-gateway-misread.md)
+- [After a FIX reset, a reject could go out with the old numbers](old-numbers-after-reset.md)
+- [In a one-way cut a gateway said `reachable` for 1.2 s](one-way-cut-cancels-connected-session.md)
+- [Closing and opening the venue reopened a halted instrument](open-all-reopens-halted.md)
+- [After a hiccup of its own, a client stayed with a gateway that did not hear it](python-hiccup-keeps-deaf-gateway.md)
+- [The Python client needed 2 s for each gateway of a silent site](python-slow-to-leave-silent-site.md)
+- [A large snapshot made the venue cancel a Python client's orders](python-snapshot-cancels-own-orders.md)
+- [The Python client took a long message for silence](python-takes-slow-message-for-silence.md)
+- [Open queries made the Java client reject a mass cancel](queries-block-mass-cancel.md)
+- [A refused subscription stopped the whole client](refused-feed-stops-client.md)
+- [A sweep of one session ended while its orders still rested](session-sweep-skips-orders.md) †
+- [Two engines with many shards no longer started on a small host](shared-host-refuses-to-start.md) †
+- [One name that did not resolve held up every dial](slow-lookup-holds-every-dial.md)
+- [A client that was behind with its reading gave orders deadlines that had passed](stale-heartbeats-shorten-deadlines.md)
+- [A log that nothing read blocked a node's threads](stalled-log-blocks-node.md)
+- [Under the shipped unit, an engine with the documented archive could not start](unit-makes-archive-read-only.md)
+- [A starting node deleted whatever a link in the temporary folder led to](warm-up-deletes-through-links.md)
+- [`load --via websocket --record` crashed once an operator had listed an instrument](websocket-load-crashes-on-listing.md)
+- [A WebSocket cancel with `deadline_ns` was called invalid](ws-cancel-with-deadline-refused.md)
