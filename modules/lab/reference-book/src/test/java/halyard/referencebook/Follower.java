@@ -55,6 +55,7 @@ final class Follower {
         Ruling ruling = step.ruling();
         for (Ruling.Cut cut : ruling.cuts()) {
             assertThat(cut.order().open()).isEqualTo(known(cut.order().id()).open() - cut.quantity());
+            assertThat(cut.quantity()).isPositive();
             put(cut.order());
         }
         RestingOrder order = ruling.order();

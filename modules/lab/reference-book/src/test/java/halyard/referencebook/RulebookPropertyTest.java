@@ -65,8 +65,11 @@ class RulebookPropertyTest {
 
     @Test
     void everyOutcomeIsADecision() {
-        assertThat(Outcome.values())
-                .allMatch(outcome -> Decision.valueOf(outcome.name()).outcome() == outcome);
+        for (Outcome outcome : Outcome.values()) {
+            Decision decision = Decision.valueOf(outcome.name());
+            assertThat(decision.outcome()).isEqualTo(outcome);
+            assertThat(decision.isRefusal()).isEqualTo(outcome.isRefusal());
+        }
     }
 
     private static void checkInvariants(long seed, Set<Feature> features) {

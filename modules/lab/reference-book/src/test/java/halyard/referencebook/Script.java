@@ -140,7 +140,9 @@ final class Script {
             case "state" ->
                 new Input.Configure(new Setting.Trading(instrument, constant(TradingState.class, words.get(1))));
             case "band" ->
-                new Input.Configure(new Setting.Limits(instrument, Action.MAX_QUANTITY, number(1), number(2)));
+                new Input.Configure(
+                        new Setting.Limits(instrument, option("quantity", Action.MAX_QUANTITY), number(1), number(2)));
+            case "block-firm" -> new Input.Configure(new Setting.Block(integer(1), true));
             case "remove" -> new Input.Cancel(instrument, number(1), Cause.OPERATOR);
             case "bust" ->
                 words.size() == 2 ? trades.get(integer(1) - 1) : new Input.Bust(instrument, number(1), integer(2));
